@@ -1,6 +1,7 @@
 package io.tidetable.client;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.UsedKeys;
@@ -10,22 +11,34 @@ import java.util.concurrent.CompletableFuture;
 
 /** The calls that need the admin right. They block, unless they return a future. */
 public interface Admin {
+    /**
+     * Switches to another job, or to other parameters, at an epoch boundary. It is refused if the new job lacks a {@link
+     * io.tidetable.wire.Duty} of the running one that the deployment does not name.
+     */
+    void deploy(Deployment deployment);
+
     /** Switches to this job at an epoch boundary. The running job's parameters carry over, unless it gives them anew. */
     default void deploy(JobSpec job) {
-        deploy(job, Set.of());
+        deploy(Deployment.of(job));
     }
 
     /**
      * The same, without the running parameters of these names. One that ends in {@code *} is a prefix, so {@code "*"} leaves
      * just those that the job gives.
      */
-    void deploy(JobSpec job, Set<String> dropped);
+    default void deploy(JobSpec job, Set<String> dropped) {
+        deploy(Deployment.of(job).withoutParameters(dropped));
+    }
 
     /** Sets and drops parameters, and keeps the jar that is running by then, which another deploy may just have changed. */
-    void changeParameters(List<JobSpec.Parameter> parameters, Set<String> dropped);
+    default void changeParameters(List<JobSpec.Parameter> parameters, Set<String> dropped) {
+        deploy(Deployment.ofParameters(parameters).withoutParameters(dropped));
+    }
 
     /** Sets parameters that were worked out from that job. It is refused if another job has been deployed since. */
-    void changeParameters(List<JobSpec.Parameter> parameters, Reply.CurrentJob basis);
+    default void changeParameters(List<JobSpec.Parameter> parameters, Reply.CurrentJob basis) {
+        deploy(Deployment.ofParameters(parameters).basedOn(basis.version()));
+    }
 
     /** The first step of a restore: switches to this job, with that catalog's tables in place of an empty cluster's own. */
     void restoreJob(JobSpec job, Catalog catalog);

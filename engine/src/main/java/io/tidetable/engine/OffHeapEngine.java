@@ -1,6 +1,5 @@
 package io.tidetable.engine;
 
-import io.tidetable.engine.run.LoadedVersions;
 import io.tidetable.api.Job;
 import io.tidetable.core.port.Engine;
 import io.tidetable.core.port.Lookups;
@@ -10,15 +9,18 @@ import io.tidetable.core.port.Rows;
 import io.tidetable.engine.job.ChangeLetters;
 import io.tidetable.engine.job.DeclaredOrder;
 import io.tidetable.engine.job.Definition;
+import io.tidetable.engine.job.Duties;
 import io.tidetable.engine.job.JarLoader;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Planner;
 import io.tidetable.engine.run.CompiledProgram;
+import io.tidetable.engine.run.LoadedVersions;
 import io.tidetable.engine.run.TimerCounts;
 import io.tidetable.engine.run.Watchdog;
 import io.tidetable.engine.table.BatchRead;
 import io.tidetable.engine.table.Store;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
 import java.util.Collections;
 import java.util.List;
@@ -63,7 +65,17 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
 
     @Override
     public Catalog describe(JobSpec job, @Nullable Catalog previous) {
-        return DeclaredOrder.deploy(Definition.of(job, jobs), previous);
+        Definition definition = Definition.of(job, jobs);
+        return DeclaredOrder.deploy(definition, previous).withDuties(Duties.of(definition));
+    }
+
+    @Override
+    public List<Duty> duties(JobSpec job, Catalog catalog) {
+        try {
+            return Duties.of(Definition.of(job, jobs, catalog));
+        } catch (IllegalArgumentException _) {
+            return List.of();
+        }
     }
 
     @Override

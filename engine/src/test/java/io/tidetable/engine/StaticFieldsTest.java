@@ -1,7 +1,5 @@
 package io.tidetable.engine;
 
-import java.lang.ref.WeakReference;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +8,8 @@ import io.tidetable.api.JobBuilder;
 import io.tidetable.engine.job.JarLoader;
 import io.tidetable.wire.JobSpec;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -116,13 +116,7 @@ class StaticFieldsTest {
 
     @ParameterizedTest
     @ValueSource(
-            classes = {
-                Fees.class,
-                FeesInAnArray.class,
-                FeesInAMap.class,
-                FeesInAnObject.class,
-                FeesSetInALambda.class
-            })
+            classes = {Fees.class, FeesInAnArray.class, FeesInAMap.class, FeesInAnObject.class, FeesSetInALambda.class})
     void definingTheSameJarAgainLeavesTheRunningJobAlone(Class<?> job) throws IOException {
         assertThat(paidAfterOtherDefinitions(job)).containsExactly(1L);
     }

@@ -6,6 +6,7 @@ import io.tidetable.core.port.Caller;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -22,7 +23,7 @@ class CurrentJobTest extends Script {
     private static final JobSpec NEW_JOB =
             new JobSpec(NEW_JAR, LedgerJob.version(2).parameters());
     private static final List<JobSpec.Parameter> PARAMETERS =
-            LedgerJob.version(3).parameters();
+            LedgerJob.version(4).parameters();
 
     @BeforeEach
     void begin() {
@@ -45,7 +46,7 @@ class CurrentJobTest extends Script {
     void aChangeOfParametersKeepsTheJarThatWasDeployedJustBefore() {
         ask(leader(), new Request.Deploy(0, NEW_JOB));
 
-        var change = new Request.ChangeParameters(0, PARAMETERS, List.of(), Request.ChangeParameters.ANY);
+        var change = new Request.Deploy(0, Deployment.ofParameters(PARAMETERS));
         assertThat(answer(leader(), change)).isInstanceOf(Reply.Done.class);
 
         assertThat(state.job().spec().jar()).isEqualTo(NEW_JAR);
@@ -54,8 +55,8 @@ class CurrentJobTest extends Script {
 
     @Test
     void parametersThatWereWorkedOutFromAnEarlierJobAreRefused() {
-        var change = new Request.ChangeParameters(
-                0, PARAMETERS, List.of(), state.job().number());
+        var change = new Request.Deploy(
+                0, Deployment.ofParameters(PARAMETERS).basedOn(state.job().number()));
         ask(leader(), new Request.Deploy(0, NEW_JOB));
 
         assertRefused(answer(leader(), change), Refusal.INVALID);
@@ -68,7 +69,7 @@ class CurrentJobTest extends Script {
         assertThat(answer(leader(), deploy)).isInstanceOf(Reply.Done.class);
         assertThat(answer(follower(), deploy)).isInstanceOf(Reply.Done.class);
         assertThat(state.job().number()).isEqualTo(2);
-        assertThat(answer(leader(), ticketed(new Request.Deploy(0, LedgerJob.version(1)))))
+        assertThat(answer(leader(), ticketed(new Request.Deploy(0, LedgerJob.deployment(LedgerJob.version(1))))))
                 .isInstanceOf(Reply.Done.class);
 
         assertRefused(answer(follower(), deploy), Refusal.INVALID);

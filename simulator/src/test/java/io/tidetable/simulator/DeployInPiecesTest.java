@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -66,6 +67,6 @@ class DeployInPiecesTest extends SmallEpochs {
 
     private static Request setting(String name) {
         var parameter = new JobSpec.Parameter(name, "payload");
-        return new Request.ChangeParameters(0, List.of(parameter), List.of(), Request.ChangeParameters.ANY);
+        return new Request.Deploy(0, Deployment.ofParameters(List.of(parameter)));
     }
 }

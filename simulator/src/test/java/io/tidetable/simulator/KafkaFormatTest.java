@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.state.StreamId;
+import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.KafkaFormat;
 import io.tidetable.wire.Reply;
@@ -30,7 +31,7 @@ class KafkaFormatTest extends Script {
         // An epoch has just ended, so this batch waits for the next, and the deploy gets in first.
         send(1, old);
         var envelope = new JobSpec.Parameter("kafka.moves.envelope", "payload");
-        var change = new Request.ChangeParameters(0, List.of(envelope), List.of(), Request.ChangeParameters.ANY);
+        var change = new Request.Deploy(0, Deployment.ofParameters(List.of(envelope)));
         assertThat(answer(leader(), change)).isInstanceOf(Reply.Done.class);
         world.timeline.runFor(2 * SECOND);
         assertThat(state.stream(stream).next()).isOne();

@@ -56,7 +56,7 @@ class MeasuredStopTest extends Script {
                         leader(),
                         new Request.RestoreJob(
                                 0,
-                                new JobSpec(withLifetimes.job().jar(), List.of(restoring.toParameter())),
+                                new JobSpec(withLifetimes.deployment().job().jar(), List.of(restoring.toParameter())),
                                 state.job().catalog())))
                 .isInstanceOf(Reply.Done.class);
         world.timeline.runFor(3 * SECOND);

@@ -23,7 +23,8 @@ class OldJarsTest extends Script {
     private void deploy(int version, int jarBytes) {
         answer(leader(), move(version - 2));
         var job = new JobSpec(new byte[jarBytes], LedgerJob.version(version).parameters());
-        assertThat(answer(leader(), new Request.Deploy(0, job))).isInstanceOf(Reply.Done.class);
+        assertThat(answer(leader(), new Request.Deploy(0, LedgerJob.deployment(job))))
+                .isInstanceOf(Reply.Done.class);
     }
 
     @Test

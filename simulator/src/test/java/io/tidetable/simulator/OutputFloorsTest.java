@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.job.Announcements;
 import io.tidetable.simulator.job.Extra;
+import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.OutputFloors;
 import io.tidetable.wire.Outputs;
@@ -63,7 +64,7 @@ class OutputFloorsTest extends Script {
 
     private long floorAfterKeeping(int days) {
         var parameter = new JobSpec.Parameter(Announcements.KEPT_DAYS, Integer.toString(days));
-        var change = new Request.ChangeParameters(0, List.of(parameter), List.of(), Request.ChangeParameters.ANY);
+        var change = new Request.Deploy(0, Deployment.ofParameters(List.of(parameter)));
         assertThat(answer(leader(), change)).isInstanceOf(Reply.Done.class);
         return OutputFloors.of(state.job().catalog(), Outputs.PREFIX + Announcements.KEPT);
     }

@@ -93,7 +93,7 @@ class PiecesAtTheLimitTest extends SmallEpochs {
     @Test
     void aNewJobMayShowWhetherItMakesLess() {
         int before = applied();
-        assertThat(answer(leader(), new Request.Deploy(0, LedgerJob.version(5))))
+        assertThat(answer(leader(), new Request.Deploy(0, LedgerJob.deployment(LedgerJob.version(5)))))
                 .isInstanceOf(Reply.Done.class);
         untilItWaits(MOST_ROW_BYTES * 21 / 20);
 

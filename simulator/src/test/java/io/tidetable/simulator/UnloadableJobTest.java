@@ -109,7 +109,7 @@ class UnloadableJobTest extends Script {
     }
 
     private void deploy(int edition) {
-        assertThat(answer(leader(), new Request.Deploy(0, LedgerJob.version(edition))))
+        assertThat(answer(leader(), new Request.Deploy(0, LedgerJob.deployment(LedgerJob.version(edition)))))
                 .isInstanceOf(Reply.Done.class);
     }
 

@@ -6,8 +6,14 @@ import java.util.List;
 /**
  * The schemas that a cluster knows. Tables, sources and fields are numbered by position. They are only ever appended,
  * so a number keeps its meaning through every deploy and rollback.
+ *
+ * @param duties those of the current job. Releases up to 0.6.0 recorded none.
  */
-public record Catalog(int version, List<Table> tables, List<Source> sources) {
+public record Catalog(
+        int version,
+        List<Table> tables,
+        List<Source> sources,
+        @Since(Format.V6) List<Duty> duties) {
     /** Table 0 holds the records that could not be processed. Its keys start with their partition and a dash. */
     public static final String DEAD_LETTERS = "dead_letters";
 
@@ -72,6 +78,10 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
     /** @param live false if the current job no longer reads it */
     public record Source(String name, List<Field> fields, boolean live) {}
 
+    public Catalog(int version, List<Table> tables, List<Source> sources) {
+        this(version, tables, sources, List.of());
+    }
+
     /** Whether a table or source is there only to keep its number from being used again. */
     public static boolean isReplaced(String name) {
         return hasPrefix(name, REPLACED_PREFIX) || hasPrefix(name, IMPORT_PREFIX + REPLACED_PREFIX);
@@ -121,7 +131,11 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
         int place = sourceIndex(source.name());
         if (place < 0) all.add(source);
         else all.set(place, source);
-        return new Catalog(version, tables, List.copyOf(all));
+        return new Catalog(version, tables, List.copyOf(all), duties);
+    }
+
+    public Catalog withDuties(List<Duty> declared) {
+        return new Catalog(version, tables, sources, declared);
     }
 
     /** The table's number, or -1. */

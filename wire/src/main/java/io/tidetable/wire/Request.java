@@ -2,7 +2,6 @@ package io.tidetable.wire;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
-import java.util.List;
 import java.util.TreeSet;
 import java.util.zip.CRC32C;
 
@@ -355,23 +354,12 @@ public sealed interface Request {
     @Tag(0x4b62)
     record GetKeyFields(long id) implements Admin {}
 
-    /** Switches to this job at an epoch boundary. The running job's parameters carry over, unless it gives them anew. */
-    @Tag(0x5d07)
-    record Deploy(long id, JobSpec job) implements Admin {}
-
-    /** A {@link Deploy} that does not carry the named parameters over. A name that ends in {@code *} is a prefix. */
-    @Tag(0x6b08)
-    record DeployDropping(long id, JobSpec job, List<String> dropped) implements Admin {}
-
-    /**
-     * A {@link DeployDropping} of whichever jar is running when the controller gets to it.
-     *
-     * @param version the job version from which the parameters were worked out, which must still be running; or {@link #ANY}
-     */
-    @Tag(0x19da)
-    record ChangeParameters(long id, List<JobSpec.Parameter> parameters, List<String> dropped, int version)
-            implements Admin {
-        public static final int ANY = 0;
+    /** Switches to another job, or to other parameters, at an epoch boundary. */
+    @Tag(0x0501)
+    record Deploy(long id, Deployment deployment) implements Admin {
+        public Deploy(long id, JobSpec job) {
+            this(id, Deployment.of(job));
+        }
     }
 
     /** Switches to a backup's job, with the backup's tables and sources in place of the cluster's own. */

@@ -63,7 +63,10 @@ final class BackupCatalog {
             Checked checked = JsonMapper.shared().readValue(file, Checked.class);
             if (BackupChecksums.of(checked.catalog) != checked.crc32c)
                 throw new IOException(file + " is damaged: its checksum is wrong");
-            return JsonMapper.shared().treeToValue(checked.catalog, Catalog.class);
+            // Backups of 0.6.0 lack the list. A restore takes the duties from the job.
+            return JsonMapper.shared()
+                    .treeToValue(checked.catalog, Catalog.class)
+                    .withDuties(List.of());
         } catch (JacksonException e) {
             throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
         }

@@ -1,6 +1,8 @@
 package io.tidetable.cli.data;
 
 import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Deployment;
+import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
 import java.io.IOException;
@@ -11,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,6 +29,17 @@ public final class JobCommand {
         void run(Tidetable client) {
             var job = new JobSummary(client.admin().job());
             report(job.text(), job.json());
+        }
+    }
+
+    static final class DutyConverter implements CommandLine.ITypeConverter<Duty> {
+        @Override
+        public Duty convert(String text) {
+            try {
+                return Duty.parse(text);
+            } catch (IllegalArgumentException e) {
+                throw new CommandLine.TypeConversionException(e.getMessage());
+            }
         }
     }
 
@@ -46,15 +60,24 @@ public final class JobCommand {
                 description = "A running parameter that is not to carry over, or a prefix such as 'kafka.events.*'.")
         private Set<String> dropped = new LinkedHashSet<>();
 
+        @Option(
+                names = "--drop",
+                paramLabel = "KIND:NAME",
+                converter = DutyConverter.class,
+                description = "Accept that the new job lacks this: writers:TABLE, timer:TABLE.FIELD, changes:TABLE,"
+                        + " stage:TABLE.STAGE or sink:OUTPUT. A refused deploy lists the ones that it needs.")
+        private Set<Duty> droppedDuties = new LinkedHashSet<>();
+
         @Override
         void run(Tidetable client) throws IOException {
             var named = parameters.entrySet().stream()
                     .map(entry -> new JobSpec.Parameter(entry.getKey(), entry.getValue()))
                     .toList();
-            if (jar != null) client.admin().deploy(new JobSpec(read(jar), named), dropped);
-            else if (named.isEmpty() && dropped.isEmpty())
+            if (jar == null && named.isEmpty() && dropped.isEmpty())
                 throw new IOException("name a jar, or a parameter to change");
-            else client.admin().changeParameters(named, dropped);
+            Deployment deployment =
+                    jar == null ? Deployment.ofParameters(named) : Deployment.of(new JobSpec(read(jar), named));
+            client.admin().deploy(deployment.withoutParameters(dropped).dropping(droppedDuties));
             var job = new JobSummary(client.admin().job());
             report("deployed as " + job.text(), job.json());
         }

@@ -3,6 +3,7 @@ package io.tidetable.client.internal;
 import io.tidetable.client.Admin;
 import io.tidetable.client.RefusedException;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
@@ -10,8 +11,6 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.UsedKeys;
 import java.time.Duration;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 
@@ -29,27 +28,11 @@ final class ClientAdmin implements Admin {
     }
 
     @Override
-    public void deploy(JobSpec job, Set<String> dropped) {
-        if (job.jar().length > Limits.JAR_BYTES)
-            throw RefusedException.invalid(
-                    "a job's jar takes at most " + Limits.JAR_BYTES + " bytes, not " + job.jar().length);
-        change(
-                id -> dropped.isEmpty()
-                        ? new Request.Deploy(id, job)
-                        : new Request.DeployDropping(id, job, List.copyOf(dropped)),
-                DEPLOY_TIMEOUT);
-    }
-
-    @Override
-    public void changeParameters(List<JobSpec.Parameter> parameters, Set<String> dropped) {
-        change(
-                id -> new Request.ChangeParameters(id, parameters, List.copyOf(dropped), Request.ChangeParameters.ANY),
-                DEPLOY_TIMEOUT);
-    }
-
-    @Override
-    public void changeParameters(List<JobSpec.Parameter> parameters, Reply.CurrentJob basis) {
-        change(id -> new Request.ChangeParameters(id, parameters, List.of(), basis.version()), DEPLOY_TIMEOUT);
+    public void deploy(Deployment deployment) {
+        int jarBytes = deployment.job().jar().length;
+        if (jarBytes > Limits.JAR_BYTES)
+            throw RefusedException.invalid("a job's jar takes at most " + Limits.JAR_BYTES + " bytes, not " + jarBytes);
+        change(id -> new Request.Deploy(id, deployment), DEPLOY_TIMEOUT);
     }
 
     @Override

@@ -2,6 +2,8 @@ package io.tidetable.core.controller;
 
 import io.tidetable.core.state.Decision;
 import io.tidetable.wire.Refusal;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +12,12 @@ import org.jspecify.annotations.Nullable;
  */
 interface AdminCall {
     /** The caller is told of success once the control log has the decision. */
-    void propose(Decision decision);
+    default void propose(Decision decision) {
+        propose(decision, Optional::empty);
+    }
+
+    /** @param objection asked when no further epoch can commit before the decision. The call is refused with any that it gives. */
+    void propose(Decision decision, Supplier<Optional<String>> objection);
 
     /** Ends a call that needs no decision. */
     void done();

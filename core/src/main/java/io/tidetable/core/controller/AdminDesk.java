@@ -11,7 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,23 +30,18 @@ final class AdminDesk {
     private final Deploys deploys;
     private final Drains drains;
     private final PurgeRequests purges;
-    private final Runnable acceptClock;
+    private final Barrier barrier;
     private final Runnable wake;
     private final Deque<Call> waiting = new ArrayDeque<>();
     private @Nullable Call current;
 
-    AdminDesk(
-            LeaderContext context,
-            Leases leases,
-            Runnable acceptClock,
-            IntToLongFunction lastOutputDeadline,
-            Runnable wake) {
+    AdminDesk(LeaderContext context, Leases leases, Barrier barrier, Runnable wake) {
         this.context = context;
         this.leases = leases;
-        this.acceptClock = acceptClock;
+        this.barrier = barrier;
         this.wake = wake;
         tickets = new Tickets(context.state());
-        deploys = new Deploys(context, lastOutputDeadline, wake);
+        deploys = new Deploys(context, barrier, wake);
         drains = new Drains(context.state());
         purges = new PurgeRequests(context.state());
     }
@@ -80,6 +75,11 @@ final class AdminDesk {
         Call call = current;
         Decision decision = call == null ? null : call.unsent;
         if (call == null || decision == null || deploys.isHeld(decision)) return List.of();
+        Optional<String> objection = call.objection.get();
+        if (objection.isPresent()) {
+            call.refuse(objection.get());
+            return List.of();
+        }
         call.unsent = null;
         call.sent = true;
         return List.of(decision instanceof Decision.Deploy deploy ? deploys.takingEffect(deploy) : decision);
@@ -100,9 +100,7 @@ final class AdminDesk {
             return;
         }
         switch (call.request()) {
-            case Request.Deploy deploy -> deploys.deploy(call, deploy.job(), List.of());
-            case Request.DeployDropping deploy -> deploys.deploy(call, deploy.job(), deploy.dropped());
-            case Request.ChangeParameters change -> deploys.changeParameters(call, change);
+            case Request.Deploy deploy -> deploys.deploy(call, deploy.deployment());
             case Request.RestoreJob restore -> deploys.restore(call, restore);
             case Request.GetKeyFields get -> {
                 // Loading the job runs its code, which may hang or fail, so other requests do not wait for it.
@@ -113,7 +111,7 @@ final class AdminDesk {
             case Request.HandOver handOver -> drains.handOver(call, handOver);
             case Request.Purge purge -> purges.purge(call, purge);
             case Request.AcceptClock _ -> {
-                acceptClock.run();
+                barrier.acceptClock();
                 call.done();
             }
             case Request.AcceptReplay _ -> call.propose(new Decision.AcceptReplay());
@@ -135,6 +133,7 @@ final class AdminDesk {
         private final Peer from;
         private final ToController.Forward forward;
         private @Nullable Decision unsent;
+        private Supplier<Optional<String>> objection = Optional::empty;
         private boolean sent;
 
         Call(Peer from, ToController.Forward forward) {
@@ -147,8 +146,10 @@ final class AdminDesk {
         }
 
         @Override
-        public void propose(Decision decision) {
-            if (isOpen()) unsent = decision;
+        public void propose(Decision decision, Supplier<Optional<String>> objection) {
+            if (!isOpen()) return;
+            unsent = decision;
+            this.objection = objection;
         }
 
         @Override

@@ -53,6 +53,7 @@ final class Barrier {
     private final EpochTime time;
     private final RequestIdAging requestIds;
     private final OutputDeadlines outputDeadlines;
+    private final WaitingRecords waitingRecords;
     private final EpochProblems problems;
     private final Reports reports;
     private final Map<Peer, ToController.Prepared> prepared = new LinkedHashMap<>();
@@ -90,6 +91,7 @@ final class Barrier {
         time = new EpochTime(state, restore, context.now());
         requestIds = new RequestIdAging(context.now());
         outputDeadlines = new OutputDeadlines(state);
+        waitingRecords = new WaitingRecords(state);
         problems = new EpochProblems(input, time, restore);
         tick = context.ports().host().randomLong();
         dueNanos = context.now();
@@ -175,6 +177,10 @@ final class Barrier {
         return outputDeadlines.last(table);
     }
 
+    WaitingRecords waitingRecords() {
+        return waitingRecords;
+    }
+
     void acceptClock() {
         time.accept();
     }
@@ -236,6 +242,7 @@ final class Barrier {
         if (!input.heldWorkBack()) tasks.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);
         costs.committed(prepared.values());
         outputDeadlines.committed(prepared.values());
+        waitingRecords.committed(prepared.values());
         problems.committed(prepared.values());
         input.committed(prepared.values());
         // Reads and input wait for the rest of the work, so that does not wait for the beat.

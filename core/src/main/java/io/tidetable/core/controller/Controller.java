@@ -77,7 +77,7 @@ final class Controller {
                 context.tuning().heirSpread(),
                 context.tuning().standbys(),
                 Math.max(Planner.LEAST_NODES, context.config().seeds().size()));
-        admin = new AdminDesk(context, leases, barrier::acceptClock, barrier::lastOutputDeadline, this::step);
+        admin = new AdminDesk(context, leases, barrier, this::step);
         damaged = new DamagedCopies(state);
         unloaded = new UnloadedPartitions(context, roster);
         board = new StatusBoard(context, roster, freshness);
@@ -99,7 +99,7 @@ final class Controller {
                 founding.job(),
                 null,
                 problem -> context.ports().host().halt("the job cannot run: " + problem),
-                catalog -> {
+                (_, catalog) -> {
                     long cluster = context.ports().host().randomLong() >>> 1 | 1;
                     takeOver(List.of(
                             new Decision.Found(cluster, founding.partitions(), founding.intervalMillis()),

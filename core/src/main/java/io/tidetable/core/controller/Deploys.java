@@ -4,6 +4,9 @@ import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.JobVersion;
 import io.tidetable.core.upgrade.CatalogUpgrades;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Deployment;
+import io.tidetable.wire.Duty;
+import io.tidetable.wire.DutyChange;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.OutputFloors;
@@ -12,23 +15,23 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a job that is to replace the running one, and makes the decision that deploys it. */
 final class Deploys {
-    private record Described(@Nullable Catalog catalog, String problem) {}
+    private record Described(List<Duty> before, @Nullable Catalog catalog, String problem) {}
 
     private final LeaderContext context;
     private final CatalogUpgrades upgrades;
-    private final IntToLongFunction lastOutputDeadline;
+    private final Barrier barrier;
     private final Runnable wake;
 
-    Deploys(LeaderContext context, IntToLongFunction lastOutputDeadline, Runnable wake) {
+    Deploys(LeaderContext context, Barrier barrier, Runnable wake) {
         this.context = context;
-        this.lastOutputDeadline = lastOutputDeadline;
+        this.barrier = barrier;
         this.wake = wake;
         upgrades = new CatalogUpgrades(context.state(), context.ports().engine());
     }
@@ -38,30 +41,30 @@ final class Deploys {
         return upgrades.due();
     }
 
-    void deploy(AdminCall call, JobSpec given, List<String> dropped) {
-        var change = new ParameterChange(context.state().job().spec().parameters(), given.parameters(), dropped);
-        if (new JobSpec(given.jar(), change.result()).restoring().isPresent())
+    void deploy(AdminCall call, Deployment asked) {
+        JobVersion running = context.state().job();
+        byte[] jar = asked.keepsJar() ? running.spec().jar() : asked.job().jar();
+        var change =
+                new ParameterChange(running.spec().parameters(), asked.job().parameters(), asked.droppedParameters());
+        if (asked.basis() != Deployment.ANY_VERSION && asked.basis() != running.number())
+            call.refuse("job version " + running.number() + " has been deployed meanwhile: run this again");
+        else if (new JobSpec(jar, change.result()).restoring().isPresent())
             call.refuse(
                     "a restore has not finished. Run it again, or give it up with --drop-param " + JobSpec.RESTORING);
-        else check(call, given.jar(), change, upgrades.runningCatalog());
-    }
-
-    void changeParameters(AdminCall call, Request.ChangeParameters change) {
-        JobVersion running = context.state().job();
-        if (change.version() != Request.ChangeParameters.ANY && change.version() != running.number())
-            call.refuse("job version " + running.number() + " has been deployed meanwhile: run this again");
-        else deploy(call, new JobSpec(running.spec().jar(), change.parameters()), change.dropped());
+        else check(call, jar, change, asked.droppedDuties(), upgrades.runningCatalog());
     }
 
     void restore(AdminCall call, Request.RestoreJob restore) {
         JobVersion running = context.state().job();
         var change = new ParameterChange(
                 running.spec().parameters(), restore.job().parameters(), List.of(ParameterChange.ALL));
+        // It lists no duties: the cluster is empty, so its own job has done nothing that could be missed.
         Catalog previous = RestoredCatalog.of(running.catalog(), restore.catalog());
-        check(call, restore.job().jar(), change, () -> previous);
+        check(call, restore.job().jar(), change, List.of(), () -> previous);
     }
 
-    private void check(AdminCall call, byte[] jar, ParameterChange change, Supplier<Catalog> previous) {
+    private void check(
+            AdminCall call, byte[] jar, ParameterChange change, List<Duty> dropped, Supplier<Catalog> previous) {
         List<String> unknown = change.unknownDrops();
         if (jar.length > Limits.JAR_BYTES) call.refuse("a jar takes at most " + Limits.JAR_BYTES + " bytes");
         else if (!unknown.isEmpty()) call.refuse("the running job has no parameter " + unknown + " to drop");
@@ -71,11 +74,16 @@ final class Deploys {
                 if (call.unsent() == null) call.refuse("the job did not finish defining itself");
                 else putOffIfHeld(call);
             });
-            describe(context, job, previous, problem -> call.refuse(change.explain(problem)), catalog -> {
-                call.propose(new Decision.Deploy(job, catalog));
+            describe(context, job, previous, problem -> call.refuse(change.explain(problem)), (before, catalog) -> {
+                var duties = new DutyChange(before, catalog.duties(), dropped);
+                call.propose(new Decision.Deploy(job, catalog), () -> duties.problem(this::hasBacklog));
                 wake.run();
             });
         }
+    }
+
+    private boolean hasBacklog(Duty duty) {
+        return barrier.waitingRecords().mayBeIn(duty.heldTable());
     }
 
     /** Whether the decision is a deploy that must wait for the last piece of a stored batch. */
@@ -101,7 +109,7 @@ final class Deploys {
     Decision.Deploy takingEffect(Decision.Deploy deploy) {
         return new Decision.Deploy(
                 deploy.job(),
-                OutputFloors.raised(context.state().job().catalog(), deploy.catalog(), lastOutputDeadline));
+                OutputFloors.raised(context.state().job().catalog(), deploy.catalog(), barrier::lastOutputDeadline));
     }
 
     void findKeyFields(Request.GetKeyFields get, Consumer<Reply> answer) {
@@ -122,13 +130,17 @@ final class Deploys {
         context.ports().workers().runApart(work, context.whileLeading(answer));
     }
 
-    /** Loads and checks a job, which may be the cure for one that holds all workers. */
+    /**
+     * Loads and checks a job, which may be the cure for one that holds all workers.
+     *
+     * @param accepted gets the running job's duties, and the new job's catalog
+     */
     static void describe(
             LeaderContext context,
             JobSpec job,
             @Nullable Supplier<Catalog> before,
             Consumer<String> refused,
-            Consumer<Catalog> accepted) {
+            BiConsumer<List<Duty>, Catalog> accepted) {
         Supplier<Described> work = () -> {
             try {
                 Catalog previous = before == null ? null : before.get();
@@ -136,14 +148,14 @@ final class Deploys {
                 context.ports().sources().check(job.parameters(), catalog);
                 // A first job's input may be set up after its cluster, and a refusal would halt the node.
                 if (previous != null) context.ports().sources().probe(job.parameters(), catalog);
-                return new Described(catalog, "");
+                return new Described(previous == null ? List.of() : previous.duties(), catalog, "");
             } catch (IllegalArgumentException e) {
-                return new Described(null, String.valueOf(e.getMessage()));
+                return new Described(List.of(), null, String.valueOf(e.getMessage()));
             }
         };
         context.ports().workers().runApart(work, context.whileLeading(described -> {
             if (described.catalog == null) refused.accept(described.problem);
-            else accepted.accept(described.catalog);
+            else accepted.accept(described.before, described.catalog);
         }));
     }
 }

@@ -45,7 +45,7 @@ final class Tickets {
 
     private static String subject(Request.Admin request) {
         return switch (request) {
-            case Request.Deploy _, Request.DeployDropping _, Request.ChangeParameters _, Request.RestoreJob _ -> "job";
+            case Request.Deploy _, Request.RestoreJob _ -> "job";
             case Request.Drain drain -> "node " + drain.node();
             default -> request.getClass().getSimpleName();
         };

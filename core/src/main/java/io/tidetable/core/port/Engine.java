@@ -1,6 +1,7 @@
 package io.tidetable.core.port;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ public interface Engine {
      * @throws IllegalArgumentException with the cause, if the job is wired wrongly or does not fit the catalog
      */
     Catalog describe(JobSpec job, @Nullable Catalog previous);
+
+    /** The duties of a running job whose catalog does not list them. A job that cannot be loaded has none. Any thread. */
+    List<Duty> duties(JobSpec job, Catalog catalog);
 
     /**
      * The catalog of a running job of an earlier release, with its {@link io.tidetable.wire.UnnamedChanges}. It is unchanged if the

@@ -35,8 +35,9 @@ public interface EpochRun {
     /**
      * @param overdueMillis for how long the oldest work that is left to the next epoch has been due, on its own clock
      * @param notes for the status, which shows once what several nodes say
+     * @param heldTables the numbers of the tables in which records wait for event time on this node, after the epoch
      */
-    record Timers(long fired, long overdueMillis, List<String> notes, Waiting waiting) {}
+    record Timers(long fired, long overdueMillis, List<String> notes, Waiting waiting, List<Integer> heldTables) {}
 
     /**
      * The records that wait for event time on one node.

@@ -11,7 +11,7 @@ import io.tidetable.wire.UnnamedChanges;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** Adds the facts that releases up to 0.5.0 did not record to the catalog of a job that they deployed. */
+/** Adds the facts that earlier releases did not record to the catalog of a job that they deployed. */
 public final class CatalogUpgrades {
     private final ClusterState state;
     private final Engine engine;
@@ -33,13 +33,20 @@ public final class CatalogUpgrades {
         return upgraded.map(catalog -> new Decision.Deploy(running.spec(), catalog));
     }
 
-    /**
-     * The running job's catalog, for a worker to get before a deploy. That is the last moment at which the job's {@link
-     * UnnamedChanges} can be named. They stay unnamed after a restore, because the dead letters that it brought may be
-     * another job's, and their epochs do not tell.
-     */
+    /** The running job's catalog as a deploy needs it, for a worker to get, since that may run the job's code. */
     public Supplier<Catalog> runningCatalog() {
         JobVersion running = state.job();
+        Supplier<Catalog> named = withNamedChanges(running);
+        if (!running.catalog().duties().isEmpty()) return named;
+        return () -> named.get().withDuties(engine.duties(running.spec(), running.catalog()));
+    }
+
+    /**
+     * A deploy is the last moment at which the running job's {@link UnnamedChanges} can be named.
+     * They stay unnamed after a restore, because the dead letters that it brought may be
+     * another job's, and their epochs do not tell.
+     */
+    private Supplier<Catalog> withNamedChanges(JobVersion running) {
         if (running.catalog().sourceIndex(Catalog.DECLARED_ORDER) >= 0
                 || state.streams().stream()
                         .anyMatch(each -> each.stream().name().startsWith(Restoring.STREAM_PREFIX)))

@@ -4,6 +4,8 @@ import io.tidetable.api.Changes;
 import io.tidetable.api.Table;
 import io.tidetable.api.Timer;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A table as the job declared it. */
@@ -12,6 +14,9 @@ final class DeclaredTable extends DeclaredSchema implements Table {
 
     @Nullable
     DeclaredChanges changes;
+
+    /** The names of the stages that may write it. */
+    final Set<String> folds = new HashSet<>();
 
     /** Updates are applied in round 0. */
     private int lastRoundWritten;
@@ -38,6 +43,7 @@ final class DeclaredTable extends DeclaredSchema implements Table {
                 changes == null,
                 "stage '" + stage + "' folds into " + this + " after changes() was called for it: declare the stage"
                         + " first. A table's changes cannot lead back into it.");
+        folds.add(stage);
         lastRoundWritten = Math.max(lastRoundWritten, round);
     }
 

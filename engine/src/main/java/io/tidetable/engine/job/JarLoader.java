@@ -65,9 +65,9 @@ public final class JarLoader extends ClassLoader {
 
     /** A new instance of the one job that the jar names as a service. */
     public static Job instantiate(JobSpec spec) {
-        List<ServiceLoader.Provider<Job>> jobs = ServiceLoader.load(Job.class, new JarLoader(filesOf(spec.jar())))
-                .stream()
-                .toList();
+        List<ServiceLoader.Provider<Job>> jobs =
+                ServiceLoader.load(Job.class, new JarLoader(filesOf(spec.jar()))).stream()
+                        .toList();
         if (jobs.size() != 1)
             throw new IllegalArgumentException(
                     "the jar must name one class in META-INF/services/" + Job.class.getName() + ", not " + jobs.size());

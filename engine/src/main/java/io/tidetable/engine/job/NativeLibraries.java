@@ -97,7 +97,8 @@ public final class NativeLibraries {
             Path original = library.toRealPath();
             Path known = copies.get(original);
             if (known != null) return known;
-            // The libraries that it needs may be named relative to its own folder. Once they are loaded, the copy finds them.
+            // The libraries that it needs may be named relative to its own folder. Once they are loaded, the copy finds
+            // them.
             SymbolLookup.libraryLookup(original, Arena.global());
             Path copy = Files.createTempFile("tidetable-", "-" + original.getFileName());
             File file = copy.toFile();

@@ -9,7 +9,6 @@ import io.tidetable.engine.job.KeyFields;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Timing;
 import io.tidetable.engine.memory.Memory;
-import io.tidetable.engine.table.Partition;
 import io.tidetable.engine.table.Store;
 import io.tidetable.engine.table.UnfiredTimers;
 import io.tidetable.wire.KeyField;
@@ -48,7 +47,8 @@ public final class CompiledProgram implements Program {
         this.store = store;
         this.watchdog = watchdog;
         this.timerCounts = timerCounts;
-        List<UnfiredTimers> unfired = new ArrayList<>(Collections.nCopies(plan.tables().size(), UnfiredTimers.NONE));
+        List<UnfiredTimers> unfired =
+                new ArrayList<>(Collections.nCopies(plan.tables().size(), UnfiredTimers.NONE));
         TimerDates.Gap gap = plan.timing().gap();
         for (Timing.Timer timer : plan.timing().timers()) {
             if (!timer.keepsRow()) continue;

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * What the tasks of one epoch on one node share about time: the event times, and a budget that spreads a burst of timers
@@ -49,12 +50,16 @@ final class EpochTimers {
 
     private final Plan plan;
     private final Set<String> stranded = new ConcurrentSkipListSet<>();
+    private final int[] heldTables;
+    private final Set<Integer> heldTablesWithRows = new ConcurrentSkipListSet<>();
     private final AtomicLong spareSteps;
     private final LongAccumulator overdueMillis = new LongAccumulator(Math::max, 0);
 
     EpochTimers(Plan plan, int tasks) {
         this.plan = plan;
         eventTimes = new EventTimes(plan.version(), plan.timing());
+        heldTables =
+                IntStream.range(0, plan.tables().size()).filter(plan::isHeld).toArray();
         spareSteps = new AtomicLong(STEPS);
         stepsPerTask = Math.ceilDiv(STEPS, Math.max(1, tasks));
     }
@@ -65,6 +70,11 @@ final class EpochTimers {
         if (!plan.timing().unused()) task.timers = new TaskTimers(this, plan.timing(), task, unfired);
         for (Timing.Dropped dropped : plan.timing().dropped())
             if (task.partition.hasRows(dropped.table())) stranded.add(dropped.name());
+    }
+
+    /** For the partition's writer, after the last round. */
+    void finish(TaskState task) {
+        for (int table : heldTables) if (task.partition.hasRows(table)) heldTablesWithRows.add(table);
     }
 
     void limit(Allowance allowance) {
@@ -102,6 +112,7 @@ final class EpochTimers {
                 fired.sum(),
                 overdueMillis.get(),
                 notes,
-                new EpochRun.Waiting(waitingBytes.sum(), keyCrowded, ahead, slowest));
+                new EpochRun.Waiting(waitingBytes.sum(), keyCrowded, ahead, slowest),
+                List.copyOf(heldTablesWithRows));
     }
 }

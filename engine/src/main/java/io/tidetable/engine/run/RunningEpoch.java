@@ -182,6 +182,7 @@ final class RunningEpoch implements EpochRun {
             if (round == 0)
                 task.partition.prepareFor(epoch, task.updatesMillis, program.plan::reportedAfter, program::unfired);
             task.inputs.add(lane.folder.run(task, round, input));
+            if (round + 1 == program.rounds()) timers.finish(task);
         });
         task.busyNanos += System.nanoTime() - start;
         if (round == 0 && task.records > 0) listener.ran(task.partition.partition(), task.inputs.getFirst());

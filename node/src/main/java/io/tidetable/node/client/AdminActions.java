@@ -1,17 +1,18 @@
 package io.tidetable.node.client;
 
+import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Request;
+import java.util.stream.Collectors;
 
 /** Admin requests in words for the log. A job's parameter values stay out, since they may be secrets. */
 final class AdminActions {
+    private static final int MAX_LOGGED_DUTIES = 20;
+
     private AdminActions() {}
 
     static String describe(Request.Admin request) {
         return switch (request) {
-            case Request.Deploy deploy -> "deploy a jar of " + deploy.job().jar().length + " bytes";
-            case Request.DeployDropping deploy ->
-                "deploy a jar of " + deploy.job().jar().length + " bytes, and drop parameters";
-            case Request.ChangeParameters _ -> "change the job's parameters";
+            case Request.Deploy deploy -> describe(deploy.deployment());
             case Request.RestoreJob _ -> "replace the job and the tables with a backup's";
             case Request.Drain drain -> (drain.draining() ? "drain " : "undrain ") + printable(drain.node());
             case Request.HandOver handOver -> "hand over the partitions of " + printable(handOver.node());
@@ -22,6 +23,16 @@ final class AdminActions {
             case Request.GetKeyFields _ -> "fetch the fields that hold keys, for an erasure";
             case Request.GetJob _ -> "fetch the job";
         };
+    }
+
+    private static String describe(Deployment deployment) {
+        String action = deployment.keepsJar()
+                ? "change the job's parameters"
+                : "deploy a jar of " + deployment.job().jar().length + " bytes";
+        return deployment.droppedDuties().stream()
+                .limit(MAX_LOGGED_DUTIES)
+                .map(duty -> ", and drop " + printable(duty.toString()))
+                .collect(Collectors.joining("", action, ""));
     }
 
     static String describe(Request.Produce batch, String source) {

@@ -38,12 +38,15 @@ public final class Operator {
         int version = ++jobVersion;
         History history = clients.history;
         history.maybeDeployed.add(version);
-        connections.call(clients.anyServer(), id -> new Request.Deploy(id, LedgerJob.version(version)), answer -> {
-            deploying = false;
-            if (answer.reply() instanceof Reply.Unknown) return;
-            history.maybeDeployed.remove(version);
-            if (answer.reply() instanceof Reply.Done) history.deployedAt.put(version, clients.world.now());
-        });
+        connections.call(
+                clients.anyServer(),
+                id -> new Request.Deploy(id, LedgerJob.deployment(LedgerJob.version(version))),
+                answer -> {
+                    deploying = false;
+                    if (answer.reply() instanceof Reply.Unknown) return;
+                    history.maybeDeployed.remove(version);
+                    if (answer.reply() instanceof Reply.Done) history.deployedAt.put(version, clients.world.now());
+                });
     }
 
     public void drain(Server node, boolean draining) {

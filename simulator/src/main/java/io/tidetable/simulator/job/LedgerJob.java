@@ -12,6 +12,8 @@ import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
 import io.tidetable.api.Tuple;
+import io.tidetable.wire.Deployment;
+import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
 import java.time.Duration;
 import java.util.List;
@@ -40,6 +42,12 @@ public final class LedgerJob implements Job {
 
     public static JobSpec version(int version) {
         return new JobSpec(new byte[0], List.of(new JobSpec.Parameter("version", Integer.toString(version))));
+    }
+
+    /** Deploys one of the {@link #version}s. An odd one does not write the table whose rows expire. */
+    public static Deployment deployment(JobSpec spec) {
+        boolean odd = Integer.parseInt(spec.parameters().getFirst().value()) % 2 == 1;
+        return Deployment.of(spec).dropping(odd ? List.of(new Duty(Duty.Kind.WRITERS, "lately")) : List.of());
     }
 
     /** The simulator never lets an epoch of such a version finish, as if its code were in an endless loop. */

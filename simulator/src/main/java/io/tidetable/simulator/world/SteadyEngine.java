@@ -14,6 +14,7 @@ import io.tidetable.engine.OffHeapEngine;
 import io.tidetable.simulator.Outcome;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.KeyField;
 import io.tidetable.wire.RowUpdate;
@@ -40,6 +41,11 @@ final class SteadyEngine implements Engine {
     @Override
     public Catalog describe(JobSpec job, @Nullable Catalog previous) {
         return real.describe(job, previous);
+    }
+
+    @Override
+    public List<Duty> duties(JobSpec job, Catalog catalog) {
+        return real.duties(job, catalog);
     }
 
     @Override

@@ -1,0 +1,71 @@
+package io.tidetable.wire;
+
+import java.util.Arrays;
+import java.util.Locale;
+
+/**
+ * Work of a job that cannot be made up for once a deploy has stopped it. A deploy that drops a duty must name it, as
+ * {@code KIND:NAME}.
+ */
+public record Duty(Kind kind, String name) {
+    public enum Kind {
+        /** The stages that fold records into a table, apart from those of its timers. It is named as the table. */
+        WRITERS(false, "no stage would write table '%s', so it would lack all later events for good"),
+        /** Named {@code TABLE.FIELD}. */
+        TIMER(false, "timer '%s' would not fire, and rows that it keeps past their lifetime would go"),
+        /** The job's call of {@code changes()}. It is named as the table. */
+        CHANGES(false, "the changes of table '%s' would never be reported, nor its pending expiries"),
+        /** A stage in event time, named {@code TABLE.STAGE}. */
+        STAGE(true, "acknowledged records wait for stage '%s', and would not be folded"),
+        /** A Kafka sink, named as its output. */
+        SINK(true, "the sink of output '%s' has records that it would never write");
+
+        private final boolean onlyWithBacklog;
+        private final String loss;
+
+        Kind(boolean onlyWithBacklog, String loss) {
+            this.onlyWithBacklog = onlyWithBacklog;
+            this.loss = loss;
+        }
+
+        /** Whether dropping such a duty loses nothing unless records are waiting for it. */
+        public boolean onlyWithBacklog() {
+            return onlyWithBacklog;
+        }
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public static Duty stage(String table, String stage) {
+        return new Duty(Kind.STAGE, table + "." + stage);
+    }
+
+    /** @throws IllegalArgumentException unless the text is {@code KIND:NAME} */
+    public static Duty parse(String text) {
+        for (Kind kind : Kind.values()) {
+            String prefix = kind + ":";
+            if (text.startsWith(prefix) && text.length() > prefix.length())
+                return new Duty(kind, text.substring(prefix.length()));
+        }
+        throw new IllegalArgumentException(
+                "'" + text + "' is not KIND:NAME, where KIND is one of " + Arrays.toString(Kind.values()));
+    }
+
+    /** For a {@link Kind#STAGE}: the table in which its records wait. */
+    public String heldTable() {
+        return name.replace(".", Catalog.HELD_INFIX);
+    }
+
+    /** What dropping it would do, as a clause. */
+    public String loss() {
+        return kind.loss.replace("%s", name);
+    }
+
+    @Override
+    public String toString() {
+        return kind + ":" + name;
+    }
+}
