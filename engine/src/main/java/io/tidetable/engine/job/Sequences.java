@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** Joins a job's stages in event time into {@link Timing.Sequence}s, and finds which of those feed which. */
+/** Joins a job's stages in event time into {@link Timing.Sequence}s, and finds which sources and sequences feed each. */
 final class Sequences {
     private record Place(int round, int table) {}
 
@@ -40,6 +40,13 @@ final class Sequences {
         }
         List<Timing.Sequence> planned = new ArrayList<>();
         List<BitSet> reached = new ArrayList<>();
+        List<BitSet> reachedBySource = planner.clocks().stream()
+                .map(clock -> {
+                    BitSet ids = new BitSet();
+                    visit(planner.steps(clock.source.flow), ids);
+                    return ids;
+                })
+                .toList();
         byPlace.forEach((place, waiting) -> {
             waiting.sort(Comparator.comparingInt(Timing.Waiting::stage));
             BitSet holding = new BitSet();
@@ -48,8 +55,14 @@ final class Sequences {
                     .filter(earlier -> reached.get(earlier).intersects(holding))
                     .boxed()
                     .toList();
+            List<Integer> upstreamClocks = IntStream.concat(
+                            feeders.stream().map(planned::get).flatMapToInt(Timing.Sequence::clocks),
+                            IntStream.range(0, reachedBySource.size()).filter(clock -> reachedBySource.get(clock).intersects(holding)))
+                    .distinct()
+                    .boxed()
+                    .toList();
             var sequence =
-                    new Timing.Sequence(planned.size(), place.round, place.table, waiting, timersOf(place), feeders);
+                    new Timing.Sequence(planned.size(), place.round, place.table, waiting, timersOf(place), feeders, upstreamClocks);
             planned.add(sequence);
             reached.add(reachedFrom(sequence));
             // What a feeder owes this sequence, it also owes those that this one feeds.

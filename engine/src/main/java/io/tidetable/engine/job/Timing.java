@@ -1,5 +1,6 @@
 package io.tidetable.engine.job;
 
+import java.util.stream.IntStream;
 import io.tidetable.wire.TimerDates;
 import java.util.Comparator;
 import java.util.List;
@@ -63,9 +64,15 @@ public record Timing(
      *
      * @param number its place among the job's, which is the same on every node
      * @param feeders the numbers of the earlier sequences whose records and timers can lead to a record for this one
+     * @param upstreamClocks the clocks of the feeders, and of the sources whose events can lead to a record for this one
      */
     public record Sequence(
-            int number, int round, int table, List<Waiting> stages, List<Timer> timers, List<Integer> feeders) {
+            int number, int round, int table, List<Waiting> stages, List<Timer> timers, List<Integer> feeders, List<Integer> upstreamClocks) {
+        /** The numbers of all clocks that it waits for. */
+        public IntStream clocks() {
+            return IntStream.concat(stages.stream().mapToInt(Waiting::clock), upstreamClocks.stream().mapToInt(Integer::intValue)).distinct();
+        }
+
         /** With those that are due when a waiting record is. */
         public List<Timer> allTimers() {
             return Stream.concat(stages.stream().map(Waiting::release), timers.stream())

@@ -12,7 +12,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * The event times in one epoch on one node. A source's clock is worked out by its owner in the first round. A stage's clock
- * is its source's, but no later than the earliest record or timer that an earlier stage in event time has yet to pass on to it.
+ * is the slowest of the clocks that its records can come by, but no later than the earliest record or timer that an earlier
+ * stage in event time has yet to pass on to it.
  * Both are told to every node in the shuffle that follows. Each takes an {@link Outbox} segment of its own, with one run in a
  * bucket that no partition has:
  *
@@ -85,6 +86,7 @@ final class EventTimes {
     long reached(Timing.Sequence sequence) {
         long time = Long.MAX_VALUE;
         for (Timing.Waiting stage : sequence.stages()) time = Math.min(time, now[stage.clock()]);
+        for (int clock : sequence.upstreamClocks()) time = Math.min(time, now[clock]);
         for (int feeder : sequence.feeders()) time = Math.min(time, owedNow.get(feeder));
         return time;
     }
@@ -126,6 +128,7 @@ final class EventTimes {
         for (Timing.Sequence sequence : sequences) {
             long owed =
                     sequence.feeders().stream().mapToLong(owedBefore::get).min().orElse(Long.MAX_VALUE);
+            for (int clock : sequence.upstreamClocks()) owed = Math.min(owed, before[clock]);
             for (Timing.Waiting stage : sequence.stages())
                 lateBefore[stage.number()] = Math.min(before[stage.clock()], owed);
         }

@@ -41,18 +41,11 @@ final class SlowestStreams {
 
     private SlowestStreams() {}
 
-    /** A sequence waits for the slowest of its own clocks and of its feeders'. Streams that are close to that one go with it. */
+    /** A sequence waits for the slowest of its clocks. Streams that are close to that one go with it. */
     static List<StreamHash> of(List<Timing.Sequence> sequences, List<Clock> clocks) {
         Set<StreamHash> slowest = new LinkedHashSet<>();
         for (Timing.Sequence sequence : sequences) {
-            List<Timing.Waiting> stages = new ArrayList<>(sequence.stages());
-            for (int feeder : sequence.feeders())
-                stages.addAll(sequences.get(feeder).stages());
-            List<Clock> awaited = stages.stream()
-                    .map(Timing.Waiting::clock)
-                    .distinct()
-                    .map(clocks::get)
-                    .toList();
+            List<Clock> awaited = sequence.clocks().mapToObj(clocks::get).toList();
             LongSummaryStatistics times =
                     awaited.stream().flatMapToLong(Clock::times).summaryStatistics();
             long close = Math.min(EventClock.AHEAD_MILLIS, (times.getMax() - times.getMin()) / 2);
