@@ -3,14 +3,13 @@ package io.tidetable.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.ArrayList;
-import io.tidetable.api.Flow;
-import io.tidetable.api.MutableTuple;
-import io.tidetable.api.Schema;
-import io.tidetable.api.JobBuilder;
 import io.tidetable.api.EventTime;
+import io.tidetable.api.Flow;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
+import io.tidetable.api.JobBuilder;
+import io.tidetable.api.MutableTuple;
+import io.tidetable.api.Schema;
 import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
@@ -18,6 +17,7 @@ import io.tidetable.api.Timer;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.RowUpdate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -172,7 +172,7 @@ class ScenariosTest extends SettlingScript {
             @Override
             public void sent(Server from, Server to, Message message) {
                 if (message instanceof ToController.Report report)
-                    report.ranges().forEach(range -> arrivals.add(world.now() - range.ageNanos()));
+                    report.input().ranges().forEach(range -> arrivals.add(world.now() - range.ageNanos()));
             }
         });
         world.timeline.runFor(2 * SECOND);

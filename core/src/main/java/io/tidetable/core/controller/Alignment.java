@@ -38,8 +38,11 @@ final class Alignment {
 
     /** Call with the answers to each tick. Returns whether memory lets its epoch take the input that they offer. */
     boolean takesInput(Collection<ToController.Report> reports) {
-        boolean full = reports.stream().anyMatch(ToController.Report::full);
-        needsRelief = full && reports.stream().allMatch(report -> !report.full() || report.takesSlowStreams());
+        boolean full = reports.stream().anyMatch(report -> report.memory().full());
+        needsRelief = full
+                && reports.stream()
+                        .allMatch(report ->
+                                !report.memory().full() || report.memory().takesSlowStreams());
         return !full || (needsRelief && !only.isEmpty());
     }
 

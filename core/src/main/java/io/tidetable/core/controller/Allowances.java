@@ -89,7 +89,7 @@ final class Allowances {
                 ? List.of()
                 : state.layout().owners().stream()
                         .filter(owner -> Optional.ofNullable(reports.byMember().get(owner))
-                                .map(ToController.Report::holdsUpPieces)
+                                .map(report -> report.memory().holdsUpPieces())
                                 .orElse(holdingUp.contains(owner.name())))
                         .map(Peer::name)
                         .toList();
@@ -111,7 +111,7 @@ final class Allowances {
             return plan(new Allowance(Work.DUE, limit(due), dueRecords, Allowance.ANY), _ -> false);
         Predicate<ToController.Range> hasRoom = takesInput ? _ -> true : pastTheLimit(reports);
         List<ToController.Range> offers = reports.byMember().values().stream()
-                .flatMap(report -> report.ranges().stream())
+                .flatMap(report -> report.input().ranges().stream())
                 .filter(hasRoom)
                 .toList();
         Optional<ToController.Range> toStore = mayStore ? input.toStore(offers) : Optional.empty();
@@ -124,7 +124,8 @@ final class Allowances {
 
     /** Dead letters may be what has filled a node, so they can be sent again for as long as it takes updates. */
     private Predicate<ToController.Range> pastTheLimit(Reports reports) {
-        if (reports.byMember().values().stream().anyMatch(ToController.Report::outOfRoom)) return _ -> false;
+        if (reports.byMember().values().stream()
+                .anyMatch(report -> report.memory().outOfRoom())) return _ -> false;
         return range -> range.stream().resendsLetters(state.job().catalog());
     }
 

@@ -126,7 +126,8 @@ final class Barrier {
 
     void reported(Peer from, ToController.Report report) {
         if (phase != Phase.GATHERING || report.tick() != tick) return;
-        if (report.lagNanos() != ToController.Lag.FOLLOWS) freshness.lagged(from, report.lagNanos());
+        if (report.age().lagNanos() != ToController.Lag.FOLLOWS)
+            freshness.lagged(from, report.age().lagNanos());
         tasks.reported(from, report, context.now() - tickNanos);
         reports.add(from, report);
     }
@@ -287,7 +288,9 @@ final class Barrier {
     /** Whether an epoch is open that needs nothing more from that member. */
     boolean commitsWithout(Peer member) {
         ToController.Report report = reports.byMember().get(member);
-        return phase == Phase.OPEN && (report == null || report.ranges().isEmpty()) && !state.placed(member.name());
+        return phase == Phase.OPEN
+                && (report == null || report.input().ranges().isEmpty())
+                && !state.placed(member.name());
     }
 
     /** The members that were at their memory limit at the last tick. */

@@ -12,7 +12,7 @@ import java.util.TreeSet;
 record BehindStreams(SortedSet<StreamId> streams) {
     static BehindStreams of(Collection<ToController.Report> reports) {
         SortedSet<StreamId> streams = new TreeSet<>();
-        reports.forEach(report -> streams.addAll(report.behind()));
+        reports.forEach(report -> streams.addAll(report.input().behind()));
         return new BehindStreams(streams);
     }
 

@@ -158,7 +158,7 @@ final class Freshness {
         ToController.Report report = taken.remove(member);
         Input input = inputs.get(member);
         if (report == null || input == null) return;
-        Sources.Lag outside = report.outside().lag();
+        Sources.Lag outside = report.age().outside().lag();
         long ageNanos = Math.max(lagNanos.getOrDefault(member, 0L), outside.unsentNanos());
         for (Sources.Sent sent : outside.sent()) {
             long next = state.stream(new StreamId(sent.source(), sent.stream())).next();
@@ -166,7 +166,7 @@ final class Freshness {
                 if (step.offset() > next) ageNanos = Math.max(ageNanos, step.ageNanos());
         }
         input.sentNanos = tickNanos - ageNanos;
-        input.deal = report.outside().deal();
+        input.deal = report.age().outside().deal();
     }
 
     private void advance() {

@@ -52,8 +52,9 @@ record Manifest(
         Map<StreamId, List<Offer>> offers = new TreeMap<>();
         Map<Peer, Long> leftBehind = new HashMap<>();
         reports.forEach((reader, report) -> {
-            leftBehind.put(reader, report.backlogNanos());
-            report.ranges()
+            leftBehind.put(reader, report.age().backlogNanos());
+            report.input()
+                    .ranges()
                     .forEach(range -> offers.computeIfAbsent(range.stream(), _ -> new ArrayList<>())
                             .add(new Offer(reader, range)));
         });

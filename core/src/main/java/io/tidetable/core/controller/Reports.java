@@ -56,7 +56,7 @@ final class Reports {
                 && leftOut.stream().allMatch(peer -> reports.containsKey(peer) || !state.isMember(peer))
                 && reports.values().stream()
                         .anyMatch(report ->
-                                report.hasUpdates() || !report.ranges().isEmpty());
+                                report.hasUpdates() || !report.input().ranges().isEmpty());
     }
 
     /** Notes whom the epoch goes without, so that the next one waits for them. */
@@ -83,7 +83,7 @@ final class Reports {
     /** The members that are at their memory limit. */
     List<String> full() {
         return reports.entrySet().stream()
-                .filter(entry -> entry.getValue().full())
+                .filter(entry -> entry.getValue().memory().full())
                 .map(entry -> entry.getKey().name())
                 .toList();
     }
@@ -91,7 +91,7 @@ final class Reports {
     /** The lower median of the members' calendars, so that a few that are wrong count for nothing. */
     long wallMillis() {
         long[] clocks = reports.values().stream()
-                .mapToLong(ToController.Report::wallMillis)
+                .mapToLong(report -> report.clocks().wallMillis())
                 .sorted()
                 .toArray();
         return clocks[(clocks.length - 1) / 2];
@@ -100,20 +100,22 @@ final class Reports {
     /** The time since the last commit, by the stopwatch that was set last. Without any, the longest that a member has waited. */
     long sinceCommitNanos() {
         return reports.values().stream()
-                .max(Comparator.comparingLong(ToController.Report::stopwatchEpoch)
-                        .thenComparingLong(ToController.Report::sinceCommitNanos))
+                .map(ToController.Report::clocks)
+                .max(Comparator.comparingLong(ToController.Clocks::stopwatchEpoch)
+                        .thenComparingLong(ToController.Clocks::sinceCommitNanos))
                 .orElseThrow()
                 .sinceCommitNanos();
     }
 
     /** Whether that is all the time since. */
     boolean sawItAll() {
-        return reports.values().stream().anyMatch(report -> report.stopwatchEpoch() != ToController.Report.UNMEASURED);
+        return reports.values().stream()
+                .anyMatch(report -> report.clocks().stopwatchEpoch() != ToController.Clocks.UNMEASURED);
     }
 
     List<ToController.Demand> demands() {
         return reports.values().stream()
-                .flatMap(report -> report.demands().stream())
+                .flatMap(report -> report.input().demands().stream())
                 .toList();
     }
 

@@ -45,7 +45,9 @@ final class TaskTimes {
         reportNanos.put(member, nanos);
         eventsRead.put(
                 member,
-                report.ranges().stream().mapToLong(ToController.Range::events).sum());
+                report.input().ranges().stream()
+                        .mapToLong(ToController.Range::events)
+                        .sum());
     }
 
     void ran(Peer owner, long nanos) {

@@ -101,16 +101,12 @@ final class Reporter {
             // A commit that is only read from the log may be of any age.
             // The stopwatch runs on while batch time stands still, so that the next controller can make up the pause.
             if (hasReported && !state.timeStoodStill())
-                context.ports().stopwatch().set(state.committed(), committedMillis());
+                context.ports().stopwatch().set(state.committed(), state.committedMillis());
             hasReported = false;
         }
         committed = state.committed();
         tasks.reconcile();
         inTurn().forEach(this::route);
-    }
-
-    private long committedMillis() {
-        return state.recent(1).getFirst().timeMillis();
     }
 
     /** The streams, in the order in which they get the room that there is. */
@@ -194,30 +190,35 @@ final class Reporter {
         shares = next;
         recovering = false;
         hasReported = true;
-        Optional<Stopwatch.Reading> measured = context.ports().stopwatch().read();
-        long sinceCommitNanos = measured.isEmpty()
-                ? 0
-                : TimeUnit.MILLISECONDS.toNanos(measured.get().batchMillis() - committedMillis()) - (now - tickNanos);
-        context.tellController(new ToController.Report(
-                answered.tick(),
-                ranges,
-                demands,
-                now - oldest,
-                lag.report(answered.tick(), tickNanos, ranges),
-                OutsideLag.of(context),
-                lag.takeBehind(),
-                hasUpdates.getAsBoolean(),
-                context.memoryFull(),
-                outOfRoom.getAsBoolean(),
-                roomForSlowStreams.getAsBoolean(),
-                pieceRoom.isUsedUp(),
-                context.host().wallMillis(),
-                Math.max(sinceCommitNanos, tickNanos - committedNanos),
-                measured.map(Stopwatch.Reading::epoch).orElse(ToController.Report.UNMEASURED)));
+        var age = new ToController.InputAge(
+                now - oldest, lag.report(answered.tick(), tickNanos, ranges), OutsideLag.of(context));
+        var input = new ToController.Input(ranges, demands, lag.takeBehind());
+        context.tellController(
+                new ToController.Report(answered.tick(), input, age, hasUpdates.getAsBoolean(), memory(), clocks(now)));
         for (Backlog stream : streams) {
             stream.takeAll();
             route(stream);
         }
+    }
+
+    private ToController.Memory memory() {
+        return new ToController.Memory(
+                context.memoryFull(),
+                outOfRoom.getAsBoolean(),
+                roomForSlowStreams.getAsBoolean(),
+                pieceRoom.isUsedUp());
+    }
+
+    private ToController.Clocks clocks(long now) {
+        Optional<Stopwatch.Reading> measured = context.ports().stopwatch().read();
+        long sinceCommitNanos = measured.isEmpty()
+                ? 0
+                : TimeUnit.MILLISECONDS.toNanos(measured.get().batchMillis() - state.committedMillis())
+                        - (now - tickNanos);
+        return new ToController.Clocks(
+                context.host().wallMillis(),
+                Math.max(sinceCommitNanos, tickNanos - committedNanos),
+                measured.map(Stopwatch.Reading::epoch).orElse(ToController.Clocks.UNMEASURED));
     }
 
     /**

@@ -97,38 +97,47 @@ public sealed interface ToController extends Message {
     /**
      * The answer to a tick.
      *
+     * @param hasUpdates whether logged updates wait for an epoch
+     */
+    @Tag(0x4154)
+    record Report(long tick, Input input, InputAge age, boolean hasUpdates, Memory memory, Clocks clocks)
+            implements ToController {}
+
+    /**
+     * What a member has for the next epoch.
+     *
      * @param ranges input whose blocks are on their way to the owners
+     * @param behind the streams of sources with an event time that are known to have a backlog
+     */
+    record Input(List<Range> ranges, List<Demand> demands, List<StreamId> behind) {}
+
+    /**
+     * How old the input is that a member's ranges lack.
+     *
      * @param backlogNanos the age of the oldest input that is in no range; 0 if there is none
      * @param lagNanos as in {@link Lag}, or {@link Lag#FOLLOWS} if that is not known yet
      * @param outside what may still wait outside, in Kafka
-     * @param behind the streams of sources with an event time that are known to have a backlog
-     * @param hasUpdates whether logged updates wait for an epoch
+     */
+    record InputAge(long backlogNanos, long lagNanos, Outside outside) {}
+
+    /**
+     * What a member's memory has room for.
+     *
      * @param full whether its memory is at the limit
      * @param outOfRoom whether it is so far past the limit that it takes no more updates either
      * @param takesSlowStreams whether it has room past the limit for the streams that event time waits for
      * @param holdsUpPieces whether another partial epoch could take it past its memory limit
+     */
+    record Memory(boolean full, boolean outOfRoom, boolean takesSlowStreams, boolean holdsUpPieces) {}
+
+    /**
+     * What a member knows of the time.
+     *
      * @param wallMillis its calendar clock
      * @param sinceCommitNanos how long before the tick the last commit was at least
      * @param stopwatchEpoch that of its machine's stopwatch, or {@link #UNMEASURED} if it has measured only since the node started
      */
-    @Tag(0x4154)
-    record Report(
-            long tick,
-            List<Range> ranges,
-            List<Demand> demands,
-            long backlogNanos,
-            long lagNanos,
-            Outside outside,
-            List<StreamId> behind,
-            boolean hasUpdates,
-            boolean full,
-            boolean outOfRoom,
-            boolean takesSlowStreams,
-            boolean holdsUpPieces,
-            long wallMillis,
-            long sinceCommitNanos,
-            long stopwatchEpoch)
-            implements ToController {
+    record Clocks(long wallMillis, long sinceCommitNanos, long stopwatchEpoch) {
         public static final long UNMEASURED = -1;
     }
 

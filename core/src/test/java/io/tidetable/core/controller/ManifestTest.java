@@ -32,44 +32,20 @@ class ManifestTest {
                 StreamState.NONE);
     }
 
+    private static ToController.Report report(List<ToController.Range> ranges) {
+        return new ToController.Report(
+                1,
+                new ToController.Input(ranges, List.of(), List.of()),
+                new ToController.InputAge(0, 0, ToController.Outside.NONE),
+                false,
+                new ToController.Memory(false, false, true, false),
+                new ToController.Clocks(0, 0, ToController.Clocks.UNMEASURED));
+    }
+
     private static Manifest manifest(List<ToController.Range> fromA, List<ToController.Range> fromB) {
         Map<Peer, ToController.Report> reports = new LinkedHashMap<>();
-        reports.put(
-                A,
-                new ToController.Report(
-                        1,
-                        fromA,
-                        List.of(),
-                        0,
-                        0,
-                        ToController.Outside.NONE,
-                        List.of(),
-                        false,
-                        false,
-                        false,
-                        true,
-                        false,
-                        0,
-                        0,
-                        ToController.Report.UNMEASURED));
-        reports.put(
-                B,
-                new ToController.Report(
-                        1,
-                        fromB,
-                        List.of(),
-                        0,
-                        0,
-                        ToController.Outside.NONE,
-                        List.of(),
-                        false,
-                        false,
-                        false,
-                        true,
-                        false,
-                        0,
-                        0,
-                        ToController.Report.UNMEASURED));
+        reports.put(A, report(fromA));
+        reports.put(B, report(fromB));
         return Manifest.of(reports, new ClusterState(), true);
     }
 

@@ -57,12 +57,13 @@ final class Sequences {
                     .toList();
             List<Integer> upstreamClocks = IntStream.concat(
                             feeders.stream().map(planned::get).flatMapToInt(Timing.Sequence::clocks),
-                            IntStream.range(0, reachedBySource.size()).filter(clock -> reachedBySource.get(clock).intersects(holding)))
+                            IntStream.range(0, reachedBySource.size())
+                                    .filter(clock -> reachedBySource.get(clock).intersects(holding)))
                     .distinct()
                     .boxed()
                     .toList();
-            var sequence =
-                    new Timing.Sequence(planned.size(), place.round, place.table, waiting, timersOf(place), feeders, upstreamClocks);
+            var sequence = new Timing.Sequence(
+                    planned.size(), place.round, place.table, waiting, timersOf(place), feeders, upstreamClocks);
             planned.add(sequence);
             reached.add(reachedFrom(sequence));
             // What a feeder owes this sequence, it also owes those that this one feeds.

@@ -1,9 +1,9 @@
 package io.tidetable.engine.job;
 
-import java.util.stream.IntStream;
 import io.tidetable.wire.TimerDates;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -67,10 +67,19 @@ public record Timing(
      * @param upstreamClocks the clocks of the feeders, and of the sources whose events can lead to a record for this one
      */
     public record Sequence(
-            int number, int round, int table, List<Waiting> stages, List<Timer> timers, List<Integer> feeders, List<Integer> upstreamClocks) {
+            int number,
+            int round,
+            int table,
+            List<Waiting> stages,
+            List<Timer> timers,
+            List<Integer> feeders,
+            List<Integer> upstreamClocks) {
         /** The numbers of all clocks that it waits for. */
         public IntStream clocks() {
-            return IntStream.concat(stages.stream().mapToInt(Waiting::clock), upstreamClocks.stream().mapToInt(Integer::intValue)).distinct();
+            return IntStream.concat(
+                            stages.stream().mapToInt(Waiting::clock),
+                            upstreamClocks.stream().mapToInt(Integer::intValue))
+                    .distinct();
         }
 
         /** With those that are due when a waiting record is. */

@@ -3,7 +3,6 @@ package io.tidetable.engine.run;
 import io.tidetable.core.port.EpochRun.StreamHash;
 import io.tidetable.engine.job.EventClock;
 import io.tidetable.engine.job.Timing;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
