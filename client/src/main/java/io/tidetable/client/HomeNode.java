@@ -33,6 +33,6 @@ public record HomeNode(
     /** The node checks no rights here, so whoever uses the client must. */
     public interface Reads {
         /** Gives null unless it can answer at once. The client then asks in the usual way. */
-        Reply.@Nullable Row answer(Request.RowRead read);
+        Reply.@Nullable Row answer(Request.Read read);
     }
 }

@@ -12,6 +12,12 @@ public final class OutcomeUnknownException extends TidetableException {
         this.retry = retry;
     }
 
+    /** A try of the write is still open, and then that refusal ended the call. */
+    public OutcomeUnknownException(RefusedException last) {
+        super("outcome unknown: " + last.getMessage(), last.detail());
+        retry = null;
+    }
+
     /** The update, under the identity that it was sent with. Empty for events, whose identity is their offset. */
     public Optional<Update> retry() {
         return Optional.ofNullable(retry);

@@ -1,6 +1,8 @@
 package io.tidetable.client;
 
 import io.tidetable.wire.Refusal;
+import io.tidetable.wire.RefusalDetail;
+import io.tidetable.wire.Reply;
 
 /** The call changed nothing, and never will. A read that misses its deadline is refused too. */
 public sealed class RefusedException extends TidetableException
@@ -8,7 +10,15 @@ public sealed class RefusedException extends TidetableException
     private final Refusal reason;
 
     public RefusedException(Refusal reason, String message) {
-        super(message);
+        this(reason, RefusalDetail.NONE, message);
+    }
+
+    public RefusedException(Reply.Refused refused) {
+        this(refused.reason(), refused.detail(), refused.message());
+    }
+
+    public RefusedException(Refusal reason, RefusalDetail detail, String message) {
+        super(message, detail);
         this.reason = reason;
     }
 

@@ -1,10 +1,24 @@
 package io.tidetable.client;
 
+import io.tidetable.wire.RefusalDetail;
+
 /** A call failed: it was refused, its outcome is unknown, or some of its events came too late for their offsets. */
 public abstract sealed class TidetableException extends RuntimeException
         permits RefusedException, OutcomeUnknownException, OverlapException {
+    private final RefusalDetail detail;
+
     TidetableException(String message) {
+        this(message, RefusalDetail.NONE);
+    }
+
+    TidetableException(String message, RefusalDetail detail) {
         super(message, null);
+        this.detail = detail;
+    }
+
+    /** What the refusal that ended the call said for programs. The message is for people, and may change. */
+    public final RefusalDetail detail() {
+        return detail;
     }
 
     /** Takes no stack trace: these arise on a network thread, and by the thousand in an outage. */

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
@@ -61,7 +60,7 @@ class AbandonedTryTest {
 
         var second = cluster.next();
         assertThat(limit(second)).isGreaterThan(reading);
-        second.reply(id -> new Reply.Saved(id, 11, 7));
+        second.reply(id -> new Reply.Saved(id, 11, 7, 0));
         assertThat(await(saved)).isEqualTo(new Saved(11, 7));
     }
 
@@ -70,6 +69,6 @@ class AbandonedTryTest {
     }
 
     private static long limit(FakeCluster.Got got) {
-        return ((Request.UpdateBefore) got.request()).nanos();
+        return got.update().beforeNanos();
     }
 }

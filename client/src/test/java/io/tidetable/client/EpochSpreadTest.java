@@ -69,12 +69,12 @@ class EpochSpreadTest {
     @Test
     void aNodeThatHasBecomeAnOwnerSinceTheMapIsWaitedFor() {
         List<Reply.Endpoint> nodes = client.map().nodes();
-        long owners = Request.AwaitSpread.digest(
+        long owners = Request.AwaitEpoch.digest(
                 List.of(nodes.get(1).address(), nodes.get(2).address()));
         CompletableFuture<FakeCluster.Got> newOwnerAsked = new CompletableFuture<>();
         cluster.move(2, 1);
         cluster.script = got -> {
-            if (((Request.AwaitSpread) got.request()).owners() != owners) got.refuse(Refusal.NOT_OWNER);
+            if (((Request.AwaitEpoch) got.request()).owners() != owners) got.refuse(Refusal.NOT_OWNER);
             else if (epochOf(got) == 10 && got.node() == 2) newOwnerAsked.complete(got);
             else if (epochOf(got) == 10) answer(got);
         };
@@ -104,7 +104,7 @@ class EpochSpreadTest {
     }
 
     private static long epochOf(FakeCluster.Got got) {
-        return ((Request.AwaitSpread) got.request()).await().epoch();
+        return ((Request.AwaitEpoch) got.request()).epoch();
     }
 
     private static void answer(FakeCluster.Got got) {

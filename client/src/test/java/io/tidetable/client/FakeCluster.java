@@ -3,6 +3,7 @@ package io.tidetable.client;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -82,7 +83,11 @@ public final class FakeCluster implements AutoCloseable {
         }
 
         Request.Read read() {
-            return request instanceof Request.ReadCopy copy ? copy.read() : (Request.Read) request;
+            return (Request.Read) request;
+        }
+
+        boolean reads(ReadOptions.Copy copy) {
+            return request instanceof Request.Read read && read.options().copy() == copy;
         }
 
         Request.Update update() {
@@ -191,8 +196,8 @@ public final class FakeCluster implements AutoCloseable {
     /** A node that is cut off has stayed at the first epoch and the first job. */
     private Reply lastMap(long id) {
         Reply.ClusterMap now = map(id);
-        return new Reply.LastMap(
-                new Reply.ClusterMap(id, ID, 1, 1, intervalMillis, now.nodes(), now.owners(), catalog(1, ROW_FIELDS)));
+        return new Reply.ClusterMap(
+                id, ID, 1, 1, intervalMillis, now.nodes(), now.owners(), catalog(1, ROW_FIELDS), true);
     }
 
     private synchronized Reply.ClusterMap map(long id) {

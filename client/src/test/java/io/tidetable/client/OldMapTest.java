@@ -54,7 +54,7 @@ class OldMapTest {
         List<Catalog.Field> wider = new ArrayList<>(FakeCluster.ROW_FIELDS);
         wider.set(3, FakeCluster.field("name", FieldType.STRING, 64));
         cluster.catalog = FakeCluster.catalog(2, wider);
-        cluster.script = got -> got.reply(id -> new Reply.Saved(id, 11, 1));
+        cluster.script = got -> got.reply(id -> new Reply.Saved(id, 11, 1, 0));
 
         assertThat(client.session()
                         .update(Update.of(ROW).set("name", "more than eight bytes"))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.*;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.wire.Refusal;
+import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.IOException;
@@ -56,10 +57,13 @@ class ProducerTest {
     void aTimeoutSaysThatTheStreamRanAheadThoughAFailoverCameLast() throws Exception {
         Producer producer = cluster.connect().producer(options.withTimeout(Duration.ofSeconds(3)));
         var epoch = send(producer);
-        cluster.next().reply(id -> new Reply.Refused(id, Refusal.BUSY, Request.Produce.RUNS_AHEAD));
+        cluster.next().reply(id -> new Reply.Refused(id, Refusal.BUSY, "wait", RefusalDetail.RUNS_AHEAD));
         cluster.next().hangUp();
 
-        assertThatThrownBy(() -> await(epoch)).hasMessageContaining(Request.Produce.RUNS_AHEAD);
+        assertThatThrownBy(() -> await(epoch))
+                .hasMessageContaining("runs ahead of event time")
+                .isInstanceOfSatisfying(
+                        TidetableException.class, e -> assertThat(e.detail()).isEqualTo(RefusalDetail.RUNS_AHEAD));
     }
 
     @Test

@@ -4,6 +4,7 @@ import static io.tidetable.client.Futures.await;
 import static org.assertj.core.api.Assertions.*;
 
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -56,7 +57,7 @@ class ReadTest {
     void aHotRowIsReadFromACopyWithTheSessionsEpochAndThenFromItsOwnerIfThatIsRefused() {
         List<Long> epochsOfCopies = new CopyOnWriteArrayList<>();
         cluster.script = got -> {
-            if (got.request() instanceof Request.ReadCopy) {
+            if (got.reads(ReadOptions.Copy.BORROWED)) {
                 epochsOfCopies.add(got.read().epoch());
                 got.refuse(Refusal.NOT_OWNER);
             } else got.row(10, count(got.node()));
@@ -73,7 +74,7 @@ class ReadTest {
     void aHotRowIsReadFromItsOwnerIfItsBorrowerIsSilentAndTheMapStays() {
         List<Request> unanswered = new CopyOnWriteArrayList<>();
         cluster.script = got -> {
-            if (got.request() instanceof Request.ReadCopy) unanswered.add(got.request());
+            if (got.reads(ReadOptions.Copy.BORROWED)) unanswered.add(got.request());
             else got.row(10, count(got.node()));
         };
         Session brief = session.withTimeout(Duration.ofSeconds(4));
@@ -128,7 +129,7 @@ class ReadTest {
         save(Update.of(A).delete(), 12, 1);
         cluster.script = got -> {
             if (got.request() instanceof Request.Read) got.row(10, count(-5));
-            else got.reply(id -> new Reply.Saved(id, 12, id + 1));
+            else got.reply(id -> new Reply.Saved(id, 12, id + 1, 0));
         };
         assertThat(session.withOverlay().get(A).row()).isNull();
         session.update(Update.of(A).add("count", Long.MAX_VALUE - 1));
@@ -301,7 +302,7 @@ class ReadTest {
 
     private void save(Update update, long stamp, long position) throws InterruptedException {
         var saved = session.updateAsync(update);
-        cluster.next().reply(id -> new Reply.Saved(id, stamp, position));
+        cluster.next().reply(id -> new Reply.Saved(id, stamp, position, 0));
         await(saved);
     }
 

@@ -3,8 +3,8 @@ package io.tidetable.client;
 import static io.tidetable.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
-import io.tidetable.wire.Request;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -41,7 +41,8 @@ class StandbyReadTest {
 
         assertThat(owner.node()).isZero();
         assertThat(standby.node()).isEqualTo(2);
-        assertThat(((Request.ReadStandby) standby.request()).read().epoch()).isEqualTo(9);
+        assertThat(standby.read().epoch()).isEqualTo(9);
+        assertThat(standby.reads(ReadOptions.Copy.STANDBY)).isTrue();
         standby.row(10, new byte[0]);
         assertThat(await(read).epoch()).isEqualTo(10);
     }
@@ -62,7 +63,7 @@ class StandbyReadTest {
     void aHotRowsOwnStandbyAnswersForItsBorrower() {
         cluster.keepStandbys(2, 0);
         cluster.script = got -> {
-            if (got.request() instanceof Request.ReadStandby && got.node() == 2) got.row(11, new byte[0]);
+            if (got.reads(ReadOptions.Copy.STANDBY) && got.node() == 2) got.row(11, new byte[0]);
         };
 
         var reads = Stream.generate(() -> session.getAsync(ROW)).limit(50).toList();

@@ -33,7 +33,7 @@ class UpdateTest {
         cluster.move(2, 1);
         cluster.paused.add(0);
         var second = cluster.next();
-        second.reply(id -> new Reply.Saved(id, 51, 7));
+        second.reply(id -> new Reply.Saved(id, 51, 7, 0));
 
         assertThat(await(saved)).isEqualTo(new Saved(51, 7));
         assertThat(second.node()).isEqualTo(2);
@@ -57,7 +57,7 @@ class UpdateTest {
         // Retries are free in an outage's first second.
         Thread.sleep(1100);
 
-        cluster.script = got -> got.reply(id -> new Reply.Saved(id, 11, 7));
+        cluster.script = got -> got.reply(id -> new Reply.Saved(id, 11, 7, 0));
         cluster.move(2, 1);
 
         assertThat(CompletableFuture.allOf(saved.toArray(CompletableFuture<?>[]::new)))
@@ -164,7 +164,7 @@ class UpdateTest {
     void aFieldDeployedSinceTheLastMapIsFound() throws Exception {
         Session session = cluster.connect().session();
         cluster.catalog = FakeCluster.catalog(2, List.of(FakeCluster.field("fresh", FieldType.INTEGER, 0)));
-        cluster.script = got -> got.reply(id -> new Reply.Saved(id, 11, 1));
+        cluster.script = got -> got.reply(id -> new Reply.Saved(id, 11, 1, 0));
         assertThat(session.update(Update.of("t", "k").set("fresh", 1)).stamp()).isEqualTo(11);
     }
 

@@ -127,16 +127,19 @@ class CurrentAnswersTest {
 
     /** The port's node has lost its lease, and its last map names itself as the owner. */
     private void cutOffFrom(FakeNode other) {
-        gateway.node.interceptor =
-                request -> request instanceof Request.GetMap ? new Reply.LastMap(map(request, other, 0)) : null;
+        gateway.node.interceptor = request -> request instanceof Request.GetMap ? map(request, other, 0, true) : null;
         gateway.node.stale = true;
         gateway.node.cutOff = true;
     }
 
     private Reply.ClusterMap map(Request request, FakeNode other, int owner) {
+        return map(request, other, owner, false);
+    }
+
+    private Reply.ClusterMap map(Request request, FakeNode other, int owner, boolean cutOff) {
         var nodes =
                 List.of(new Reply.Endpoint("n0", gateway.node.address()), new Reply.Endpoint("n1", other.address()));
         return new Reply.ClusterMap(
-                request.id(), FakeNode.CLUSTER, 1 + owner, 1, 500, nodes, List.of(owner), FakeNode.CATALOG);
+                request.id(), FakeNode.CLUSTER, 1 + owner, 1, 500, nodes, List.of(owner), FakeNode.CATALOG, cutOff);
     }
 }

@@ -6,6 +6,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -132,20 +133,15 @@ public final class FakeNode implements AutoCloseable {
             in.readInt();
             String account = "";
             while (true) {
-                Request sent = Request.CODEC.decode(in.readNBytes(in.readInt()));
-                // No update is ever pending here, and there is no other owner, so the plain requests will do.
-                Request request = switch (sent) {
-                    case Request.ReadOwn own -> own.read();
-                    case Request.ReadOwnOrStale own -> own.read();
-                    case Request.AwaitSpread spread -> spread.await();
-                    default -> sent;
-                };
+                Request request = Request.CODEC.decode(in.readNBytes(in.readInt()));
                 if (request instanceof Request.Hello hello) account = hello.account();
                 received.add(new Received(account, request));
                 var _ = threads.submit(() -> {
                     byte[] reply = Reply.CODEC.encode(
-                            (cutOff || cutOffAsOwner) && sent instanceof Request.ReadOwn
-                                    ? new Reply.Refused(sent.id(), Refusal.UNAVAILABLE, "this node is cut off")
+                            (cutOff || cutOffAsOwner)
+                                            && request instanceof Request.Read read
+                                            && read.options().updates() == ReadOptions.Updates.OWN
+                                    ? new Reply.Refused(request.id(), Refusal.UNAVAILABLE, "this node is cut off")
                                     : Objects.requireNonNullElseGet(interceptor.apply(request), () -> answer(request)));
                     synchronized (out) {
                         out.write(ByteBuffer.allocate(4 + reply.length)
@@ -166,8 +162,6 @@ public final class FakeNode implements AutoCloseable {
                 new Reply.ClusterMap(
                         id, CLUSTER, 1, epoch, 500, List.of(new Reply.Endpoint("n0", address())), List.of(0), catalog);
             case Request.GetStandbys _ -> new Reply.Standbys(id, 1, List.of(), List.of());
-            case Request.ReadCopy copy -> answer(copy.read());
-
             case Request.Read read -> {
                 ByteArrayOutputStream packed = new ByteArrayOutputStream();
                 byte[][] row = rows.get(new RowKey("viewers", read.key()));
@@ -193,7 +187,7 @@ public final class FakeNode implements AutoCloseable {
             return Map.entry(request.body(), ++epoch);
         });
         return Arrays.equals(first.getKey(), request.body())
-                ? new Reply.SavedFor(request.id(), first.getValue(), first.getValue(), 1400)
+                ? new Reply.Saved(request.id(), first.getValue(), first.getValue(), 1400)
                 : new Reply.Refused(request.id(), Refusal.ID_REUSED, "that id was used with another body");
     }
 

@@ -203,7 +203,7 @@ final class Incarnation implements AutoCloseable {
     }
 
     /** As {@link HomeNode.Reads}, on any thread. */
-    Reply.@Nullable Row readAtOnce(Request.RowRead read) {
+    Reply.@Nullable Row readAtOnce(Request.Read read) {
         long stamp = rowsInUse.tryReadLock();
         if (stamp == 0) return null;
         try {

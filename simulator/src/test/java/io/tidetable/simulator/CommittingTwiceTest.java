@@ -75,12 +75,9 @@ class CommittingTwiceTest extends Script {
         List<Long> lifetimes = new ArrayList<>();
         Objects.requireNonNull(owner(partition(ACCOUNT)).incarnation()).node().handle(delete(1), new Caller() {
             @Override
-            public void saved(long id, long stamp, long position, long remembered) {
-                lifetimes.add(remembered * state.intervalNanos());
+            public void reply(Reply reply) {
+                lifetimes.add(((Reply.Saved) reply).epochs() * state.intervalNanos());
             }
-
-            @Override
-            public void reply(Reply reply) {}
 
             @Override
             public String account() {

@@ -11,6 +11,7 @@ import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -38,7 +39,7 @@ class CurrentJobTest extends Script {
         assertThat(answer(leader(), new Request.Deploy(0, NEW_JOB))).isInstanceOf(Reply.Done.class);
 
         assertRefused(answer(cutOff, new Request.GetJob(0)), Refusal.UNAVAILABLE);
-        assertThat(answer(cutOff, new Request.GetMap(0))).isInstanceOf(Reply.LastMap.class);
+        assertThat(answer(cutOff, new Request.GetMap(0))).matches(reply -> ((Reply.ClusterMap) reply).cutOff());
         assertRefused(answer(cutOff, new Request.Read(0, 0, 99, ACCOUNT.bytes(), 0, false, 0)), Refusal.UNAVAILABLE);
     }
 
@@ -85,19 +86,21 @@ class CurrentJobTest extends Script {
     }
 
     @Test
-    void theNumberOfATableThatARestoreReplacedIsRefused() {
+    void aTableThatARestoreReplacedTakesNoUpdateAndItsReadersAreTold() {
         Catalog own = state.job().catalog();
         var backup = new Catalog(1, List.of(own.tables().getFirst()), List.of());
         assertThat(answer(leader(), new Request.RestoreJob(0, LedgerJob.version(1), backup)))
                 .isInstanceOf(Reply.Done.class);
         Server owner = owner(partition(ACCOUNT));
 
+        byte[] delete = RowUpdate.CODEC.encode(new RowUpdate(ACCOUNT.table(), ACCOUNT.bytes(), true, List.of()));
         assertRefused(
-                answer(owner, new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0)),
-                Refusal.NOT_OWNER);
-        assertRefused(
-                answer(owner, new Request.ScanFrom(0, 1, ACCOUNT.table(), partition(ACCOUNT), 0)), Refusal.NOT_OWNER);
-        assertRefused(answer(owner, new Request.Scan(0, 1, ACCOUNT.table(), partition(ACCOUNT), 0)), Refusal.NOT_OWNER);
+                answer(owner, new Request.Update(0, 0, 1, 1, Request.Update.CALLER_KEY, delete)), Refusal.NOT_OWNER);
+        var read = (Reply.Row)
+                answer(owner, new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), state.committed(), false, 1000));
+        assertThat(read.catalogVersion())
+                .as("by which a reader notices the restore")
+                .isGreaterThan(own.version());
     }
 
     @Test
@@ -105,12 +108,18 @@ class CurrentJobTest extends Script {
         List<String> owners = world.servers.stream().map(server -> server.name).toList();
         var wait = new Request.AwaitEpoch(0, state.committed(), 1000);
 
-        assertThat(answer(leader(), new Request.AwaitSpread(wait, Request.AwaitSpread.digest(owners))))
+        assertThat(answer(
+                        leader(),
+                        new Request.AwaitEpoch(0, wait.epoch(), wait.waitMillis(), Request.AwaitEpoch.digest(owners))))
                 .isInstanceOf(Reply.AtEpoch.class);
         assertRefused(
                 answer(
                         leader(),
-                        new Request.AwaitSpread(wait, Request.AwaitSpread.digest(owners.subList(1, owners.size())))),
+                        new Request.AwaitEpoch(
+                                0,
+                                wait.epoch(),
+                                wait.waitMillis(),
+                                Request.AwaitEpoch.digest(owners.subList(1, owners.size())))),
                 Refusal.NOT_OWNER);
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ class DeposedControllerTest extends SmallEpochs {
         long stamp = ((Reply.Saved) update.getFirst()).stamp();
 
         for (Server other : others) if (!other.equals(leader())) world.network.mend(other, deposed);
-        var read = new Request.ReadOwn(new Request.Read(0, 0, key.table(), key.bytes(), 0, false, 100), "");
+        var read = new Request.Read(0, 0, key.table(), key.bytes(), 0, false, 100).showing(ReadOptions.Updates.OWN, "");
         List<Reply> replies = new ArrayList<>();
         for (int i = 0; i < 50; i++) {
             world.timeline.runFor(10 * MILLI);
@@ -70,7 +71,7 @@ class DeposedControllerTest extends SmallEpochs {
         within(5, () -> !update.isEmpty());
         assertThat(update.getFirst()).isInstanceOf(Reply.Saved.class);
 
-        var read = new Request.ReadOwn(new Request.Read(0, 0, key.table(), key.bytes(), 0, false, 100), "");
+        var read = new Request.Read(0, 0, key.table(), key.bytes(), 0, false, 100).showing(ReadOptions.Updates.OWN, "");
         assertThat(answer(deaf.getFirst(), read)).isInstanceOf(Reply.Refused.class);
     }
 

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.tidetable.core.port.Lookups;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.ArrayList;
@@ -78,7 +79,7 @@ class FormerOwnerTest extends AccountScript {
         within(5, () -> !owner(partition(row)).equals(former) && state.layout().settled());
 
         var read = new Request.Read(0, state.cluster(), row.table(), row.bytes(), before, false, 0);
-        assertThat(askAs(former, SERVICE, new Request.ReadOwn(read, SERVICE)))
+        assertThat(askAs(former, SERVICE, read.showing(ReadOptions.Updates.OWN, SERVICE)))
                 .singleElement()
                 .isInstanceOf(Reply.Refused.class);
     }
@@ -91,8 +92,8 @@ class FormerOwnerTest extends AccountScript {
         world.timeline.runFor(2 * SECOND);
 
         var read = new Request.Read(0, state.cluster(), ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0);
-        List<Reply> others = askAs(former, "other", new Request.ReadOwnOrStale(read, "other"));
-        List<Reply> own = askAs(former, SERVICE, new Request.ReadOwnOrStale(read, SERVICE));
+        List<Reply> others = askAs(former, "other", read.showing(ReadOptions.Updates.OWN_OR_STALE, "other"));
+        List<Reply> own = askAs(former, SERVICE, read.showing(ReadOptions.Updates.OWN_OR_STALE, SERVICE));
         within(5, () -> !others.isEmpty() && !own.isEmpty());
 
         assertThat(saved).singleElement().isInstanceOf(Reply.Saved.class);
@@ -125,7 +126,7 @@ class FormerOwnerTest extends AccountScript {
         }
 
         var read = new Request.Read(0, state.cluster(), ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0);
-        var own = new Request.ReadOwn(read, SERVICE);
+        var own = read.showing(ReadOptions.Updates.OWN, SERVICE);
         Lookups batch = new Lookups();
         byte[] frame = Request.CODEC.encode(own);
         batch.requests.add(Unpooled.wrappedBuffer(frame), 0, frame.length);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.state.Placement;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.ArrayList;
@@ -39,7 +40,8 @@ class FormerStandbyTest extends AccountScript {
         }
 
         var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0);
-        List<Reply> replies = askAs(former, SERVICE, new Request.ReadStandby(read, true, SERVICE));
+        List<Reply> replies =
+                askAs(former, SERVICE, read.from(ReadOptions.Copy.STANDBY).showing(ReadOptions.Updates.OWN, SERVICE));
         within(5, () -> !replies.isEmpty());
         assertThat(replies).noneMatch(reply -> reply instanceof Reply.Row row && !row.found());
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.core.message.ToKeeper;
 import io.tidetable.core.port.Lane;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.List;
@@ -35,7 +36,8 @@ class LateAppendTest extends AccountScript {
         long stamp = ((Reply.Saved) saved.getFirst()).stamp();
 
         var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 1500);
-        List<Reply> replies = askAs(standby, SERVICE, new Request.ReadStandby(read, true, SERVICE));
+        List<Reply> replies =
+                askAs(standby, SERVICE, read.from(ReadOptions.Copy.STANDBY).showing(ReadOptions.Updates.OWN, SERVICE));
         within(5, () -> !replies.isEmpty());
         assertThat(replies.getFirst()).isInstanceOfSatisfying(Reply.Row.class, row -> {
             assertThat(row.epoch()).isGreaterThanOrEqualTo(stamp);

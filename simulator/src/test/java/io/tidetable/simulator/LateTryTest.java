@@ -14,18 +14,16 @@ class LateTryTest extends AccountScript {
     @Test
     void aTryIsLoggedOnlyBeforeItsLimit() {
         serve();
-        long clock = ((Reply.Clock) answerAs("", new Request.UpdateBefore(UPDATE, Long.MIN_VALUE))).nanos();
+        long clock = ((Reply.Clock) answerAs("", UPDATE.before(Long.MIN_VALUE))).nanos();
         world.timeline.runFor(2 * SECOND);
 
-        Reply late = answerAs("", new Request.UpdateBefore(UPDATE, clock + SECOND));
+        Reply late = answerAs("", UPDATE.before(clock + SECOND));
         world.timeline.runFor(2 * SECOND);
         assertThat(late).isInstanceOf(Reply.Clock.class);
         assertThat(((Reply.Row) read(ACCOUNT, state.committed())).found()).isFalse();
 
-        Reply saved = answerAs("", new Request.UpdateBefore(UPDATE, clock + 10 * SECOND));
+        Reply saved = answerAs("", UPDATE.before(clock + 10 * SECOND));
         assertThat(saved).isInstanceOf(Reply.Saved.class);
-        assertThat(answerAs("", new Request.UpdateBefore(UPDATE, clock)))
-                .as("a retry")
-                .isEqualTo(saved);
+        assertThat(answerAs("", UPDATE.before(clock))).as("a retry").isEqualTo(saved);
     }
 }

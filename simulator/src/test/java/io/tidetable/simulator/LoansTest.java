@@ -8,6 +8,7 @@ import io.tidetable.core.message.ToLoans;
 import io.tidetable.core.port.Lane;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -90,6 +91,7 @@ class LoansTest extends Script {
     }
 
     private static Request copyAt(long leastEpoch) {
-        return new Request.ReadCopy(new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), leastEpoch, false, 1000));
+        return new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), leastEpoch, false, 1000)
+                .from(ReadOptions.Copy.BORROWED);
     }
 }

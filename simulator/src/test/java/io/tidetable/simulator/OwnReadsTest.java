@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.ArrayList;
@@ -70,6 +71,7 @@ class OwnReadsTest extends AccountScript {
     }
 
     private static Request readOwn(Ledger.Key key, String account) {
-        return new Request.ReadOwn(new Request.Read(0, 0, key.table(), key.bytes(), 0, false, 1500), account);
+        return new Request.Read(0, 0, key.table(), key.bytes(), 0, false, 1500)
+                .showing(ReadOptions.Updates.OWN, account);
     }
 }

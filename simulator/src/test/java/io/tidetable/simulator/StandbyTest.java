@@ -8,6 +8,7 @@ import io.tidetable.core.message.ToController;
 import io.tidetable.core.state.Placement;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -45,8 +46,9 @@ class StandbyTest {
         }
 
         static Request ofStandby(long epoch, boolean own) {
-            return new Request.ReadStandby(
-                    new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), epoch, false, 20_000), own, "");
+            var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), epoch, false, 20_000)
+                    .from(ReadOptions.Copy.STANDBY);
+            return own ? read.showing(ReadOptions.Updates.OWN, "") : read;
         }
 
         byte[] ownersRow() {

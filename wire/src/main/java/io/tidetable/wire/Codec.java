@@ -32,7 +32,7 @@ public final class Codec<T> {
     }
 
     /** What tells a record from the others of its sealed interface. */
-    static short tag(Class<?> record) {
+    public static short tag(Class<?> record) {
         Tag tag = record.getAnnotation(Tag.class);
         if (tag == null) throw new IllegalArgumentException(record + " needs a @Tag");
         return (short) tag.value();

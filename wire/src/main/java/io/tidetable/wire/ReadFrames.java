@@ -5,12 +5,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
- * Some {@link Request.Read} and {@link Request.ReadOwn} requests, kept as the bytes that arrived and read in place. A node
+ * Some {@link Request.Read} requests to an owner, kept as the bytes that arrived and read in place. A node
  * answers so many that making objects of them would cost more than finding their rows. The form is the {@link Codec}'s,
  * and {@code FramesTest} holds the two together. For one thread.
  *
  * <pre>
- * | tag: 2 | id: 8 | cluster: 8 | table: 4 | length, key | epoch: 8 | exact: 1 | wait: 4 | if own: length, account |
+ * | tag: 2 | id: 8 | cluster: 8 | table: 4 | length, key | epoch: 8 | exact: 1 | wait: 4 | copy: 1 | updates: 1 | length, account |
  * </pre>
  */
 public final class ReadFrames {
@@ -18,12 +18,13 @@ public final class ReadFrames {
     public static final int CAPACITY = Long.SIZE;
 
     private static final short READ = Codec.tag(Request.Read.class);
-    private static final short READ_OWN = Codec.tag(Request.ReadOwn.class);
     private static final int ID = Short.BYTES;
     private static final int CLUSTER = ID + Long.BYTES;
     private static final int TABLE = CLUSTER + Long.BYTES;
     private static final int KEY = TABLE + Integer.BYTES;
-    private static final int AFTER_KEY_BYTES = Long.BYTES + 1 + Integer.BYTES;
+    private static final int COPY_AFTER_KEY = Long.BYTES + 1 + Integer.BYTES;
+    private static final int UPDATES_AFTER_KEY = COPY_AFTER_KEY + 1;
+    private static final int AFTER_KEY_BYTES = UPDATES_AFTER_KEY + 1;
     private static final int MOST_FRAME_BYTES = Limits.KEY_BYTES + 256;
 
     private final byte[] bytes = new byte[CAPACITY * MOST_FRAME_BYTES];
@@ -35,21 +36,23 @@ public final class ReadFrames {
     private String lastAccount = "";
 
     /**
-     * Copies in a request, if it is a well-formed read of a key of a legal length. There must be room for one.
+     * Copies in a request, if it is a well-formed read of a key of a legal length, from the owner. There must be room for one.
      *
      * @return false for any other request, which is left to the codec
      */
     public boolean add(ByteBuf in, int at, int length) {
         if (length < KEY || length > MOST_FRAME_BYTES) return false;
-        short tag = in.getShort(at);
-        if (tag != READ && tag != READ_OWN) return false;
+        if (in.getShort(at) != READ) return false;
         int end = starts[size] + length;
         in.getBytes(at, bytes, starts[size], length);
         try {
             PackedReader rest = new PackedReader(bytes, starts[size] + KEY, end);
             keyStarts[size] = skipSized(rest);
             keyEnds[size] = rest.skip(AFTER_KEY_BYTES);
-            if (tag == READ_OWN) skipSized(rest);
+            skipSized(rest);
+            if (bytes[keyEnds[size] + COPY_AFTER_KEY] != ReadOptions.Copy.OWNER.ordinal()) return false;
+            if (!own(size) && bytes[keyEnds[size] + UPDATES_AFTER_KEY] != ReadOptions.Updates.ANY.ordinal())
+                return false;
             if (rest.hasMore() || keyLength(size) == 0 || keyLength(size) > Limits.KEY_BYTES) return false;
         } catch (MalformedException leftToTheCodec) {
             return false;
@@ -100,7 +103,7 @@ public final class ReadFrames {
     }
 
     public boolean own(int read) {
-        return (short) BigEndian.SHORTS.get(bytes, starts[read]) == READ_OWN;
+        return bytes[keyEnds[read] + UPDATES_AFTER_KEY] == ReadOptions.Updates.OWN.ordinal();
     }
 
     /** Of a read that is {@link #own}. Most name the same account as the one before, so its string is kept. */

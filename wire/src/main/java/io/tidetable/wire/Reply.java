@@ -18,7 +18,10 @@ public sealed interface Reply {
     @Tag(0x1ff6)
     record AtEpoch(long id, long epoch) implements Reply {}
 
-    /** @param owners for each partition an index into {@code nodes}, or -1 while it has no owner */
+    /**
+     * @param owners for each partition an index into {@code nodes}, or -1 while it has no owner
+     * @param cutOff whether the node is cut off. The cluster may then have gone on to other owners, epochs and schemas.
+     */
     @Tag(0xfd22)
     record ClusterMap(
             long id,
@@ -28,15 +31,19 @@ public sealed interface Reply {
             int intervalMillis,
             List<Endpoint> nodes,
             List<Integer> owners,
-            Catalog catalog)
-            implements Reply {}
-
-    /** The map of a node that is cut off. The cluster may have gone on to other owners, epochs and schemas since. */
-    @Tag(0x22c6)
-    record LastMap(ClusterMap map) implements Reply {
-        @Override
-        public long id() {
-            return map.id();
+            Catalog catalog,
+            @Since(Format.V6) boolean cutOff)
+            implements Reply {
+        public ClusterMap(
+                long id,
+                long cluster,
+                long generation,
+                long epoch,
+                int intervalMillis,
+                List<Endpoint> nodes,
+                List<Integer> owners,
+                Catalog catalog) {
+            this(id, cluster, generation, epoch, intervalMillis, nodes, owners, catalog, false);
         }
     }
 
@@ -50,17 +57,13 @@ public sealed interface Reply {
     @Tag(0x41ba)
     record Row(long id, long epoch, boolean stale, int catalogVersion, boolean found, byte[] row) implements Reply {}
 
-    /** On three disks. It takes effect in the first committed epoch at or after the stamp, in order of position. */
-    @Tag(0x7e67)
-    record Saved(long id, long stamp, long position) implements Reply {}
-
     /**
-     * As {@link Saved}, for a client that knows this record.
+     * On three disks. It takes effect in the first committed epoch at or after the stamp, in order of position.
      *
      * @param epochs for how long after the stamp a repeat of the update is recognised
      */
     @Tag(0xa8e2)
-    record SavedFor(long id, long stamp, long position, long epochs) implements Reply {}
+    record Saved(long id, long stamp, long position, long epochs) implements Reply {}
 
     /**
      * The answer to a conditional update, or to one whose sum did not fit, once its epoch has committed.
@@ -217,7 +220,15 @@ public sealed interface Reply {
 
     /** This request changed nothing, and never will. */
     @Tag(0xbab0)
-    record Refused(long id, Refusal reason, String message) implements Reply {}
+    record Refused(
+            long id,
+            Refusal reason,
+            String message,
+            @Since(Format.V6) RefusalDetail detail) implements Reply {
+        public Refused(long id, Refusal reason, String message) {
+            this(id, reason, message, RefusalDetail.NONE);
+        }
+    }
 
     /** This write may or may not take effect. */
     @Tag(0x442a)

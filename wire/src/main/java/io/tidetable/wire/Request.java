@@ -31,7 +31,7 @@ public sealed interface Request {
     @Tag(0x7aea)
     record PackedAs(long id, long kafkaFormat) implements Request {}
 
-    /** Answered by {@link Reply.ClusterMap}, or by {@link Reply.LastMap}. */
+    /** Answered by {@link Reply.ClusterMap}. */
     @Tag(0x4246)
     record GetMap(long id) implements Request {}
 
@@ -39,62 +39,67 @@ public sealed interface Request {
     @Tag(0x08bc)
     record GetStandbys(long id) implements Request {}
 
-    /** The kinds of read of one row. */
-    sealed interface RowRead extends Request {
-        Read read();
-
-        @Override
-        default long id() {
-            return read().id();
-        }
-    }
-
     /**
      * Answered by {@link Reply.Row}. The node waits up to {@code waitMillis} to reach {@code epoch}, and then reads its
      * newest epoch, or just that one if {@code exact}. A cluster id of another cluster is refused.
      */
     @Tag(0xcdb6)
-    record Read(long id, long cluster, int table, byte[] key, long epoch, boolean exact, int waitMillis)
-            implements RowRead {
-        @Override
-        public Read read() {
-            return this;
+    record Read(
+            long id,
+            long cluster,
+            int table,
+            byte[] key,
+            long epoch,
+            boolean exact,
+            int waitMillis,
+            @Since(Format.V6) ReadOptions options)
+            implements Request {
+        public Read(long id, long cluster, int table, byte[] key, long epoch, boolean exact, int waitMillis) {
+            this(id, cluster, table, key, epoch, exact, waitMillis, ReadOptions.PLAIN);
+        }
+
+        public Read from(ReadOptions.Copy copy) {
+            return with(new ReadOptions(copy, options.updates(), options.account()));
+        }
+
+        public Read showing(ReadOptions.Updates updates, String account) {
+            return with(new ReadOptions(options.copy(), updates, account));
+        }
+
+        private Read with(ReadOptions other) {
+            return new Read(id, cluster, table, key, epoch, exact, waitMillis, other);
         }
     }
-
-    /** A read of a hot row that any node answers, from a copy that it borrows from the owner once an epoch. */
-    @Tag(0x264b)
-    record ReadCopy(Read read) implements RowRead {}
-
-    /**
-     * A read at an epoch that holds every update of the row that the account has had acknowledged, through any node. A node
-     * that is cut off refuses it.
-     */
-    @Tag(0x05f0)
-    record ReadOwn(Read read, String account) implements RowRead {}
-
-    /** A {@link ReadOwn} that an owner which is cut off answers too, marked stale. It waits for the updates that it knows of. */
-    @Tag(0xff66)
-    record ReadOwnOrStale(Read read, String account) implements RowRead {}
-
-    /**
-     * A read that the partition's standby answers, as its owner does too.
-     *
-     * @param own whether it is a {@link ReadOwn} for that account
-     */
-    @Tag(0x4417)
-    record ReadStandby(Read read, boolean own, String account) implements RowRead {}
 
     /**
      * Answered by {@link Reply.Saved}, or by {@link Reply.Judged} if it has conditions or a sum did not fit.
      *
      * @param born the cluster's epoch when this request id was first sent, or {@link #CALLER_KEY}, or {@link #datedKey}
      * @param body an encoded {@link RowUpdate}
+     * @param timed whether the node logs it only before {@code beforeNanos} of its own clock. So a try that its sender has given
+     *     up cannot turn up later, and overwrite the sender's next update. One that comes too late is answered by {@link Reply.Clock}.
      */
     @Tag(0x24e9)
-    record Update(long id, long cluster, long requestHigh, long requestLow, long born, byte[] body) implements Request {
+    record Update(
+            long id,
+            long cluster,
+            long requestHigh,
+            long requestLow,
+            long born,
+            byte[] body,
+            @Since(Format.V6) boolean timed,
+            @Since(Format.V6) long beforeNanos)
+            implements Request {
         /** The request id is a hash of the table, the row's key and a key that the caller chose. */
         public static final long CALLER_KEY = -1;
+
+        public Update(long id, long cluster, long requestHigh, long requestLow, long born, byte[] body) {
+            this(id, cluster, requestHigh, requestLow, born, body, false, 0);
+        }
+
+        public Update before(long nanos) {
+            return new Update(id, cluster, requestHigh, requestLow, born, body, true, nanos);
+        }
 
         /** The {@code born} of a request id that stands for a key which was made up in that epoch, and names it. */
         public static long datedKey(long epoch) {
@@ -104,18 +109,6 @@ public sealed interface Request {
         /** The epoch in which the request id was made, unless it is a caller's key. */
         public long birth() {
             return born < CALLER_KEY ? CALLER_KEY - 1 - born : born;
-        }
-    }
-
-    /**
-     * An {@link Update} that the node logs only before that moment of its own clock. So a try that its sender has given up
-     * cannot turn up later, and overwrite the sender's next update. One that comes too late is answered by {@link Reply.Clock}.
-     */
-    @Tag(0x3dc8)
-    record UpdateBefore(Update update, long nanos) implements Request {
-        @Override
-        public long id() {
-            return update.id();
         }
     }
 
@@ -153,9 +146,6 @@ public sealed interface Request {
 
         /** The batch takes only what live input leaves of an epoch, and its wait makes no read stale. */
         public static final int BULK = -1;
-
-        /** Ends the message of a {@link Refusal#BUSY} that lasts until the source's other streams have caught up. */
-        public static final String RUNS_AHEAD = "runs ahead of event time, and must wait for the slower streams";
 
         /** In the message of a {@link Reply.Conflict} whose difference may lie in the connection's earlier batches. */
         public static final String WITH_EARLIER = "and those sent just before them ";
@@ -217,26 +207,30 @@ public sealed interface Request {
     /**
      * Answered by {@link Reply.AtEpoch} with this node's newest epoch, once that is at least the given one, and no former
      * owner that it knows of can still give an earlier one as current.
+     *
+     * @param owners the {@link #digest} of the owners that the asker knows, or {@link #ANY_OWNERS}. A node that knows of other owners refuses.
      */
     @Tag(0xb4f3)
-    record AwaitEpoch(long id, long epoch, int waitMillis) implements Request {}
+    record AwaitEpoch(
+            long id,
+            long epoch,
+            int waitMillis,
+            @Since(Format.V6) long owners) implements Request {
+        public static final long ANY_OWNERS = 0;
 
-    /**
-     * An {@link AwaitEpoch} that is put to every owner. It is refused if the node knows of other owners than the asker does.
-     *
-     * @param owners the {@link #digest} of their addresses
-     */
-    @Tag(0x2649)
-    record AwaitSpread(AwaitEpoch await, long owners) implements Request {
+        public AwaitEpoch(long id, long epoch, int waitMillis) {
+            this(id, epoch, waitMillis, ANY_OWNERS);
+        }
+
         public static long digest(Collection<String> addresses) {
             CRC32C sum = new CRC32C();
             sum.update(String.join(",", new TreeSet<>(addresses)).getBytes(StandardCharsets.UTF_8));
-            return sum.getValue();
+            return digestOfCrc(sum.getValue());
         }
 
-        @Override
-        public long id() {
-            return await.id();
+        /** Never {@link #ANY_OWNERS}. */
+        public static long digestOfCrc(long crc32c) {
+            return crc32c + 1;
         }
     }
 
@@ -279,16 +273,21 @@ public sealed interface Request {
         public static final long OLDEST = -1;
     }
 
-    /** Page 0, 1, 2 ... of a partition at the scan's epoch, asked of its owner one after another. Answered by {@link Reply.Page}. */
+    /**
+     * Page 0, 1, 2 ... of a partition at the scan's epoch, asked of its owner one after another. Answered by {@link Reply.Page}.
+     *
+     * @param deadlines whether each row starts with its {@link Deadlines#FIELD}
+     */
     @Tag(0x3a9d)
-    record Scan(long id, long scan, int table, int partition, int page) implements Request {}
-
-    /** A {@link Scan} whose rows each start with their {@link Deadlines#FIELD}. */
-    @Tag(0xf6fe)
-    record ScanDeadlines(Scan scan) implements Request {
-        @Override
-        public long id() {
-            return scan.id();
+    record Scan(
+            long id,
+            long scan,
+            int table,
+            int partition,
+            int page,
+            @Since(Format.V6) boolean deadlines) implements Request {
+        public Scan(long id, long scan, int table, int partition, int page) {
+            this(id, scan, table, partition, page, false);
         }
     }
 
@@ -311,10 +310,6 @@ public sealed interface Request {
     /** Starts a stream where a backup has it. It needs the admin right, and is answered as an empty {@link Produce} is. */
     @Tag(0x9b8e)
     record RestoreStream(long id, long cluster, Reply.StreamChecksums stream) implements Request {}
-
-    /** What earlier clients send instead of {@link ScanStreams}. Its answer holds every stream, so it may not fit a frame. */
-    @Tag(0xe255)
-    record ListStreams(long id, long scan) implements Request {}
 
     /** Answered by {@link Reply.UsageReport}, for the node that is asked. */
     @Tag(0x880b)

@@ -20,10 +20,10 @@ class FramesTest {
     @Test
     void aFullBatchShowsTheFieldsThatTheCodecWrote() {
         for (int batch = 0; batch < 20; batch++) {
-            List<Request.RowRead> sent = new ArrayList<>();
+            List<Request.Read> sent = new ArrayList<>();
             frames.clear();
             while (sent.size() < ReadFrames.CAPACITY) {
-                Request.RowRead read = anyRead(batch == 0 ? Limits.KEY_BYTES : random.nextInt(1, 200));
+                Request.Read read = anyRead(batch == 0 ? Limits.KEY_BYTES : random.nextInt(1, 200));
                 sent.add(read);
                 assertThat(add(Request.CODEC.encode(read))).isTrue();
             }
@@ -54,8 +54,8 @@ class FramesTest {
         for (Request other : List.of(
                 read(0),
                 read(Limits.KEY_BYTES + 1),
-                new Request.ReadCopy(read(8)),
-                new Request.ReadStandby(read(8), false, ""),
+                read(8).from(ReadOptions.Copy.BORROWED),
+                read(8).from(ReadOptions.Copy.STANDBY),
                 new Request.GetMap(1)))
             assertThat(add(Request.CODEC.encode(other))).isFalse();
         assertThat(frames.size()).isZero();
@@ -89,19 +89,21 @@ class FramesTest {
     /** The wait is not read in place, since only reads that need none are answered from there. */
     private Request inPlace(int i) {
         byte[] key = Arrays.copyOfRange(frames.bytes(), frames.keyStart(i), frames.keyStart(i) + frames.keyLength(i));
-        int wait = ((Request.RowRead) frames.request(i)).read().waitMillis();
+        int wait = ((Request.Read) frames.request(i)).waitMillis();
         var read = new Request.Read(
                 frames.id(i), frames.cluster(i), frames.table(i), key, frames.epoch(i), frames.exact(i), wait);
-        return frames.own(i) ? new Request.ReadOwn(read, frames.account(i)) : read;
+        return frames.own(i) ? read.showing(ReadOptions.Updates.OWN, frames.account(i)) : read;
     }
 
     private static void assertSame(Request actual, Request expected) {
         assertThat(Request.CODEC.encode(actual)).isEqualTo(Request.CODEC.encode(expected));
     }
 
-    private Request.RowRead anyRead(int keyBytes) {
+    private Request.Read anyRead(int keyBytes) {
         Request.Read read = read(keyBytes);
-        return random.nextBoolean() ? read : new Request.ReadOwn(read, ACCOUNTS.get(random.nextInt(ACCOUNTS.size())));
+        return random.nextBoolean()
+                ? read
+                : read.showing(ReadOptions.Updates.OWN, ACCOUNTS.get(random.nextInt(ACCOUNTS.size())));
     }
 
     private Request.Read read(int keyBytes) {

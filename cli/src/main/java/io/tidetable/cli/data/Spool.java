@@ -11,7 +11,7 @@ import io.tidetable.wire.Limits;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Partitioning;
-import io.tidetable.wire.Request;
+import io.tidetable.wire.RefusalDetail;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -150,7 +150,7 @@ final class Spool implements AutoCloseable {
                 send(client, List.of(rest), "Sending", records, BATCH_BYTES);
                 return;
             } catch (TidetableException e) {
-                if (!String.valueOf(e.getMessage()).contains(Request.Produce.RUNS_AHEAD)) throw e;
+                if (e.detail() != RefusalDetail.RUNS_AHEAD) throw e;
             }
         }
     }

@@ -10,8 +10,8 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Refusal;
+import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
 import io.tidetable.wire.StreamState;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 /** Each record fills a batch. Each producer commits its first batch, and then times out if it has been given a cause. */
 class SpoolTest {
     private static final Schema SOURCE = new Schema("events", 0, List.of());
+    private static final String RUNS_AHEAD = "runs ahead";
     private static final int RECORDS = 20;
 
     private final List<Scripted> producers = new ArrayList<>();
@@ -31,21 +32,20 @@ class SpoolTest {
 
     @Test
     void aStreamThatWasPushedBackOnGoesOnFromItsLastCommit() throws IOException {
-        send(Request.Produce.RUNS_AHEAD, Request.Produce.RUNS_AHEAD);
+        send(RUNS_AHEAD, RUNS_AHEAD);
         assertThat(producers).extracting(each -> each.options.firstOffset()).containsExactly(0L, 1L, 2L);
         assertThat(committed).hasSize(RECORDS).isSorted().doesNotHaveDuplicates();
     }
 
     @Test
     void aClusterThatDiesMeanwhileEndsTheWait() {
-        assertThatThrownBy(() -> send(Request.Produce.RUNS_AHEAD, "no node answered"))
-                .hasMessage("no node answered");
+        assertThatThrownBy(() -> send(RUNS_AHEAD, "no node answered")).hasMessage("no node answered");
     }
 
     /** No producer holds event time for the stream until the next one starts. */
     @Test
     void theRestOfTheFileIsNotFedToAProducerThatHasFailed() throws IOException {
-        send(Request.Produce.RUNS_AHEAD);
+        send(RUNS_AHEAD);
         assertThat(producers.getFirst().nextOffset()).isLessThanOrEqualTo(3);
     }
 
@@ -77,7 +77,12 @@ class SpoolTest {
 
         Scripted(ProducerOptions options, @Nullable String cause) {
             this.options = options;
-            failure = cause == null ? null : new RefusedException(Refusal.UNAVAILABLE, cause);
+            failure = cause == null
+                    ? null
+                    : new RefusedException(
+                            Refusal.UNAVAILABLE,
+                            cause.equals(RUNS_AHEAD) ? RefusalDetail.RUNS_AHEAD : RefusalDetail.NONE,
+                            cause);
             next = options.firstOffset();
         }
 

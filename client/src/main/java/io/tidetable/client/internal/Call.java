@@ -157,8 +157,7 @@ abstract class Call<T> implements Exchange {
     @Override
     public final void onReply(Reply reply) {
         if (ended) return;
-        if (reply instanceof Reply.Refused refused)
-            onRefusal(new RefusedException(refused.reason(), refused.message()));
+        if (reply instanceof Reply.Refused refused) onRefusal(new RefusedException(refused));
         else if (reply instanceof Reply.Unknown unknown) onDoubt(true, unknown.message());
         else {
             if (rationed()) dispatcher.ration().served(address);

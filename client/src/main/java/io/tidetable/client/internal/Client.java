@@ -73,7 +73,7 @@ public final class Client implements Tidetable {
     private CompletableFuture<?> firstMap() {
         return dispatcher
                 .submit(MapCall.any(dispatcher))
-                .thenCompose(first -> first instanceof Reply.LastMap
+                .thenCompose(first -> first instanceof Reply.ClusterMap map && map.cutOff()
                         ? dispatcher
                                 .submit(MapCall.current(dispatcher, 0), CURRENT_MAP_WAIT, false)
                                 .exceptionally(none -> first)

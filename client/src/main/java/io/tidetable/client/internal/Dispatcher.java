@@ -101,9 +101,9 @@ final class Dispatcher {
     /** Takes that node's answer to a request for the map. */
     void onMap(String address, Reply answer, long askedNanos) {
         long now = System.nanoTime();
-        boolean current = answer instanceof Reply.ClusterMap;
+        Reply.ClusterMap map = (Reply.ClusterMap) answer;
+        boolean current = !map.cutOff();
         if (!current) links.suspect(address, now);
-        Reply.ClusterMap map = answer instanceof Reply.LastMap last ? last.map() : (Reply.ClusterMap) answer;
         boolean news = view.sawMap(map, current, askedNanos, now);
         wake(call -> call.awaitsMap() || (news && call.dueByNewMap(now)), now);
     }

@@ -98,7 +98,7 @@ final class EpochSpread {
 
     private static Map<String, CompletableFuture<Long>> forEach(
             List<String> owners, BiFunction<String, Long, CompletableFuture<Long>> question) {
-        long digest = Request.AwaitSpread.digest(owners);
+        long digest = Request.AwaitEpoch.digest(owners);
         return owners.stream()
                 .distinct()
                 .collect(Collectors.toMap(owner -> owner, owner -> question.apply(owner, digest)));
@@ -127,7 +127,7 @@ final class EpochSpread {
         var call = new NodeCall<>(
                 dispatcher,
                 Reply.AtEpoch.class,
-                id -> new Request.AwaitSpread(new Request.AwaitEpoch(id, epoch, (int) wait.toMillis()), digest));
+                id -> new Request.AwaitEpoch(id, epoch, (int) wait.toMillis(), digest));
         return dispatcher
                 .submit(call.onceTo(owner).taking(wait), wait.plusNanos(Call.GRACE_NANOS), false)
                 .handle((reply, failure) -> reply == null ? 0 : reply.epoch());

@@ -23,7 +23,8 @@ final class MapCall extends NodeCall<Reply> {
 
     /** A map with every deploy that has ended by now, and with the schemas of that committed epoch's rows. */
     static MapCall current(Dispatcher dispatcher, long epoch) {
-        return new MapCall(dispatcher, answer -> answer instanceof Reply.ClusterMap map && map.epoch() >= epoch);
+        return new MapCall(
+                dispatcher, answer -> answer instanceof Reply.ClusterMap map && !map.cutOff() && map.epoch() >= epoch);
     }
 
     @Override

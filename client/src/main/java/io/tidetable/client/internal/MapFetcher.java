@@ -49,8 +49,7 @@ final class MapFetcher {
 
         @Override
         public void onReply(Reply reply) {
-            if (reply instanceof Reply.ClusterMap || reply instanceof Reply.LastMap)
-                dispatcher.onMap(address, reply, sentNanos);
+            if (reply instanceof Reply.ClusterMap) dispatcher.onMap(address, reply, sentNanos);
             else dispatcher.links().suspect(address, System.nanoTime());
         }
 

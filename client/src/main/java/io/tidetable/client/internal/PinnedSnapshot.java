@@ -234,10 +234,11 @@ final class PinnedSnapshot implements Snapshot {
     }
 
     private Reply.Page page(String node, Schema table, int partition, int number) {
-        return Futures.await(ask(node, Reply.Page.class, id -> {
-            var page = new Request.Scan(id, scan, table.number(), partition, number);
-            return table.find(Deadlines.FIELD.name()) < 0 ? page : new Request.ScanDeadlines(page);
-        }));
+        boolean deadlines = table.find(Deadlines.FIELD.name()) >= 0;
+        return Futures.await(ask(
+                node,
+                Reply.Page.class,
+                id -> new Request.Scan(id, scan, table.number(), partition, number, deadlines)));
     }
 
     private List<CompletableFuture<Reply.Done>> pinAll(Duration lease) {

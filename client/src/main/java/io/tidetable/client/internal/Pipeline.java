@@ -10,6 +10,7 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.client.TidetableException;
 import io.tidetable.client.internal.PendingBatches.Slot;
 import io.tidetable.wire.Refusal;
+import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.Objects;
@@ -109,7 +110,7 @@ final class Pipeline implements WatermarkSender.Stream {
     void stop(RefusedException cause) {
         goBackTo(pending.oldestSent());
         watermarks.close();
-        var unknown = new OutcomeUnknownException(String.valueOf(cause.getMessage()), null);
+        var unknown = new OutcomeUnknownException(cause);
         Slot oldest = pending.oldest();
         if (failure == null) failure = oldest != null && oldest.openTries > 0 ? unknown : cause;
         for (Slot slot; (slot = pending.removeOldest()) != null; )
@@ -199,11 +200,11 @@ final class Pipeline implements WatermarkSender.Stream {
         if (failure != null) return;
         long now = System.nanoTime();
         if (!pending.isEmpty() && now - progressNanos > options.timeout().toNanos()) {
-            String before = ranAhead && !lastTrouble.contains(Request.Produce.RUNS_AHEAD)
-                    ? "; before that, it was told that the stream " + Request.Produce.RUNS_AHEAD
-                    : "";
+            String before =
+                    ranAhead ? "; the stream runs ahead of event time, and had to wait for the slower streams" : "";
             stop(new RefusedException(
                     Refusal.UNAVAILABLE,
+                    ranAhead ? RefusalDetail.RUNS_AHEAD : RefusalDetail.NONE,
                     "nothing was committed for " + options.timeout().toSeconds() + " s: " + lastTrouble + before));
             return;
         }
@@ -245,7 +246,7 @@ final class Pipeline implements WatermarkSender.Stream {
 
     private void onRefused(Slot slot, RefusedException refusal) {
         lastTrouble = String.valueOf(refusal.getMessage());
-        ranAhead |= lastTrouble.contains(Request.Produce.RUNS_AHEAD);
+        ranAhead |= refusal.detail() == RefusalDetail.RUNS_AHEAD;
         if (refusal instanceof ConflictException conflict && conflict.differs()) {
             replayed.sawOthers(conflict.nextOffset());
             completeAnswered();
@@ -357,8 +358,7 @@ final class Pipeline implements WatermarkSender.Stream {
             dequeue();
             if (reply instanceof Reply.Committed committed) onCommitted(slot, committed);
             else if (reply instanceof Reply.Uncompared uncompared) onUncompared(slot, uncompared);
-            else if (reply instanceof Reply.Refused refused)
-                refuse(new RefusedException(refused.reason(), refused.message()));
+            else if (reply instanceof Reply.Refused refused) refuse(new RefusedException(refused));
             else if (reply instanceof Reply.Conflict conflict) refuse(new ConflictException(conflict));
             else
                 onLost(

@@ -26,7 +26,7 @@ final class QuorumPoll {
                         .map(node -> dispatcher
                                 .submit(MapCall.any(dispatcher).onceTo(node), PATIENCE, false)
                                 .thenAccept(map -> {
-                                    if (map instanceof Reply.ClusterMap) found.complete(true);
+                                    if (map instanceof Reply.ClusterMap known && !known.cutOff()) found.complete(true);
                                 }))
                         .toArray(CompletableFuture<?>[]::new))
                 .whenComplete((done, failure) -> found.complete(false));

@@ -6,6 +6,7 @@ import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Schema;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -92,9 +93,9 @@ class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
     }
 
     @Override
-    public final Request.RowRead request(long id) {
+    public final Request.Read request(long id) {
         if (writer != null) return writer.request(read(id));
-        return ofCopy ? new Request.ReadCopy(read(id)) : read(id);
+        return ofCopy ? read(id).from(ReadOptions.Copy.BORROWED) : read(id);
     }
 
     private Request.Read read(long id) {
@@ -168,7 +169,7 @@ class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
         hedged = awaitsStandby = true;
         int askedTable = table;
         var ask = new SideRequest(
-                id -> new Request.ReadStandby(read(id), writer != null, writer == null ? "" : writer.account()),
+                id -> (writer == null ? read(id) : writer.request(read(id))).from(ReadOptions.Copy.STANDBY),
                 reply -> onStandby(reply, askedTable),
                 now + waitNanos);
         dispatcher.send(Objects.requireNonNull(dispatcher.standbys().of(partition)), Links.Lane.POINT, ask, now);

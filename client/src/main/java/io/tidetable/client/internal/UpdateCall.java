@@ -89,7 +89,7 @@ abstract class UpdateCall extends RowCall<Saved> {
     @Override
     public final Request request(long id, RemoteClock nodeClock) {
         if (!nodeClock.known()) return request(id);
-        return new Request.UpdateBefore(request(id), nodeClock.surelyAt(limitTry(TRY_NANOS)));
+        return request(id).before(nodeClock.surelyAt(limitTry(TRY_NANOS)));
     }
 
     @Override
@@ -113,7 +113,8 @@ abstract class UpdateCall extends RowCall<Saved> {
             else finish(new UnmetConditionException(judged.epoch()));
             return;
         }
-        Saved saved = saved(reply);
+        Reply.Saved answer = (Reply.Saved) reply;
+        Saved saved = saved(answer.stamp(), answer.position(), answer.epochs());
         onSaved(Objects.requireNonNull(resolved), saved);
         succeed(saved);
     }
@@ -123,12 +124,6 @@ abstract class UpdateCall extends RowCall<Saved> {
         Update.Identity same = Objects.requireNonNull(identity);
         return new OutcomeUnknownException(
                 cause, update.withIdentity(new Update.Identity(same.high(), same.low(), same.born(), true)));
-    }
-
-    private Saved saved(Reply reply) {
-        if (reply instanceof Reply.Saved plain) return new Saved(plain.stamp(), plain.position());
-        Reply.SavedFor answer = (Reply.SavedFor) reply;
-        return saved(answer.stamp(), answer.position(), answer.epochs());
     }
 
     private Saved saved(long stamp, long position, long rememberedEpochs) {

@@ -1,5 +1,6 @@
 package io.tidetable.client.internal;
 
+import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Request;
 
 /**
@@ -8,7 +9,7 @@ import io.tidetable.wire.Request;
  * @param orStale whether a stale answer will do from an owner that is cut off, and so may not know of them all
  */
 record Writer(String account, boolean orStale) {
-    Request.RowRead request(Request.Read read) {
-        return orStale ? new Request.ReadOwnOrStale(read, account) : new Request.ReadOwn(read, account);
+    Request.Read request(Request.Read read) {
+        return read.showing(orStale ? ReadOptions.Updates.OWN_OR_STALE : ReadOptions.Updates.OWN, account);
     }
 }

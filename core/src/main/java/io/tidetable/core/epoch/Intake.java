@@ -13,6 +13,7 @@ import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.core.state.StreamPosition;
 import io.tidetable.wire.Refusal;
+import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.LinkedHashMap;
@@ -28,6 +29,7 @@ import java.util.function.BooleanSupplier;
 public final class Intake {
     private static final int MOST_BATCHES = 50_000;
     private static final String SIDELINED = "this node is sidelined, and takes no input";
+    private static final String RUNS_AHEAD = "runs ahead of event time, and must wait for the slower streams";
     private static final String YIELDS = "must wait, because memory is at its limit until event time has caught up";
 
     /** The refusal of a stream that runs ahead waits this part of an interval, since its sender tries again almost at once. */
@@ -136,8 +138,11 @@ public final class Intake {
     }
 
     private String whyItWaits(StreamId stream) {
-        boolean inEventTime = state.job().catalog().hasEventTime(stream.source());
-        return "stream '" + stream.name() + "' " + (inEventTime ? Request.Produce.RUNS_AHEAD : YIELDS);
+        return "stream '" + stream.name() + "' " + (inEventTime(stream) ? RUNS_AHEAD : YIELDS);
+    }
+
+    private boolean inEventTime(StreamId stream) {
+        return state.job().catalog().hasEventTime(stream.source());
     }
 
     /**
@@ -146,7 +151,11 @@ public final class Intake {
      */
     private void pushBack(Submission submission, Caller caller, StreamId stream) {
         Request.Produce request = submission.request();
-        var refusal = new Reply.Refused(request.id(), Refusal.BUSY, whyItWaits(stream));
+        var refusal = new Reply.Refused(
+                request.id(),
+                Refusal.BUSY,
+                whyItWaits(stream),
+                inEventTime(stream) ? RefusalDetail.RUNS_AHEAD : RefusalDetail.NONE);
         long waitNanos = state.intervalNanos() / PUSH_BACK_DIVISOR;
         long queuedNanos = submission.queuedNanos();
         lag.pushedBack(stream, queuedNanos);

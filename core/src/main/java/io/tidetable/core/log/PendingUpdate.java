@@ -50,7 +50,8 @@ final class PendingUpdate {
     void save() {
         saved = true;
         for (; waiters != null; waiters = waiters.next)
-            waiters.caller.saved(waiters.id, entry.stamp(), entry.position(), entry.expires() - entry.stamp());
+            waiters.caller.reply(
+                    new Reply.Saved(waiters.id, entry.stamp(), entry.position(), entry.expires() - entry.stamp()));
     }
 
     /** R7: once logged, it is never refused. */

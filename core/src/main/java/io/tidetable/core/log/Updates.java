@@ -34,31 +34,23 @@ public final class Updates {
 
     private static final int MOST_PARKED = 20_000;
 
-    /**
-     * An update that has been checked against the schema.
-     *
-     * @param beforeNanos as in {@link Request.UpdateBefore}
-     */
+    /** An update that has been checked against the schema. */
     public record Checked(
             Request.Update request,
             RequestId id,
             int partition,
             RowUpdate change,
             boolean conditional,
-            long beforeNanos,
             Caller caller,
             long rowKey) {
-        public static final long ANY_TIME = Long.MAX_VALUE;
-
         /** @param change the request's body */
-        public Checked(Request.Update request, RowUpdate change, int partitions, long beforeNanos, Caller caller) {
+        public Checked(Request.Update request, RowUpdate change, int partitions, Caller caller) {
             this(
                     request,
                     RequestId.of(request, caller.account()),
                     Partitioning.of(change.table(), change.key(), partitions),
                     change,
                     change.isConditional(),
-                    beforeNanos,
                     caller,
                     PendingRows.key(caller.account(), RowUpdate.rowHash(request.body())));
         }
@@ -247,7 +239,7 @@ public final class Updates {
     private void append(Checked update, OwnedLog log, Rows rows) {
         Request.Update request = update.request;
         long stamp = Math.max(lastCut + 1, state.nextEpoch());
-        if (context.now() >= update.beforeNanos) {
+        if (request.timed() && context.now() >= request.beforeNanos()) {
             update.caller.reply(new Reply.Clock(request.id(), context.now()));
         } else if (request.birth() > stamp + Limits.REQUEST_ID_EPOCHS) {
             refuse(

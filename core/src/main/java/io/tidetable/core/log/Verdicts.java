@@ -57,6 +57,6 @@ final class Verdicts {
             update.caller()
                     .reply(new Reply.Judged(
                             id, answer.applied(), committed, answer.stamp(), answer.position(), remembered));
-        else update.caller().saved(id, answer.stamp(), answer.position(), remembered);
+        else update.caller().reply(new Reply.Saved(id, answer.stamp(), answer.position(), remembered));
     }
 }

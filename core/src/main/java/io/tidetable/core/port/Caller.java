@@ -39,15 +39,6 @@ public interface Caller {
         return Optional.empty();
     }
 
-    /**
-     * Tells the caller that its update is on three disks. Any thread.
-     *
-     * @param remembered for how many epochs after the stamp a repeat of the update is recognised
-     */
-    default void saved(long id, long stamp, long position, long remembered) {
-        reply(new Reply.Saved(id, stamp, position));
-    }
-
     /** Whether the connection has closed. Any thread. */
     default boolean gone() {
         return false;

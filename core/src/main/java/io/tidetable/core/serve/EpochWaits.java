@@ -21,15 +21,10 @@ final class EpochWaits {
     }
 
     void await(Request.AwaitEpoch request, Caller caller) {
-        await(request, () -> false, caller);
-    }
-
-    /** A client whose map is from before a node became an owner would not ask that node, and nothing else would tell it so. */
-    void await(Request.AwaitSpread request, Caller caller) {
-        await(request.await(), () -> request.owners() != ownersDigest(), caller);
-    }
-
-    private void await(Request.AwaitEpoch request, BooleanSupplier otherOwners, Caller caller) {
+        // A client whose map is from before a node became an owner would not ask that node, and nothing else would tell
+        // it so.
+        BooleanSupplier otherOwners =
+                () -> request.owners() != Request.AwaitEpoch.ANY_OWNERS && request.owners() != ownersDigest();
         reads.await(
                 request,
                 caller,
@@ -51,7 +46,7 @@ final class EpochWaits {
     private long ownersDigest() {
         if (digestedGeneration != state.generation()) {
             digestedGeneration = state.generation();
-            ownersDigest = Request.AwaitSpread.digest(
+            ownersDigest = Request.AwaitEpoch.digest(
                     state.layout().owners().stream().map(Peer::address).toList());
         }
         return ownersDigest;

@@ -1,41 +1,22 @@
 package io.tidetable.core.serve;
 
 import io.tidetable.core.epoch.Intake;
-import io.tidetable.core.history.RestoredKeys;
 import io.tidetable.core.log.Updates;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.Lookups;
-import io.tidetable.core.port.Peer;
-import io.tidetable.core.state.ClusterState;
-import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Span;
-import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Limits;
 import io.tidetable.wire.MalformedException;
-import io.tidetable.wire.Outputs;
-import io.tidetable.wire.Packed;
+import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.Restoring;
 import io.tidetable.wire.RowUpdate;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 
-/** Checks a client's request on the caller's thread, answers reads there, and hands the rest to the protocol thread. */
+/** Routes a client's request. It is checked on the caller's thread, a read is answered there, and the rest goes to the protocol thread. */
 public final class FrontDoor {
-    /** A client that connected before a restore still has a table's old number, under which it would find no rows, and hide its own. */
-    private static final class ReplacedTable extends RuntimeException {
-        private static final long serialVersionUID = 1;
-    }
-
-    /** A restore is loading the tables. It would write over an update, and an event would meet rows that are yet to come. */
-    private static final class BeingRestored extends RuntimeException {
-        private static final long serialVersionUID = 1;
-    }
-
     private final Context context;
     private final Reads reads;
     private final OwnReads ownReads;
@@ -48,6 +29,7 @@ public final class FrontDoor {
     private final StandbyMap standbys;
     private final EpochWaits epochWaits;
     private final KeyTransfers keys;
+    private final ClusterMaps maps;
 
     public FrontDoor(
             Context context, Reads reads, OwnReads ownReads, Loans loans, Scans scans, Updates updates, Intake intake) {
@@ -61,6 +43,7 @@ public final class FrontDoor {
         this.updates = updates;
         this.intake = intake;
         keys = new KeyTransfers(context, reads, updates);
+        maps = new ClusterMaps(context.state(), reads);
         standbys = new StandbyMap(context);
         epochWaits = new EpochWaits(context.state(), reads);
     }
@@ -73,10 +56,9 @@ public final class FrontDoor {
         boolean vouches = reads.vouches();
         View view = reads.view();
         long cluster = switch (request) {
-            case Request.RowRead row -> row.read().cluster();
+            case Request.Read read -> read.cluster();
             case Request.ReadOutput read -> read.cluster();
             case Request.Update update -> update.cluster();
-            case Request.UpdateBefore dated -> dated.update().cluster();
             case Request.Produce produce -> produce.cluster();
             case Request.RestoreStream restore -> restore.cluster();
             case Request.Watermark mark -> mark.cluster();
@@ -87,47 +69,50 @@ public final class FrontDoor {
             return;
         }
         try {
-            if (request instanceof Request.RowRead row) {
-                RowUpdate.checkKey(
-                        view.catalog(), row.read().table(), row.read().key());
-            }
             if (request instanceof Request.Read read) {
-                reads.read(read, caller);
-            } else if (request instanceof Request.ReadCopy(Request.Read read)) {
-                loans.read(read, caller);
-            } else if (request instanceof Request.ReadOwn(Request.Read read, String account)) {
-                ownReads.read(read, account, caller);
-            } else if (request instanceof Request.ReadOwnOrStale(Request.Read read, String account)) {
-                ownReads.readAfterKnownUpdates(read, account, caller);
-            } else if (request instanceof Request.ReadStandby(Request.Read read, boolean own, String account)) {
-                if (own) ownReads.readAnyCopy(read, account, caller);
-                else reads.readAnyCopy(read, caller);
+                RowUpdate.checkKey(view.catalog(), read.table(), read.key());
+                read(read, caller);
             } else if (request instanceof Request.ReadOutput read) {
-                checkNotReplaced(read.table(), view);
+                RequestChecks.table(read.table(), view);
+                RestoreGate.passTable(read.table(), view);
                 OutputReads.check(read, view.catalog());
                 outputs.read(read, caller);
             } else if (request instanceof Request.Update update) {
-                submit(check(update, Updates.Checked.ANY_TIME, view, caller));
-            } else if (request instanceof Request.UpdateBefore(Request.Update update, long nanos)) {
-                submit(check(update, nanos, view, caller));
+                submit(check(update, view, caller));
             } else if (request instanceof Request.Produce || request instanceof Request.Watermark) {
                 // Producers send hundreds of these a second, and each only waits for the next tick.
                 context.host().executeSoon(checked(request, view, caller));
             } else {
                 context.host().execute(checked(request, view, caller));
             }
-        } catch (BeingRestored _) {
-            caller.reply(
-                    new Reply.Refused(request.id(), Refusal.UNAVAILABLE, "a restore of this cluster has not finished"));
-        } catch (ReplacedTable _) {
-            // This refusal makes clients of every release fetch the map, and with it the new tables.
-            caller.reply(new Reply.Refused(request.id(), Refusal.NOT_OWNER, "a restore has replaced this table"));
+        } catch (RestoreGate.Closed closed) {
+            caller.reply(closed.refusal(request.id()));
         } catch (MalformedException e) {
             // A node that is cut off may have missed the deploy that makes the request valid.
             caller.reply(
                     vouches
                             ? new Reply.Refused(request.id(), Refusal.INVALID, String.valueOf(e.getMessage()))
                             : Reads.cutOff(request.id()));
+        }
+    }
+
+    private void read(Request.Read read, Caller caller) {
+        ReadOptions options = read.options();
+        boolean anyUpdates = options.updates() == ReadOptions.Updates.ANY;
+        switch (options.copy()) {
+            case OWNER -> {
+                if (anyUpdates) reads.read(read, caller);
+                else if (options.updates() == ReadOptions.Updates.OWN) ownReads.read(read, options.account(), caller);
+                else ownReads.readAfterKnownUpdates(read, options.account(), caller);
+            }
+            case STANDBY -> {
+                if (anyUpdates) reads.readAnyCopy(read, caller);
+                else ownReads.readAnyCopy(read, options.account(), caller);
+            }
+            case BORROWED -> {
+                RequestChecks.require(anyUpdates, "a borrowed copy cannot show an account's own updates");
+                loans.read(read, caller);
+            }
         }
     }
 
@@ -138,10 +123,10 @@ public final class FrontDoor {
     private Runnable checked(Request request, View view, Caller caller) {
         return switch (request) {
             case Request.Produce produce -> {
-                check(produce, view.catalog());
-                if (!restoresOutput(produce, view)) checkLive(produce.source(), view.catalog());
-                if (view.beingRestored() && !produce.stream().startsWith(Restoring.STREAM_PREFIX))
-                    throw new BeingRestored();
+                RequestChecks.batch(produce, view.catalog());
+                if (!RestoreGate.restoresOutput(produce, view))
+                    RequestChecks.liveSource(produce.source(), view.catalog());
+                RestoreGate.passBatch(produce, view);
                 Optional<String> forbidden = caller.forbids(
                         produce, view.catalog().sources().get(produce.source()).name());
                 if (forbidden.isPresent())
@@ -151,30 +136,26 @@ public final class FrontDoor {
                 yield () -> intake.submit(produce, List.of(), caller, arrivalNanos);
             }
             case Request.Watermark mark -> {
-                checkStream(mark.source(), mark.stream(), view.catalog());
-                checkLive(mark.source(), view.catalog());
+                RequestChecks.stream(mark.source(), mark.stream(), view.catalog());
+                RequestChecks.liveSource(mark.source(), view.catalog());
                 yield () -> intake.watermark(mark, caller);
             }
             case Request.Leave leave -> () -> intake.leave(leave, caller);
             case Request.ScanFrom scan -> {
-                checkPlace(scan.table(), scan.partition(), view);
-                require(scan.rank() >>> Integer.SIZE == 0, "a rank has 32 bits");
+                RequestChecks.place(scan.table(), scan.partition(), view);
+                RequestChecks.require(scan.rank() >>> Integer.SIZE == 0, "a rank has 32 bits");
                 yield () -> scans.slice(scan, caller);
             }
             case Request.Scan scan -> {
-                checkPlace(scan.table(), scan.partition(), view);
-                yield () -> scans.page(scan, false, caller);
-            }
-            case Request.ScanDeadlines(Request.Scan scan) -> {
-                checkPlace(scan.table(), scan.partition(), view);
-                yield () -> scans.page(scan, true, caller);
+                RequestChecks.place(scan.table(), scan.partition(), view);
+                yield () -> scans.page(scan, caller);
             }
             case Request.ScanKeys scan -> {
-                checkPlace(0, scan.partition(), view);
+                RequestChecks.place(0, scan.partition(), view);
                 yield () -> keys.list(scan, caller);
             }
             case Request.RestoreKeys restore -> {
-                checkPlace(0, restore.used().partition(), view);
+                RequestChecks.place(0, restore.used().partition(), view);
                 KeyTransfers.check(restore.used());
                 yield () -> keys.restore(restore, caller);
             }
@@ -182,22 +163,18 @@ public final class FrontDoor {
             case Request.ScanChecksums page -> () -> scans.scanChecksums(page, caller);
             case Request.Pin pin -> () -> scans.pin(pin, caller);
             case Request.ScanStreams page -> () -> scans.scanStreams(page, caller);
-            case Request.ListStreams list -> () -> scans.listStreams(list, caller);
             case Request.Sync sync -> () -> reads.sync(sync, caller);
             case Request.AwaitEpoch wait -> () -> epochWaits.await(wait, caller);
-            case Request.AwaitSpread wait -> () -> epochWaits.await(wait, caller);
-            case Request.GetEpoch get -> () -> caller.reply(epoch(get));
+            case Request.GetEpoch get -> () -> caller.reply(maps.epoch(get));
             case Request.GetStandbys get -> () -> caller.reply(standbys.answer(get.id()));
-            case Request.GetMap get ->
-                () -> caller.reply(reads.vouches() ? map(get.id()) : new Reply.LastMap(map(get.id())));
+            case Request.GetMap get -> () -> caller.reply(maps.map(get.id()));
             case Request.Hello _,
                     Request.MeantFor _,
                     Request.PackedAs _,
                     Request.GetUsage _,
-                    Request.RowRead _,
+                    Request.Read _,
                     Request.ReadOutput _,
                     Request.Update _,
-                    Request.UpdateBefore _,
                     Request.ForController _ ->
                 throw new MalformedException("unexpected " + request.getClass().getSimpleName());
         };
@@ -213,68 +190,14 @@ public final class FrontDoor {
                             "a condition tells what the row holds, so it needs the read right too"));
     }
 
-    private Updates.Checked check(Request.Update update, long beforeNanos, View view, Caller caller) {
-        require(
-                update.body().length <= Limits.UPDATE_BYTES,
-                "an update takes at most " + Limits.UPDATE_BYTES + " bytes");
-        require(
-                update.born() > Long.MIN_VALUE / 2 && update.born() < Long.MAX_VALUE / 2,
-                "a request id names an impossible epoch");
-        require(update.requestHigh() != RestoredKeys.CARRIER, "this request id is kept for restores");
-        RowUpdate change = RowUpdate.CODEC.decode(update.body());
-        change.check(view.catalog());
-        checkNotReplaced(change.table(), view);
-        if (view.beingRestored()) throw new BeingRestored();
+    private Updates.Checked check(Request.Update update, View view, Caller caller) {
+        RowUpdate change = RequestChecks.update(update, view.catalog());
+        RestoreGate.passUpdate(change.table(), view);
         return new Updates.Checked(
                 update,
                 change,
                 view.served().length,
-                beforeNanos,
                 LifetimeInIntervals.of(caller, context.tuning().commitsPerInterval()));
-    }
-
-    /** Only the job writes to an output, except that a restore loads what Kafka's sinks may have yet to write. */
-    private static boolean restoresOutput(Request.Produce batch, View view) {
-        return view.beingRestored()
-                && view.catalog()
-                        .sources()
-                        .get(batch.source())
-                        .name()
-                        .startsWith(Catalog.IMPORT_PREFIX + Outputs.PREFIX);
-    }
-
-    private static void checkLive(int source, Catalog catalog) {
-        require(catalog.sources().get(source).live(), "the current job does not read this source");
-    }
-
-    private static void checkStream(int source, String stream, Catalog catalog) {
-        require(source >= 0 && source < catalog.sources().size(), "unknown source number");
-        int nameBytes = stream.getBytes(StandardCharsets.UTF_8).length;
-        require(
-                nameBytes > 0 && nameBytes <= Limits.STREAM_NAME_BYTES,
-                "a stream's name takes 1 to " + Limits.STREAM_NAME_BYTES + " bytes");
-    }
-
-    private static void check(Request.Produce batch, Catalog catalog) {
-        checkStream(batch.source(), batch.stream(), catalog);
-        require(batch.events().length <= Limits.BATCH_BYTES, "a batch takes at most " + Limits.BATCH_BYTES + " bytes");
-        require(
-                batch.from() >= 0
-                        && batch.count() >= 0
-                        && batch.to() >= batch.from()
-                        && batch.to() - batch.from() >= batch.count(),
-                "a batch needs an offset for each event");
-        batch.state().check(batch.to() - batch.from());
-        require(!batch.closes() || batch.count() == 0, "a batch that closes a stream has no events");
-        require(
-                Packed.skipRecords(
-                                batch.events(),
-                                0,
-                                batch.count(),
-                                Limits.eventBytes(
-                                        catalog.sources().get(batch.source()).name()))
-                        == batch.events().length,
-                "a batch has more events than it says");
     }
 
     /** A batch that covers offsets but holds no events moves its stream on. */
@@ -282,53 +205,9 @@ public final class FrontDoor {
         Reply.StreamOffset at = restore.stream().position();
         var skip = new Request.Produce(
                 restore.id(), 0, at.source(), at.stream(), 0, at.nextOffset(), 0, new byte[0], 0, at.state());
-        check(skip, view.catalog());
+        RequestChecks.batch(skip, view.catalog());
         List<Span> spans = restore.stream().checksums().stream().map(Span::of).toList();
-        require(
-                spans.stream().allMatch(span -> span.from() >= 0 && span.from() < span.to() && span.to() <= skip.to()),
-                "a checksum lies outside its stream");
+        RequestChecks.checksums(spans, skip.to());
         return () -> intake.submit(skip, spans, caller, context.now());
-    }
-
-    private static void checkNumber(int table, View view) {
-        require(table >= 0 && table < view.catalog().tables().size(), "unknown table number");
-    }
-
-    private static void checkNotReplaced(int table, View view) {
-        checkNumber(table, view);
-        if (view.replaced(table)) throw new ReplacedTable();
-    }
-
-    private static void checkPlace(int table, int partition, View view) {
-        checkNumber(table, view);
-        require(partition >= 0 && partition < view.served().length, "unknown partition");
-    }
-
-    private static void require(boolean holds, String problem) {
-        if (!holds) throw new MalformedException(problem);
-    }
-
-    private Reply epoch(Request.GetEpoch request) {
-        ClusterState state = context.state();
-        return request.generation() == state.generation()
-                        && request.members() == state.participants().size()
-                ? new Reply.AtEpoch(request.id(), state.wholeEpoch())
-                : new Reply.Refused(request.id(), Refusal.NOT_OWNER, "this node has another map");
-    }
-
-    private Reply.ClusterMap map(long id) {
-        ClusterState state = context.state();
-        List<Peer> nodes = state.participants().stream().map(Member::peer).toList();
-        return new Reply.ClusterMap(
-                id,
-                state.cluster(),
-                state.generation(),
-                state.wholeEpoch(),
-                state.intervalMillis(),
-                nodes.stream()
-                        .map(peer -> new Reply.Endpoint(peer.name(), peer.address()))
-                        .toList(),
-                state.ownerPlaces(),
-                state.job().catalog());
     }
 }

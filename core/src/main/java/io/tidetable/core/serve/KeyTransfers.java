@@ -35,8 +35,8 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
     void restore(Request.RestoreKeys request, Caller caller) {
         var state = context.state();
         Request.Update carrier = RestoredKeys.carrier(request.id(), request.used(), state.committed(), beatMillis());
-        updates.submit(new Updates.Checked(
-                carrier, RowUpdate.CODEC.decode(carrier.body()), state.partitions(), Updates.Checked.ANY_TIME, caller));
+        updates.submit(
+                new Updates.Checked(carrier, RowUpdate.CODEC.decode(carrier.body()), state.partitions(), caller));
     }
 
     void list(Request.ScanKeys request, Caller caller) {

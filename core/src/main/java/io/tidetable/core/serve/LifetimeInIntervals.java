@@ -13,18 +13,15 @@ record LifetimeInIntervals(Caller caller, int commitsPerInterval) implements Cal
     }
 
     @Override
-    public void saved(long id, long stamp, long position, long remembered) {
-        caller.saved(id, stamp, position, remembered / commitsPerInterval);
-    }
-
-    @Override
     public void reply(Reply reply) {
         caller.reply(
-                reply
-                                instanceof
-                                Reply.Judged(long id, boolean applied, long epoch, long stamp, long at, long remembered)
-                        ? new Reply.Judged(id, applied, epoch, stamp, at, remembered / commitsPerInterval)
-                        : reply);
+                switch (reply) {
+                    case Reply.Saved(long id, long stamp, long at, long remembered) ->
+                        new Reply.Saved(id, stamp, at, remembered / commitsPerInterval);
+                    case Reply.Judged(long id, boolean applied, long epoch, long stamp, long at, long remembered) ->
+                        new Reply.Judged(id, applied, epoch, stamp, at, remembered / commitsPerInterval);
+                    default -> reply;
+                });
     }
 
     @Override

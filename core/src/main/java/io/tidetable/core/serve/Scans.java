@@ -132,11 +132,6 @@ public final class Scans {
                 .ifPresent(entry -> scans.remove(entry.getKey()));
     }
 
-    void listStreams(Request.ListStreams request, Caller caller) {
-        caller.reply(streams(
-                request.id(), request.scan(), 0, Integer.MAX_VALUE, StreamPosition::offsetAt, Reply.Streams::new));
-    }
-
     void scanStreams(Request.ScanStreams request, Caller caller) {
         int most = Math.ceilDiv(context.tuning().chunkBytes(), Limits.STREAM_NAME_BYTES);
         caller.reply(streams(
@@ -171,11 +166,11 @@ public final class Scans {
                         .toList());
     }
 
-    void page(Request.Scan request, boolean deadlines, Caller caller) {
+    void page(Request.Scan request, Caller caller) {
         withRows(request, request.scan(), request.partition(), caller, (scan, rows) -> {
             if (scan.cursors.size() + scan.reading >= MOST_CURSORS && request.page() == 0)
                 caller.reply(new Reply.Refused(request.id(), Refusal.BUSY, "too many partitions are being scanned"));
-            else page(scan, rows, request, deadlines, caller);
+            else page(scan, rows, request, caller);
         });
     }
 
@@ -206,7 +201,7 @@ public final class Scans {
         else caller.reply(Reads.gone(request.id(), scan.epoch.epoch()));
     }
 
-    private void page(Scan scan, Rows rows, Request.Scan request, boolean deadlines, Caller caller) {
+    private void page(Scan scan, Rows rows, Request.Scan request, Caller caller) {
         CursorId id = new CursorId(request.table(), request.partition());
         Position position = scan.cursors.remove(id);
         if (request.page() != 0 && (position == null || position.page != request.page())) {
@@ -219,15 +214,21 @@ public final class Scans {
         int bytes = context.tuning().chunkBytes();
         // An expired row of a watched table stays until its expiry is reported. A backup needs it, or that report is
         // lost. Rows that had expired before the watch are never reported, and may name erased keys.
-        boolean withExpired =
-                deadlines && request.table() < scan.catalog.tables().size() && scan.catalog.isWatched(request.table());
+        boolean withExpired = request.deadlines()
+                && request.table() < scan.catalog.tables().size()
+                && scan.catalog.isWatched(request.table());
         long expiredAfter = withExpired
                 ? WatchDates.since(
                         scan.catalog, scan.catalog.tables().get(request.table()).name())
                 : Long.MAX_VALUE;
         Supplier<Page> next = () -> {
             Rows.Cursor cursor = request.page() == 0 || position == null
-                    ? rows.scan(request.table(), scan.epoch.epoch(), scan.epoch.timeMillis(), deadlines, expiredAfter)
+                    ? rows.scan(
+                            request.table(),
+                            scan.epoch.epoch(),
+                            scan.epoch.timeMillis(),
+                            request.deadlines(),
+                            expiredAfter)
                     : position.cursor;
             return new Page(cursor, cursor.next(bytes));
         };

@@ -24,20 +24,17 @@ public enum Right {
                     Request.GetStandbys _,
                     Request.GetEpoch _,
                     Request.AwaitEpoch _,
-                    Request.AwaitSpread _,
                     Request.Sync _ -> Optional.empty();
-            case Request.RowRead _,
+            case Request.Read _,
                     Request.Pin _,
                     Request.Scan _,
-                    Request.ScanDeadlines _,
                     Request.ScanFrom _,
                     Request.ReadOutput _,
                     Request.ScanStreams _,
                     Request.ScanChecksums _,
-                    Request.ListStreams _,
                     Request.GetUsage _,
                     Request.GetStatus _ -> Optional.of(READ);
-            case Request.Update _, Request.UpdateBefore _ -> Optional.of(UPDATE);
+            case Request.Update _ -> Optional.of(UPDATE);
             case Request.Produce batch when togglesResends(batch) -> Optional.of(UPDATE);
             case Request.Produce batch -> Optional.of(batch.closes() ? ADMIN : INGEST);
             case Request.Admin _,

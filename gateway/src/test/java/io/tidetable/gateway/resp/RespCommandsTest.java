@@ -27,8 +27,8 @@ class RespCommandsTest {
 
     @Test
     void aRowThatThisNodeHasAtHandNeedsNoSocket() throws IOException {
-        gateway.node.atHome = read ->
-                read.read().key()[0] == 'a' ? new Reply.Row(read.id(), 1, false, 1, true, new byte[] {14}) : null;
+        gateway.node.atHome =
+                read -> read.key()[0] == 'a' ? new Reply.Row(read.id(), 1, false, 1, true, new byte[] {14}) : null;
         assertThat(TestGateway.talk(gateway.respPort(), "PING\r\nHGET viewers:a views\r\nHGET viewers:b views\r\n"))
                 .isEqualTo("+PONG\r\n$1\r\n7\r\n$-1\r\n");
         assertThat(gateway.node.received(Request.Read.class))

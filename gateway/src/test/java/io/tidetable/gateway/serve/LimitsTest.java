@@ -169,9 +169,7 @@ class LimitsTest {
         assertThat(gateway.post("/v1/read", keys(1000)).status()).isEqualTo(413);
         assertThat(TestGateway.talk(gateway.respPort(), resp(exists))).contains("ask for fewer at a time");
 
-        assertThat(gateway.node.received(Request.Read.class).size()
-                        + gateway.node.received(Request.ReadCopy.class).size())
-                .isBetween(80, 300);
+        assertThat(gateway.node.received(Request.Read.class).size()).isBetween(80, 300);
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.Lookups;
+import io.tidetable.node.client.released.Dialect;
 import io.tidetable.node.net.SparseLog;
 import io.tidetable.wire.Format;
 import io.tidetable.wire.Refusal;

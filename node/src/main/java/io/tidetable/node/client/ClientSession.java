@@ -2,12 +2,14 @@ package io.tidetable.node.client;
 
 import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.tidetable.core.port.Caller;
 import io.tidetable.gateway.access.Account;
 import io.tidetable.gateway.access.Right;
+import io.tidetable.node.client.released.Dialect;
 import io.tidetable.node.net.SparseLog;
 import io.tidetable.node.net.Transport;
 import io.tidetable.wire.Refusal;
@@ -120,11 +122,6 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     @Override
-    public void saved(long id, long stamp, long position, long remembered) {
-        reply(new Reply.SavedFor(id, stamp, position, remembered));
-    }
-
-    @Override
     public boolean gone() {
         return !channel.isActive();
     }
@@ -148,7 +145,14 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     public boolean takeUndecoded(ByteBuf in, int at, int length) {
         // Reads left over from a pause go first, or a client that reads slowly would add to them after each reply.
         answerReads();
-        return mayRead && readBatch.add(this, in, at, length);
+        return dialect == Dialect.CURRENT && mayRead && readBatch.add(this, in, at, length);
+    }
+
+    /** An earlier release's read is written anew, so that it is answered in a batch too. */
+    private boolean takeTranslated(Request request) {
+        if (dialect == Dialect.CURRENT || !mayRead || !(request instanceof Request.Read)) return false;
+        byte[] frame = Request.CODEC.encode(request);
+        return readBatch.add(this, Unpooled.wrappedBuffer(frame), 0, frame.length);
     }
 
     @Override
@@ -163,7 +167,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         } else if (request instanceof Request.PackedAs packed) {
             kafkaFormat = packed.kafkaFormat();
             write(new Reply.Done(packed.id()));
-        } else if (isAllowed(caller, request)) take(request);
+        } else if (!takeTranslated(request) && isAllowed(caller, request)) take(request);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.WriteBufferWaterMark;
+import io.tidetable.node.client.released.Dialect;
 import io.tidetable.node.net.SparseLog;
 import io.tidetable.wire.Reply;
 import org.jspecify.annotations.Nullable;

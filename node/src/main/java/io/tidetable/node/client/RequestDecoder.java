@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.Future;
+import io.tidetable.node.client.released.Dialect;
 import io.tidetable.node.net.Transport;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.MalformedException;

@@ -3,6 +3,7 @@ package io.tidetable.node.client;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -43,9 +44,8 @@ public final class RequestMeters {
 
     Timer timer(Request request) {
         return switch (request) {
-            case Request.ReadStandby _ -> standbyReads;
-            case Request.RowRead _ -> reads;
-            case Request.Update _, Request.UpdateBefore _ -> updates;
+            case Request.Read read -> read.options().copy() == ReadOptions.Copy.STANDBY ? standbyReads : reads;
+            case Request.Update _ -> updates;
             case Request.Produce _ -> batches;
             default -> others;
         };

@@ -9,6 +9,8 @@ import io.tidetable.gateway.access.Right;
 import io.tidetable.node.Station;
 import io.tidetable.node.security.SecretsFolder;
 import io.tidetable.node.security.Tls;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Codec;
 import io.tidetable.wire.Format;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.ReadFrames;
@@ -17,6 +19,7 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.StreamState;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +39,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class ClientPortTest {
+    private static final short UPDATE_BEFORE = (short) 0x3dc8;
+    private static final short LAST_MAP = (short) 0x22c6;
+
     private final Station.Setup setup = new Station.Setup();
     private final List<RawClient> clients = new ArrayList<>();
     private Station station;
@@ -166,6 +172,31 @@ class ClientPortTest {
 
         assertThat(released.call(batch)).isEqualTo(new Reply.Committed(2, 7, 1, List.of()));
         assertThat(anonymous().call(batch)).isEqualTo(committed);
+    }
+
+    @Test
+    void theLastReleasesWrappersBecomeOptions() throws IOException {
+        var map =
+                new Reply.ClusterMap(2, 1, 1, 1, 500, List.of(), List.of(), new Catalog(1, List.of(), List.of()), true);
+        List<Request> handled = new CopyOnWriteArrayList<>();
+        setup.node = (request, caller) -> {
+            handled.add(request);
+            caller.reply(request instanceof Request.GetMap ? map : new Reply.Done(request.id()));
+        };
+        RawClient released = connect();
+        released.helloIn(Format.V5);
+        byte[] update = Codec.of(Request.class, Format.V5).encode(update(1, 1));
+        released.sendFrame(ByteBuffer.wrap(Arrays.copyOf(update, update.length + Long.BYTES))
+                .putShort(0, UPDATE_BEFORE)
+                .putLong(update.length, 77)
+                .array());
+        released.receive();
+        released.send(new Request.GetMap(2));
+
+        assertThat(ByteBuffer.wrap(released.receiveFrame()).getShort()).isEqualTo(LAST_MAP);
+        assertThat((Request.Update) handled.getFirst())
+                .returns(true, Request.Update::timed)
+                .returns(77L, Request.Update::beforeNanos);
     }
 
     @Test

@@ -53,8 +53,12 @@ final class RawClient implements AutoCloseable {
     }
 
     Reply receive() throws IOException {
+        return replies.decode(receiveFrame());
+    }
+
+    byte[] receiveFrame() throws IOException {
         out.flush();
-        return replies.decode(in.readNBytes(in.readInt()));
+        return in.readNBytes(in.readInt());
     }
 
     boolean isHungUpOn() throws IOException {

@@ -15,6 +15,7 @@ import io.tidetable.simulator.world.Incarnation;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.World;
 import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -60,9 +61,8 @@ final class Connections {
         fetching = true;
         call(clients.anyServer(), Request.GetMap::new, answer -> {
             fetching = false;
-            Reply given = answer.reply instanceof Reply.LastMap last ? last.map() : answer.reply;
-            if (given instanceof Reply.ClusterMap fresh && (map == null || fresh.generation() >= map.generation()))
-                map = fresh;
+            if (answer.reply instanceof Reply.ClusterMap fresh
+                    && (map == null || fresh.generation() >= map.generation())) map = fresh;
             then.run();
         });
     }
@@ -164,7 +164,7 @@ final class Connections {
 
         /** As the client port does with each read. */
         private boolean answerInBatch(Incarnation node) {
-            if (!(request instanceof Request.RowRead)) return false;
+            if (!(request instanceof Request.Read)) return false;
             byte[] frame = Request.CODEC.encode(request);
             Lookups batch = clients.lookups;
             batch.clear();
@@ -183,11 +183,10 @@ final class Connections {
                 throw new Violation("Wire", "a second or stray answer to " + Show.of(request) + ": " + Show.of(reply));
             answered = true;
             world.trace.note(Arrays.hashCode(Reply.CODEC.encode(reply)), () -> server + " > client " + Show.of(reply));
-            // A copy is held to the same promises as the row.
-            Request asked = request instanceof Request.RowRead row ? row.read() : request;
-            if (request instanceof Request.ReadStandby && reply instanceof Reply.Row)
-                world.trace.count("reads answered for a standby", 1);
-            for (Invariant invariant : clients.invariants) invariant.answered(server, asked, reply);
+            if (request instanceof Request.Read read
+                    && read.options().copy() == ReadOptions.Copy.STANDBY
+                    && reply instanceof Reply.Row) world.trace.count("reads answered for a standby", 1);
+            for (Invariant invariant : clients.invariants) invariant.answered(server, request, reply);
             if (!clients.mishap()) clients.later(latency(), () -> finish(reply));
         }
 

@@ -7,6 +7,7 @@ import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.Write;
 import io.tidetable.simulator.time.Dice;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.HashMap;
@@ -71,7 +72,9 @@ final class Session {
                     id -> {
                         var read = new Request.Read(
                                 id, connections.cluster(), key.table(), key.bytes(), 0, false, waitMillis);
-                        return ofStandby ? new Request.ReadStandby(read, true, "") : new Request.ReadOwn(read, "");
+                        return ofStandby
+                                ? read.from(ReadOptions.Copy.STANDBY).showing(ReadOptions.Updates.OWN, "")
+                                : read.showing(ReadOptions.Updates.OWN, "");
                     },
                     answer -> {
                         if (answer.reply() instanceof Reply.Row row)
@@ -112,8 +115,8 @@ final class Session {
                 id -> {
                     var read = new Request.Read(
                             id, connections.cluster(), key.table(), key.bytes(), epoch, exact, waitMillis);
-                    if (ofStandby) return new Request.ReadStandby(read, false, "");
-                    return ofCopy ? new Request.ReadCopy(read) : read;
+                    if (ofStandby) return read.from(ReadOptions.Copy.STANDBY);
+                    return ofCopy ? read.from(ReadOptions.Copy.BORROWED) : read;
                 },
                 answer -> {
                     if (!(answer.reply() instanceof Reply.Row row)) {

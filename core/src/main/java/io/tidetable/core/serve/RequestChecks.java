@@ -1,0 +1,79 @@
+package io.tidetable.core.serve;
+
+import io.tidetable.core.history.RestoredKeys;
+import io.tidetable.core.state.Span;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.MalformedException;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** Holds a client's request to the limits and the catalog. Each check throws a {@link MalformedException} that names the fault. */
+final class RequestChecks {
+    private RequestChecks() {}
+
+    /** Returns the update's body. */
+    static RowUpdate update(Request.Update update, Catalog catalog) {
+        require(
+                update.body().length <= Limits.UPDATE_BYTES,
+                "an update takes at most " + Limits.UPDATE_BYTES + " bytes");
+        require(
+                update.born() > Long.MIN_VALUE / 2 && update.born() < Long.MAX_VALUE / 2,
+                "a request id names an impossible epoch");
+        require(update.requestHigh() != RestoredKeys.CARRIER, "this request id is kept for restores");
+        RowUpdate change = RowUpdate.CODEC.decode(update.body());
+        change.check(catalog);
+        return change;
+    }
+
+    static void batch(Request.Produce batch, Catalog catalog) {
+        stream(batch.source(), batch.stream(), catalog);
+        require(batch.events().length <= Limits.BATCH_BYTES, "a batch takes at most " + Limits.BATCH_BYTES + " bytes");
+        require(
+                batch.from() >= 0
+                        && batch.count() >= 0
+                        && batch.to() >= batch.from()
+                        && batch.to() - batch.from() >= batch.count(),
+                "a batch needs an offset for each event");
+        batch.state().check(batch.to() - batch.from());
+        require(!batch.closes() || batch.count() == 0, "a batch that closes a stream has no events");
+        int eventBytes = Limits.eventBytes(catalog.sources().get(batch.source()).name());
+        require(
+                Packed.skipRecords(batch.events(), 0, batch.count(), eventBytes) == batch.events().length,
+                "a batch has more events than it says");
+    }
+
+    static void stream(int source, String stream, Catalog catalog) {
+        require(source >= 0 && source < catalog.sources().size(), "unknown source number");
+        int nameBytes = stream.getBytes(StandardCharsets.UTF_8).length;
+        require(
+                nameBytes > 0 && nameBytes <= Limits.STREAM_NAME_BYTES,
+                "a stream's name takes 1 to " + Limits.STREAM_NAME_BYTES + " bytes");
+    }
+
+    static void liveSource(int source, Catalog catalog) {
+        require(catalog.sources().get(source).live(), "the current job does not read this source");
+    }
+
+    static void checksums(List<Span> spans, long nextOffset) {
+        require(
+                spans.stream().allMatch(span -> span.from() >= 0 && span.from() < span.to() && span.to() <= nextOffset),
+                "a checksum lies outside its stream");
+    }
+
+    static void table(int table, View view) {
+        require(table >= 0 && table < view.catalog().tables().size(), "unknown table number");
+    }
+
+    static void place(int table, int partition, View view) {
+        table(table, view);
+        require(partition >= 0 && partition < view.served().length, "unknown partition");
+    }
+
+    static void require(boolean holds, String problem) {
+        if (!holds) throw new MalformedException(problem);
+    }
+}

@@ -1,0 +1,58 @@
+package io.tidetable.core.serve;
+
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.Restoring;
+
+/** Keeps writes out while a restore loads the tables, and keeps clients off the tables that a restore has replaced. */
+final class RestoreGate {
+    static final class Closed extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        private final Refusal reason;
+
+        private Closed(Refusal reason, String message) {
+            super(message);
+            this.reason = reason;
+        }
+
+        Reply.Refused refusal(long id) {
+            return new Reply.Refused(id, reason, String.valueOf(getMessage()));
+        }
+    }
+
+    private RestoreGate() {}
+
+    /** A client that connected before a restore still has a table's old number. This refusal makes the client fetch the map. */
+    static void passTable(int table, View view) {
+        if (view.replaced(table)) throw new Closed(Refusal.NOT_OWNER, "a restore has replaced this table");
+    }
+
+    /** The restore would write over an update. */
+    static void passUpdate(int table, View view) {
+        passTable(table, view);
+        if (view.beingRestored()) throw unfinished();
+    }
+
+    /** An event would meet rows that are yet to come, so only the restore's own streams pass. */
+    static void passBatch(Request.Produce batch, View view) {
+        if (view.beingRestored() && !batch.stream().startsWith(Restoring.STREAM_PREFIX)) throw unfinished();
+    }
+
+    /** Only the job writes to an output, except that a restore loads what Kafka's sinks may have yet to write. */
+    static boolean restoresOutput(Request.Produce batch, View view) {
+        return view.beingRestored()
+                && view.catalog()
+                        .sources()
+                        .get(batch.source())
+                        .name()
+                        .startsWith(Catalog.IMPORT_PREFIX + Outputs.PREFIX);
+    }
+
+    private static Closed unfinished() {
+        return new Closed(Refusal.UNAVAILABLE, "a restore of this cluster has not finished");
+    }
+}

@@ -1,0 +1,8 @@
+package io.tidetable.wire;
+
+/** What a program may want to know of a refusal beyond its {@link Refusal}. A refusal's message is for people alone. */
+public enum RefusalDetail {
+    NONE,
+    /** A {@link Refusal#BUSY} that lasts until the source's other streams have caught up in event time. */
+    RUNS_AHEAD
+}
