@@ -1,5 +1,6 @@
 package io.tidetable.control;
 
+import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.control.net.ControlPort;
 import io.tidetable.control.net.Dialer;
 import io.tidetable.control.net.Kind;
@@ -91,7 +92,7 @@ public final class RatisControlLog implements ControlLog, AutoCloseable {
     }
 
     @Override
-    public void candidates(List<Peer> nodes) {
+    public void candidates(VoterCandidates nodes) {
         seats.candidates(nodes);
     }
 

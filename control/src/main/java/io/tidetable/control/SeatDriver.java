@@ -1,5 +1,6 @@
 package io.tidetable.control;
 
+import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.control.net.Dialer;
 import io.tidetable.control.net.Kind;
 import io.tidetable.control.seats.Call;
@@ -45,7 +46,7 @@ final class SeatDriver {
     private final Queue<Retirement> asked = new ConcurrentLinkedQueue<>();
     private final List<Retirement> unsaved = new ArrayList<>();
     private volatile List<String> retired;
-    private volatile List<Peer> candidates = List.of();
+    private volatile VoterCandidates candidates = VoterCandidates.NONE;
     private volatile List<String> voters;
     private volatile String problem;
     private volatile boolean stopped;
@@ -109,8 +110,8 @@ final class SeatDriver {
         wake.release();
     }
 
-    void candidates(List<Peer> nodes) {
-        candidates = List.copyOf(nodes);
+    void candidates(VoterCandidates nodes) {
+        candidates = nodes;
     }
 
     void retire(String node, Runnable saved) {

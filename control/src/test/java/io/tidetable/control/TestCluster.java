@@ -1,5 +1,6 @@
 package io.tidetable.control;
 
+import io.tidetable.core.port.VoterCandidates;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.control.net.ControlPort;
@@ -166,9 +167,9 @@ final class TestCluster implements AutoCloseable {
     }
 
     void candidates(int... indexes) {
-        List<Peer> peers = IntStream.of(indexes)
-                .mapToObj(i -> new Peer("n" + i, 1, address(i)))
-                .toList();
+        var peers = new VoterCandidates(IntStream.of(indexes)
+                .mapToObj(i -> new VoterCandidates.Candidate("n" + i, address(i), ""))
+                .toList());
         nodes.values().forEach(node -> node.log.candidates(peers));
     }
 

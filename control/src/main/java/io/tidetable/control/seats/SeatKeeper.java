@@ -1,5 +1,6 @@
 package io.tidetable.control.seats;
 
+import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.core.port.Peer;
 import java.io.IOException;
 import java.util.Collection;
@@ -182,7 +183,7 @@ public final class SeatKeeper {
         damagedSeat = seat;
     }
 
-    public void candidates(List<Peer> nodes) {
+    public void candidates(VoterCandidates nodes) {
         reseating.candidates(nodes);
     }
 

@@ -1,5 +1,7 @@
 package io.tidetable.control.seats;
 
+import io.tidetable.core.port.VoterCandidates.Candidate;
+import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.core.port.Peer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,6 +26,7 @@ final class Ordeal {
 
     private final World world;
     private final boolean withinPromise;
+    private final boolean zoned;
     private final Set<ModelMachine> harmed = new HashSet<>();
     private final List<ModelMachine> destroyed = new ArrayList<>();
 
@@ -35,6 +38,7 @@ final class Ordeal {
     Ordeal(long seed) {
         this.world = new World(seed, 5 + (int) (seed % 4));
         this.withinPromise = seed % 5 != 0;
+        this.zoned = seed % 3 != 0;
     }
 
     /** Returns the committed history. */
@@ -188,13 +192,18 @@ final class Ordeal {
         }
     }
 
-    private void offerCandidates(Predicate<Peer> chosen) {
-        List<Peer> peers = living().stream()
+    private void offerCandidates(Predicate<Candidate> chosen) {
+        List<Candidate> peers = living().stream()
                 .filter(machine -> !retired.contains(machine))
-                .map(machine -> new Peer(machine.name, 1, machine.address))
+                .map(machine -> new Candidate(machine.name, machine.address, domain(machine)))
                 .filter(chosen)
                 .toList();
-        running().forEach(machine -> machine.keeper.candidates(peers));
+        running().forEach(machine -> machine.keeper.candidates(new VoterCandidates(peers)));
+    }
+
+    /** The first voters are crowded into two domains, so that votes also move while nothing is wrong. */
+    private String domain(ModelMachine machine) {
+        return zoned ? "zone" + world.machines.indexOf(machine) / 3 : "";
     }
 
     private void calm() {

@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
@@ -28,7 +29,7 @@ final class Roster {
     private final Set<Peer> inDoubt = new HashSet<>();
     private final boolean survivor;
     private List<Peer> members = List.of();
-    private List<Peer> candidates = List.of();
+    private List<VoterCandidates.Candidate> candidates = List.of();
     private StalledLinks stalledLinks = StalledLinks.NONE;
 
     Roster(LeaderContext context, Detector detector) {
@@ -52,8 +53,8 @@ final class Roster {
         inDoubt.removeIf(peer -> !state.isMember(peer));
     }
 
-    private void nominate(List<Peer> now) {
-        if (!now.equals(candidates)) context.ports().controlLog().candidates(now);
+    private void nominate(List<VoterCandidates.Candidate> now) {
+        if (!now.equals(candidates)) context.ports().controlLog().candidates(new VoterCandidates(now));
         candidates = now;
     }
 

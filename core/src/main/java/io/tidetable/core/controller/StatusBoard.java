@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.core.Tuning;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.port.ControlLog;
@@ -67,6 +68,10 @@ public final class StatusBoard {
         if (!controlLog.problem().isEmpty()) problems.add(controlLog.problem());
         else if (!lostVoters.isEmpty() && state.members().size() >= Planner.LEAST_NODES)
             problems.add("the voters " + lostVoters + " are not up, and have not been replaced yet");
+        new VoterCandidates(state.seatCandidates())
+                .needlessMajority(controlLog.voters())
+                .ifPresent(domain -> problems.add("most voters are in the failure domain '" + domain
+                        + "', so its loss would stop the cluster; one of its votes is being moved to another domain"));
         if (partitions.recovering() > 0) problems.add(partitions.recovering() + " partitions are recovering");
         if (partitions.shortOfCopies() > 0)
             problems.add(partitions.shortOfCopies() + " partitions are short of three whole copies");

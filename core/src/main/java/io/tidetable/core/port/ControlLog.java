@@ -48,8 +48,8 @@ public interface ControlLog {
     /** A hint that the node's process has ended. If it led, an election need not wait for its silence. Never blocks. */
     void gone(String node);
 
-    /** The nodes from which a dead voter's seat may be filled. A voter that is not among them gives up its seat when one can take it. */
-    void candidates(List<Peer> nodes);
+    /** The nodes that may vote, over whose failure domains the voters are spread. A voter that is not among them gives up its seat when one can take it. */
+    void candidates(VoterCandidates nodes);
 
     /** The names of the voters, as last known. */
     List<String> voters();

@@ -1,5 +1,6 @@
 package io.tidetable.core.state;
 
+import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.core.port.ControlLog;
 import io.tidetable.core.port.OutputClock;
 import io.tidetable.core.port.Peer;
@@ -245,12 +246,12 @@ public final class ClusterState implements ControlLog.Machine {
     }
 
     /** The members that may have the control log's seats. One that an operator drains is among them only to fill the seats. */
-    public List<Peer> seatCandidates() {
+    public List<VoterCandidates.Candidate> seatCandidates() {
         long staying = members().stream().filter(member -> !vacated(member)).count();
         return members().stream()
                 .sorted(Comparator.comparing(this::vacated))
                 .limit(Math.max(ControlLog.SEATS, staying))
-                .map(Member::peer)
+                .map(member -> new VoterCandidates.Candidate(member.name(), member.peer().address(), member.domain()))
                 .toList();
     }
 
@@ -258,7 +259,7 @@ public final class ClusterState implements ControlLog.Machine {
     public boolean owesSeat(Member member, List<String> voters) {
         return vacated(member)
                 && voters.contains(member.name())
-                && !seatCandidates().stream().map(Peer::name).allMatch(voters::contains);
+                && !seatCandidates().stream().map(VoterCandidates.Candidate::name).allMatch(voters::contains);
     }
 
     private boolean vacated(Member member) {

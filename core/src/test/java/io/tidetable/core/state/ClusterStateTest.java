@@ -1,5 +1,6 @@
 package io.tidetable.core.state;
 
+import io.tidetable.core.port.VoterCandidates;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.port.Peer;
@@ -106,7 +107,7 @@ AAAAAAMBAAAAAAAAAAAAAAAAAAAAAwAAAAAAAAAE
         assertThat(state.owesSeat(state.member("n3"), voters)).isFalse();
         decide(new Decision.Admit(new Member(new Peer("n6", 16, "a6"), 1, "", false)));
         assertThat(state.owesSeat(state.member("n3"), voters)).isTrue();
-        assertThat(state.seatCandidates()).extracting(Peer::name).containsExactly("n1", "n2", "n4", "n5", "n6");
+        assertThat(state.seatCandidates()).extracting(VoterCandidates.Candidate::name).containsExactly("n1", "n2", "n4", "n5", "n6");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tidetable.simulator.world;
 
+import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.core.port.ControlLog;
 import io.tidetable.core.port.Peer;
 import java.util.List;
@@ -48,17 +49,13 @@ final class ControlMember implements ControlLog {
     }
 
     @Override
-    public void candidates(List<Peer> nodes) {
-        if (group().leads(this))
-            group().seats
-                    .nominate(nodes.stream()
-                            .map(node -> server.world.serverAt(node.address()))
-                            .toList());
+    public void candidates(VoterCandidates nodes) {
+        if (group().leads(this)) group().seats.nominate(nodes);
     }
 
     @Override
     public List<String> voters() {
-        return group().voters().stream().map(voter -> voter.name).toList();
+        return group().seats.names();
     }
 
     @Override

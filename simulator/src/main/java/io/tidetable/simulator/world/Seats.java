@@ -1,5 +1,7 @@
 package io.tidetable.simulator.world;
 
+import java.util.Comparator;
+import io.tidetable.core.port.VoterCandidates;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 
 import java.util.ArrayList;
@@ -39,7 +41,7 @@ final class Seats {
     private final World world;
     private final List<Seat> seats = new ArrayList<>();
     private final Set<Server> retired = new HashSet<>();
-    private List<Server> candidates = List.of();
+    private VoterCandidates candidates = VoterCandidates.NONE;
 
     Seats(World world) {
         this.world = world;
@@ -50,8 +52,8 @@ final class Seats {
         return seats.stream().map(seat -> seat.server).toList();
     }
 
-    void nominate(List<Server> servers) {
-        candidates = servers;
+    void nominate(VoterCandidates nodes) {
+        candidates = nodes;
     }
 
     void retire(Server server) {
@@ -80,19 +82,35 @@ final class Seats {
         for (int i = 0; i < seats.size(); i++) {
             Seat seat = seats.get(i);
             if (reaches(leader, seat.server) && !retired.contains(seat.server)) {
-                if (candidates.contains(seat.server)) seat.heardAt = world.now();
+                if (candidates.contains(seat.server.name)) seat.heardAt = world.now();
                 ControlMember process = Objects.requireNonNull(seat.server.member());
                 if (!seat.filled() && world.now() - process.startedAt >= REJOIN_NANOS) {
                     seat.holder = process;
                     return;
                 }
             }
-            if (world.now() - seat.heardAt > REPLACE_NANOS && seatAnother(leader)) {
-                seats.remove(i);
-                return;
-            }
+            if (world.now() - seat.heardAt > REPLACE_NANOS && replace(seat, leader, SEATS)) return;
         }
-        if (seats.size() < SEATS) seatAnother(leader);
+        if (seats.size() < SEATS) seatAnother(leader, names(), SEATS);
+        else if (seats.stream().allMatch(seat -> seat.filled() && seat.heardAt == world.now())) spread(leader);
+    }
+
+    private void spread(Server leader) {
+        List<String> voters = names();
+        candidates
+                .surplus(voters, leader.name)
+                .ifPresent(surplus -> replace(
+                        seats.get(voters.indexOf(surplus.name())), leader, candidates.neighbours(surplus, voters)));
+    }
+
+    private boolean replace(Seat seat, Server leader, int crowd) {
+        List<String> others =
+                names().stream().filter(name -> !name.equals(seat.server.name)).toList();
+        return seatAnother(leader, others, crowd) && seats.remove(seat);
+    }
+
+    List<String> names() {
+        return voters().stream().map(voter -> voter.name).toList();
     }
 
     /** With too few seats filled, the group forms again, but only once every voter is back or retired. */
@@ -109,9 +127,13 @@ final class Seats {
         return lost() ? "the control group has no quorum, and waits for " + awaited() : "";
     }
 
-    private boolean seatAnother(Server leader) {
-        Optional<Server> spare = candidates.stream()
-                .filter(server -> !voters().contains(server) && !retired.contains(server) && reaches(leader, server))
+    /** @param crowd the new voter's failure domain must have fewer of the others than this */
+    private boolean seatAnother(Server leader, List<String> others, int crowd) {
+        Optional<Server> spare = candidates.free(names()).stream()
+                .filter(node -> candidates.neighbours(node, others) < crowd)
+                .sorted(Comparator.comparingInt(node -> candidates.neighbours(node, others)))
+                .map(node -> world.serverAt(node.address()))
+                .filter(server -> !retired.contains(server) && reaches(leader, server))
                 .findFirst();
         spare.ifPresent(server -> seats.add(new Seat(server, world.now())));
         return spare.isPresent();
