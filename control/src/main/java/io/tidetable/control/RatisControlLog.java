@@ -1,6 +1,5 @@
 package io.tidetable.control;
 
-import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.control.net.ControlPort;
 import io.tidetable.control.net.Dialer;
 import io.tidetable.control.net.Kind;
@@ -9,7 +8,7 @@ import io.tidetable.control.net.Sockets;
 import io.tidetable.control.raft.Leadership;
 import io.tidetable.control.raft.RatisHost;
 import io.tidetable.core.port.ControlLog;
-import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.VoterCandidates;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

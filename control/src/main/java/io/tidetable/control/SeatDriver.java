@@ -1,6 +1,5 @@
 package io.tidetable.control;
 
-import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.control.net.Dialer;
 import io.tidetable.control.net.Kind;
 import io.tidetable.control.seats.Call;
@@ -9,7 +8,7 @@ import io.tidetable.control.seats.Seat;
 import io.tidetable.control.seats.SeatHost;
 import io.tidetable.control.seats.SeatKeeper;
 import io.tidetable.core.port.DamageLog;
-import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.wire.Codec;
 import java.io.IOException;
 import java.security.SecureRandom;

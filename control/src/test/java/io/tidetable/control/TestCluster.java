@@ -1,6 +1,5 @@
 package io.tidetable.control;
 
-import io.tidetable.core.port.VoterCandidates;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.control.net.ControlPort;
@@ -12,7 +11,7 @@ import io.tidetable.control.seats.Report;
 import io.tidetable.control.seats.Roster;
 import io.tidetable.control.seats.Seat;
 import io.tidetable.core.port.DamageLog;
-import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.wire.Codec;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -56,9 +56,7 @@ final class Handover {
 
     private boolean needs(Status status) {
         return status.controller().equals(id)
-                || status.nodes().stream()
-                        .anyMatch(member ->
-                                member.id().equals(id) && !member.state().equals("drained"));
+                || status.nodes().stream().anyMatch(member -> member.id().equals(id) && member.holdsCopies());
     }
 
     private Reply ask(Request request) {

@@ -303,7 +303,7 @@ class StaleReadsTest extends Script {
     /** A node that has just been added is such a member, and its code is cold. */
     @Test
     void aMemberThatOwnsNothingAndReportsLateMakesNoReadStale() {
-        answer(leader(), new Request.Drain(0, taker.name, true));
+        assertThat(answer(leader(), new Request.HandOver(0, taker.name))).isInstanceOf(Reply.Done.class);
         world.timeline.runFor(10 * SECOND);
         untilSent(ToRunner.Tick.class, () -> {});
         world.timeline.runFor(100 * MILLI);
@@ -320,7 +320,7 @@ class StaleReadsTest extends Script {
     /** The node owns nothing, so no recovery delays the next epoch. */
     @Test
     void inputThatASidelinedNodeHandsBackLeavesReadsStaleUntilItCanHaveBeenSentAgain() {
-        answer(leader(), new Request.Drain(0, taker.name, true));
+        assertThat(answer(leader(), new Request.HandOver(0, taker.name))).isInstanceOf(Reply.Done.class);
         world.timeline.runFor(10 * SECOND);
         answer(leader(), new Request.Drain(0, taker.name, false));
         untilSent(ToRunner.Tick.class, () -> {});

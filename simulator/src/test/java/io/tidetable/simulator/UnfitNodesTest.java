@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.port.Lane;
 import io.tidetable.core.port.Peer;
-import io.tidetable.core.state.Placement;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -17,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Nodes that are slow, full, drained or retired, under load. Every script must settle and keep every promise. */
+/** Nodes that are slow, full or retired, under load. Every script must settle and keep every promise. */
 class UnfitNodesTest extends SettlingScript {
     private Server node;
 
@@ -114,38 +113,6 @@ class UnfitNodesTest extends SettlingScript {
         world.timeline.runFor(15 * SECOND);
 
         assertThat(state.generation()).isEqualTo(generation);
-    }
-
-    @Test
-    void statusStaysHealthyThroughADrainWhichThenOutlastsARestart() {
-        assertThat(answer(leader(), new Request.Drain(0, node.name, true))).isInstanceOf(Reply.Done.class);
-        long deadline = world.now() + 30 * SECOND;
-        for (Status status = status(); !shows(status, "drained"); status = status()) {
-            assertThat(status.problems()).isEmpty();
-            assertThat(world.now()).isLessThan(deadline);
-        }
-        assertThat(IntStream.range(0, state.partitions()).mapToObj(state::placement))
-                .allMatch(Placement::fullyCopied);
-
-        node.kill();
-        node.start();
-        world.timeline.runFor(10 * SECOND);
-        assertThat(shows(status(), "drained")).isTrue();
-    }
-
-    @Test
-    void aMoveIsShortOfCopiesOnceTheReplacedHeirIsLost() {
-        answer(leader(), new Request.Drain(0, node.name, true));
-        within(
-                10,
-                () -> IntStream.range(0, state.partitions())
-                        .anyMatch(p -> !state.placement(p).fullyCopied()));
-        assertThat(status().partitions().shortOfCopies()).isZero();
-        node.kill();
-        within(1, () -> state.member(node.name) == null);
-
-        assertThat(status().partitions().shortOfCopies()).isPositive();
-        node.start();
     }
 
     @Test

@@ -39,7 +39,10 @@ public record Status(
      */
     public record Partitions(int total, int recovering, int shortOfCopies, int moving, long recoveryMillis) {}
 
-    /** @param state up, slow, draining, drained, down or retired */
+    /**
+     * @param state up, slow, draining, drained, down or retired. A drained node holds no needed copy, and is no voter.
+     * @param holdsCopies whether some partition counts on this node's disk for one of its three copies
+     */
     public record NodeStatus(
             String id,
             String address,
@@ -49,7 +52,8 @@ public record Status(
             double weight,
             int owned,
             int inherited,
-            NodeLoad load) {}
+            NodeLoad load,
+            @Since(Format.V6) boolean holdsCopies) {}
 
     /** @param replayDebtMillis processor time to replay what the node's checkpoints lack */
     public record NodeLoad(

@@ -11,7 +11,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "drain",
-        description = "Moves all partitions and copies off a node, live, and returns once it holds none.")
+        description =
+                "Moves a node's partitions, copies and vote to other nodes, live, and returns once it holds none. Five other nodes must be up.")
 public final class DrainCommand extends DataCommand {
     private static final Duration POLL = Duration.ofMillis(250);
     private static final int POLLS_BETWEEN_REMARKS = 20;
@@ -43,16 +44,12 @@ public final class DrainCommand extends DataCommand {
                     .filter(each -> each.id().equals(node))
                     .findFirst()
                     .orElseThrow(() -> new IllegalStateException("node " + node + " left before it was drained"));
-            if (found.state().equals("drained")) {
-                if (found.voter())
-                    remark("it keeps its seat in the control log, since no other node is free to take it. Add a node"
-                            + " before you remove this one: the promises need five");
-                return found.state();
-            }
+            if (found.state().equals("drained")) return found.state();
             if (!found.state().equals("draining"))
                 throw new IllegalStateException("node " + node + " is " + found.state() + ", and no longer draining");
             if (polls % POLLS_BETWEEN_REMARKS == 0)
                 remark("it still owns " + found.owned() + " partitions, and is heir to " + found.inherited()
+                        + (found.voter() ? "; it is still a voter" : "")
                         + (status.problems().isEmpty() ? "" : "; " + String.join("; ", status.problems())));
         }
     }

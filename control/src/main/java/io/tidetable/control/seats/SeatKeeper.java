@@ -1,7 +1,6 @@
 package io.tidetable.control.seats;
 
 import io.tidetable.core.port.VoterCandidates;
-import io.tidetable.core.port.Peer;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;

@@ -1,8 +1,7 @@
 package io.tidetable.control.seats;
 
-import io.tidetable.core.port.VoterCandidates.Candidate;
 import io.tidetable.core.port.VoterCandidates;
-import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.VoterCandidates.Candidate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -90,8 +90,9 @@ final class VoterSpreadTest {
 
     /** The running machines are the candidates, as the controller would say. */
     private void run(long millis) {
-        List<ModelMachine> running =
-                world.machines.stream().filter(machine -> machine.keeper != null).toList();
+        List<ModelMachine> running = world.machines.stream()
+                .filter(machine -> machine.keeper != null)
+                .toList();
         var candidates = new VoterCandidates(running.stream()
                 .map(machine -> new VoterCandidates.Candidate(machine.name, machine.address, zoneOf(machine)))
                 .toList());

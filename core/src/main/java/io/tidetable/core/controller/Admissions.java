@@ -8,6 +8,7 @@ import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Member;
+import io.tidetable.core.state.Trio;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -158,7 +159,7 @@ final class Admissions {
             context.ports().controlLog().retire(node, () -> {});
             return true;
         }
-        if (!member.draining() && !roster.inDoubt(member.peer()) && state.canSpare(node))
+        if (!member.draining() && !roster.inDoubt(member.peer()) && state.stayingWithout(node) >= Trio.SIZE)
             decisions.add(new Decision.Vacate(node, true));
         return false;
     }

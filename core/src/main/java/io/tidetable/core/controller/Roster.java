@@ -1,8 +1,8 @@
 package io.tidetable.core.controller;
 
-import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
 import java.util.HashSet;

@@ -1,10 +1,10 @@
 package io.tidetable.core.controller;
 
-import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.core.Tuning;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.port.ControlLog;
 import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Trio;
@@ -60,7 +60,7 @@ public final class StatusBoard {
         if (state.members().size() < Planner.LEAST_NODES)
             problems.add("only %d nodes are up, and the promises need %d"
                     .formatted(state.members().size(), Planner.LEAST_NODES));
-        stuckDrains(state).ifPresent(problems::add);
+        Drains.stuck(state, controlLog.voters()).ifPresent(problems::add);
         // The control log looks at its voters only once a second, and a repair of little data can be quicker.
         List<String> lostVoters = controlLog.voters().stream()
                 .filter(name -> state.member(name) == null)
@@ -111,18 +111,6 @@ public final class StatusBoard {
                 tally.counters());
     }
 
-    /** A drain that would leave too few nodes is refused, but a retirement is not, and other nodes may fail meanwhile. */
-    private static Optional<String> stuckDrains(ClusterState state) {
-        if (state.members().stream().filter(member -> !member.draining()).count() >= Trio.SIZE) return Optional.empty();
-        List<String> stuck = state.members().stream()
-                .filter(member -> member.draining() && state.needsCopyOn(member.name()))
-                .map(Member::name)
-                .toList();
-        if (stuck.isEmpty()) return Optional.empty();
-        return Optional.of(stuck
-                + " cannot finish draining, since three copies need three nodes that are not draining; add nodes");
-    }
-
     /** What a node can say when it reaches no controller. */
     public static Status lastKnown(
             ClusterState state, Tuning tuning, List<String> voters, List<String> problems, long lagNanos) {
@@ -156,8 +144,9 @@ public final class StatusBoard {
             int[] held = counts.places().getOrDefault(name, new int[Trio.SIZE]);
             int owned = held[0];
             int inherited = held[1] + held[2];
+            boolean holdsCopies = owned + inherited > 0 || state.needsCopyOn(name);
             String condition = member.draining()
-                    ? (state.needsCopyOn(name) || state.owesSeat(member, voters) ? "draining" : "drained")
+                    ? (holdsCopies || voters.contains(name) ? "draining" : "drained")
                     : state.sidelined().contains(name) ? "slow" : "up";
             nodes.add(new Status.NodeStatus(
                     name,
@@ -168,12 +157,13 @@ public final class StatusBoard {
                     member.weight(),
                     owned,
                     inherited,
-                    load.apply(member.peer())));
+                    load.apply(member.peer()),
+                    holdsCopies));
         }
         for (Peer peer : state.absent()) {
             String condition = state.retired().contains(peer.name()) ? "retired" : "down";
             nodes.add(new Status.NodeStatus(
-                    peer.name(), peer.address(), condition, voters.contains(peer.name()), "", 0, 0, 0, NO_LOAD));
+                    peer.name(), peer.address(), condition, voters.contains(peer.name()), "", 0, 0, 0, NO_LOAD, false));
         }
         return nodes;
     }

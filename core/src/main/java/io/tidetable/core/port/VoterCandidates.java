@@ -1,11 +1,11 @@
 package io.tidetable.core.port;
 
-import java.util.TreeMap;
-import java.util.Map;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * The nodes that may vote in the control log, and the rule that spreads the voters over their failure domains: no domain
@@ -29,7 +29,9 @@ public final class VoterCandidates {
 
     /** The candidates that are not among those voters. */
     public List<Candidate> free(Collection<String> voters) {
-        return byName.values().stream().filter(node -> !voters.contains(node.name)).toList();
+        return byName.values().stream()
+                .filter(node -> !voters.contains(node.name))
+                .toList();
     }
 
     /** How many of those voters are in the node's failure domain, apart from the node itself. */

@@ -92,11 +92,11 @@ public final class Forwarder {
         long id = request.id();
         ControlLog controlLog = context.ports().controlLog();
         Member member = lease.held() ? state.member(node) : null;
-        if (member != null && (state.needsCopyOn(node) || state.owesSeat(member, controlLog.voters()))) {
+        if (member != null && (state.needsCopyOn(node) || controlLog.voters().contains(node))) {
             caller.reply(new Reply.Refused(
                     id,
                     Refusal.INVALID,
-                    "node '" + node + "' is up and holds partitions or needed copies: drain it first"));
+                    "node '" + node + "' is up, and holds needed copies or is a voter: drain it first"));
         } else if (membership.stranger(node)) {
             caller.reply(new Reply.Refused(id, Refusal.INVALID, "no node named '" + node + "' has ever joined"));
         } else {

@@ -1,9 +1,9 @@
 package io.tidetable.core.state;
 
-import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.core.port.ControlLog;
 import io.tidetable.core.port.OutputClock;
 import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
 import java.nio.charset.StandardCharsets;
@@ -237,12 +237,11 @@ public final class ClusterState implements ControlLog.Machine {
         return partitions.moves.planned(partition, placement(partition), nodes);
     }
 
-    /** Whether three other members are not draining, and so can hold the copies. */
-    public boolean canSpare(String node) {
+    /** How many other members are not draining. */
+    public long stayingWithout(String node) {
         return members().stream()
-                        .filter(member -> !member.draining() && !member.name().equals(node))
-                        .count()
-                >= Trio.SIZE;
+                .filter(member -> !member.draining() && !member.name().equals(node))
+                .count();
     }
 
     /** The members that may have the control log's seats. One that an operator drains is among them only to fill the seats. */
@@ -251,18 +250,13 @@ public final class ClusterState implements ControlLog.Machine {
         return members().stream()
                 .sorted(Comparator.comparing(this::vacated))
                 .limit(Math.max(ControlLog.SEATS, staying))
-                .map(member -> new VoterCandidates.Candidate(member.name(), member.peer().address(), member.domain()))
+                .map(member -> new VoterCandidates.Candidate(
+                        member.name(), member.peer().address(), member.domain()))
                 .toList();
     }
 
-    /** Whether the member has a seat in the control log that another node is yet to take, because of an operator's drain. */
-    public boolean owesSeat(Member member, List<String> voters) {
-        return vacated(member)
-                && voters.contains(member.name())
-                && !seatCandidates().stream().map(VoterCandidates.Candidate::name).allMatch(voters::contains);
-    }
-
-    private boolean vacated(Member member) {
+    /** Whether an operator has drained the member. */
+    public boolean vacated(Member member) {
         return nodes.vacated.contains(member.name());
     }
 

@@ -1,9 +1,9 @@
 package io.tidetable.core.state;
 
-import io.tidetable.core.port.VoterCandidates;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.wire.Codec;
 import io.tidetable.wire.Format;
 import java.nio.ByteBuffer;
@@ -100,14 +100,16 @@ AAAAAAMBAAAAAAAAAAAAAAAAAAAAAwAAAAAAAAAE
     }
 
     @Test
-    void aDrainedVoterOwesItsSeatWhileAnotherNodeCanTakeIt() {
+    void aDrainedNodeMayVoteOnlyWhileNoOtherNodeCanTakeItsPlace() {
         moveAHeirFromN3ToN4();
-        List<String> voters = List.of("n1", "n2", "n3", "n4", "n5");
         decide(new Decision.Vacate("n3", true));
-        assertThat(state.owesSeat(state.member("n3"), voters)).isFalse();
+        assertThat(state.seatCandidates())
+                .extracting(VoterCandidates.Candidate::name)
+                .contains("n3");
         decide(new Decision.Admit(new Member(new Peer("n6", 16, "a6"), 1, "", false)));
-        assertThat(state.owesSeat(state.member("n3"), voters)).isTrue();
-        assertThat(state.seatCandidates()).extracting(VoterCandidates.Candidate::name).containsExactly("n1", "n2", "n4", "n5", "n6");
+        assertThat(state.seatCandidates())
+                .extracting(VoterCandidates.Candidate::name)
+                .containsExactly("n1", "n2", "n4", "n5", "n6");
     }
 
     @Test

@@ -3,16 +3,20 @@ package io.tidetable.simulator.client;
 import io.tidetable.simulator.job.History;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Asks for status and sends admin commands. */
 public final class Operator {
     private final Clients clients;
     private final Connections connections;
+    private final Set<Server> drained = new HashSet<>();
     private int jobVersion = 1;
     private boolean deploying;
 
@@ -49,8 +53,15 @@ public final class Operator {
                 });
     }
 
+    /** Where too few nodes would be left for a drain, a hand-over moves the same partitions. */
     public void drain(Server node, boolean draining) {
-        connections.call(clients.anyServer(), id -> new Request.Drain(id, node.name, draining), _ -> {});
+        if (draining) drained.add(node);
+        else drained.remove(node);
+        connections.call(clients.anyServer(), id -> new Request.Drain(id, node.name, draining), answer -> {
+            if (answer.reply() instanceof Reply.Refused refused
+                    && refused.reason() == Refusal.INVALID
+                    && drained.contains(node)) handOver(node);
+        });
     }
 
     /** As at SIGTERM. Undoing a drain ends it too. */

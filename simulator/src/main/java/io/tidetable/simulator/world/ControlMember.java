@@ -1,8 +1,7 @@
 package io.tidetable.simulator.world;
 
-import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.core.port.ControlLog;
-import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.VoterCandidates;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;

@@ -1,10 +1,10 @@
 package io.tidetable.simulator.world;
 
-import java.util.Comparator;
-import io.tidetable.core.port.VoterCandidates;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 
+import io.tidetable.core.port.VoterCandidates;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;

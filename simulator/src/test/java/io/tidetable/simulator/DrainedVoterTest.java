@@ -1,0 +1,82 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.MILLI;
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.Status;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Six nodes, of which one voter is to leave. */
+class DrainedVoterTest extends Script {
+    private Server voter;
+    private Server spare;
+
+    DrainedVoterTest() {
+        super(Mode.FAULTS, setup(6, 6, 2, false));
+    }
+
+    @BeforeEach
+    void choose() {
+        serve();
+        voter = world.control.voters().stream()
+                .filter(server -> !server.equals(leader()))
+                .findFirst()
+                .orElseThrow();
+        spare = world.servers.stream()
+                .filter(server -> !world.control.voters().contains(server))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    @Test
+    void aDrainThatWouldLeaveFourNodesIsRefused() {
+        assertThat(drain(spare)).isInstanceOf(Reply.Done.class);
+
+        assertThat(((Reply.Refused) drain(voter)).message()).contains("only 4 nodes", "add a node first");
+        assertThat(shown().state()).isEqualTo("up");
+    }
+
+    @Test
+    void aVoterThatNoNodeCanReplaceIsNeitherDrainedNorRetired() {
+        drain(voter);
+        spare.kill();
+        within(60, () -> !state.needsCopyOn(voter.name));
+        world.timeline.runFor(10 * SECOND);
+
+        assertThat(shown().state()).isEqualTo("draining");
+        assertThat(status().problems()).anyMatch(problem -> problem.contains("cannot finish draining"));
+        assertThat(answer(leader(), new Request.Retire(0, voter.name))).isInstanceOf(Reply.Refused.class);
+
+        spare.start();
+        world.timeline.runFor(10 * SECOND);
+        assertThat(shown().state()).isEqualTo("drained");
+        assertThat(shown().voter()).isFalse();
+    }
+
+    @Test
+    void aVoterThatHasHandedOverHoldsNoCopiesButIsNotDrained() {
+        assertThat(shown().holdsCopies()).isTrue();
+        answer(voter, new Request.HandOver(0, voter.name));
+        within(60, () -> !state.needsCopyOn(voter.name));
+        world.timeline.runFor(100 * MILLI);
+
+        assertThat(shown().holdsCopies()).isFalse();
+        assertThat(shown().state()).isEqualTo("draining");
+    }
+
+    private Reply drain(Server node) {
+        return answer(leader(), new Request.Drain(0, node.name, true));
+    }
+
+    private Status.NodeStatus shown() {
+        return status().nodes().stream()
+                .filter(node -> node.id().equals(voter.name))
+                .findFirst()
+                .orElseThrow();
+    }
+}
