@@ -1,6 +1,7 @@
 """Questions a cluster that has lost three machines for good. Its writers had stopped, so every row's last value is known."""
 import concurrent.futures
 import random
+import uuid
 
 from . import model
 from .clients import row_path
@@ -13,7 +14,7 @@ def survey(access, record, keys, stage):
         http, node = Http(access), random.choice(access.nodes)
         call = http.call(node, row_path(key))
         if call["answer"].get("row"):
-            http.call(node, row_path(key), '{"add": {"strikes": 0}}', 1.0)
+            http.call(node, row_path(key), '{"add": {"strikes": 0}}', 1.0, {"Idempotency-Key": str(uuid.uuid4())})
         http.close()
         if "epoch" in call["answer"]:
             return key, model.packed(key, call["answer"]["row"])

@@ -57,12 +57,6 @@ public interface Tidetable extends Operator {
     /** Completes once {@link #map} has every deploy that had ended before this call. It fails while there is no quorum. */
     CompletableFuture<Void> refresh();
 
-    /**
-     * Asks several nodes at once whether they have a quorum, but not the one in whose process this client runs.
-     * Gives true at the first that has, and false within about a second.
-     */
-    CompletableFuture<Boolean> findsQuorum();
-
     /** @throws UnknownNameException if {@link #map} lacks it */
     Schema table(String name);
 

@@ -138,6 +138,11 @@ public final class Update {
         return dated == null || dated.cluster() == cluster;
     }
 
+    /** Whether it adds to a field, so that applying it twice would count twice. */
+    public boolean adds() {
+        return edits.stream().anyMatch(edit -> edit.verb == Verb.ADD);
+    }
+
     public RowKey row() {
         return row;
     }

@@ -51,7 +51,7 @@ class CurrentAnswersTest {
     void aNodeThatIsCutOffPassesNoWriteOn() throws IOException {
         gateway.node.cutOff = true;
 
-        assertThat(gateway.post("/v1/tables/viewers/rows/a", "{\"add\": {\"views\": 1}}")
+        assertThat(gateway.post("/v1/tables/viewers/rows/a", "{\"add\": {\"views\": 1}}", "Idempotency-Key", "1")
                         .status())
                 .isEqualTo(503);
         assertThat(gateway.post(EVENTS, "{\"viewer\": \"a\"}").status()).isEqualTo(503);
@@ -74,12 +74,12 @@ class CurrentAnswersTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"", "AUTH reader secret\r\n"})
-    void afterReadOnlyANodeWithoutAQuorumGivesStaleRows(String login) throws IOException {
+    void afterReadOnlyANodeWithoutAQuorumGivesNoRows(String login) throws IOException {
         gateway.node.stale = true;
         gateway.node.cutOff = true;
 
         assertThat(TestGateway.talk(gateway.respPort(), login + "READONLY\r\nHGET viewers:a _stale\r\n"))
-                .endsWith("true\r\n");
+                .contains("-UNAVAILABLE");
     }
 
     @ParameterizedTest
@@ -115,13 +115,13 @@ class CurrentAnswersTest {
     }
 
     @Test
-    void afterReadOnlyANodeGivesStaleRowsIfTheOthersHaveNoQuorumEither() throws IOException {
+    void afterReadOnlyANodeGivesNoRowsIfTheOthersHaveNoQuorumEither() throws IOException {
         try (FakeNode other = new FakeNode()) {
             cutOffFrom(other);
             other.interceptor = gateway.node.interceptor;
 
             assertThat(TestGateway.talk(gateway.respPort(), "READONLY\r\nHGET viewers:a _stale\r\n"))
-                    .endsWith("true\r\n");
+                    .contains("-UNAVAILABLE");
         }
     }
 

@@ -9,6 +9,7 @@ import io.tidetable.core.message.ToRunner;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.LedgerJob;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
@@ -62,13 +63,33 @@ class OverflowBesideEventsTest extends SmallEpochs {
     }
 
     @Test
-    void expectedToFailAnAddThatComesDuringPiecesIsAppliedIfItIsAnsweredAsSaved() {
+    void anAddThatComesDuringPiecesIsRefusedUntilTheyEnd() {
         List<Reply> posted = raiseAfter(300);
         within(5, () -> state.arrears().batch().isPresent());
         add();
         within(60, () -> !posted.isEmpty());
+        world.timeline.runFor(SECOND);
+        add();
 
-        assertThat(savedAndLost()).isOne();
+        assertThat(savedAndLost()).isZero();
+        assertThat(answers.getFirst())
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        Reply.Refused.class,
+                        refused -> assertThat(refused.reason()).isEqualTo(Refusal.BUSY));
+        assertThat(answers.getLast()).singleElement().isInstanceOf(Reply.Judged.class);
+    }
+
+    @Test
+    void noAddIsLostWhicheverEpochOfThePiecesItMeets() {
+        List<Reply> posted = raiseAfter(300);
+        for (int i = 0; i < 5000 && posted.isEmpty(); i++) {
+            add();
+            world.timeline.runFor(2 * MILLI);
+        }
+
+        assertThat(posted).singleElement().isInstanceOf(Reply.Committed.class);
+        assertThat(savedAndLost()).isZero();
     }
 
     /** Sends a batch whose last event takes the field to its limit. */

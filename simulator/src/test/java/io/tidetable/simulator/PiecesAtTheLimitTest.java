@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.state.StoredBatch;
 import io.tidetable.simulator.job.Extra;
+import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,6 +20,8 @@ import org.junit.jupiter.api.Test;
 class PiecesAtTheLimitTest extends SmallEpochs {
     private static final int EVENTS = 8_000;
     private static final long MOST_ROW_BYTES = 330_000;
+
+    private static final Ledger.Key SET = new Ledger.Key(Ledger.ACCOUNTS, "set");
 
     private List<Server> spare = List.of();
     private List<Reply> answers = List.of();
@@ -51,7 +55,7 @@ class PiecesAtTheLimitTest extends SmallEpochs {
     void readsGoOnAndAHigherLimitLetsItEnd() {
         assertThat(count((Reply.Row) read(ACCOUNT, whole))).isEqualTo(1);
         assertThat(status().problems()).anyMatch(line -> line.contains("'large'") && line.contains("wait for memory"));
-        List<Reply> saved = addOne(1);
+        List<Reply> saved = setCountToOne();
         within(2, () -> !saved.isEmpty());
         assertThat(answers).isEmpty();
 
@@ -59,7 +63,8 @@ class PiecesAtTheLimitTest extends SmallEpochs {
         within(200, () -> !answers.isEmpty());
         assertThat(saved).singleElement().isInstanceOf(Reply.Saved.class);
         assertThat(answers).singleElement().isInstanceOf(Reply.Committed.class);
-        assertThat(countNow()).isEqualTo(2 + EVENTS);
+        assertThat(countNow()).isEqualTo(1 + EVENTS);
+        assertThat(count((Reply.Row) read(SET, state.committed()))).isOne();
     }
 
     @Test
@@ -75,7 +80,7 @@ class PiecesAtTheLimitTest extends SmallEpochs {
 
     @Test
     void moreNodesLetItEnd() {
-        List<Reply> saved = addOne(1);
+        List<Reply> saved = setCountToOne();
         spare.forEach(Server::start);
         within(300, () -> !answers.isEmpty() || mostRowBytes() > MOST_ROW_BYTES);
 
@@ -83,10 +88,11 @@ class PiecesAtTheLimitTest extends SmallEpochs {
         assertThat(saved).singleElement().isInstanceOf(Reply.Saved.class);
         world.timeline.runFor(10 * SECOND);
         restartAll();
-        List<Reply> retried = addOne(1);
+        List<Reply> retried = setCountToOne();
         world.timeline.runFor(2 * SECOND);
-        assertThat(retried).singleElement().isInstanceOf(Reply.Saved.class);
-        assertThat(countNow()).isEqualTo(2 + EVENTS);
+        assertThat(retried).isEqualTo(saved);
+        assertThat(countNow()).isEqualTo(1 + EVENTS);
+        assertThat(count((Reply.Row) read(SET, state.committed()))).isOne();
     }
 
     /** This one makes as much, so the batch soon waits again, a little further on. */
@@ -98,6 +104,13 @@ class PiecesAtTheLimitTest extends SmallEpochs {
         untilItWaits(MOST_ROW_BYTES * 21 / 20);
 
         assertThat(applied()).isGreaterThan(before);
+    }
+
+    /** An add would be refused until the pieces have ended. */
+    private List<Reply> setCountToOne() {
+        var edit = new RowUpdate.Edit(Ledger.COUNT, false, Ledger.varint(2));
+        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(SET.table(), SET.bytes(), false, List.of(edit)));
+        return ask(owner(partition(SET)), new Request.Update(0, 0, 7, 1, Request.Update.CALLER_KEY, body));
     }
 
     private void untilItWaits(long belowBytes) {

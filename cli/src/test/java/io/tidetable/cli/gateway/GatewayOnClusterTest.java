@@ -299,13 +299,15 @@ class GatewayOnClusterTest {
 
     @Test
     void aMadeUpKeyIsRecognisedOnEveryPortOfItsOwnClusterOnly() {
-        var first = call(0, VIEWERS + "dated", STRIKE);
+        String oneStrike = "{\"set\": {\"strikes\": 1}}";
+        var first = call(0, VIEWERS + "dated", oneStrike);
         String key = first.headers().firstValue(KEY).orElseThrow();
+        call(0, VIEWERS + "dated", STRIKE, KEY, "later");
 
-        assertThat(json(call(1, VIEWERS + "dated", STRIKE, KEY, key))).isEqualTo(json(first));
+        assertThat(json(call(1, VIEWERS + "dated", oneStrike, KEY, key))).isEqualTo(json(first));
         try (Jedis jedis = redis(2)) {
-            send(jedis, "TT.UPDATE", "viewers:dated", key, "ADD", "strikes", "1");
-            assertThat(strikes(jedis, "dated")).isEqualTo("1");
+            send(jedis, "TT.UPDATE", "viewers:dated", key, "SET", "strikes", "1");
+            assertThat(strikes(jedis, "dated")).isEqualTo("2");
         }
         String foreign = new DatedKey(1, 1, UUID.randomUUID()).toString();
         assertThat(call(1, VIEWERS + "dated", STRIKE, KEY, foreign).body()).contains("other_cluster");

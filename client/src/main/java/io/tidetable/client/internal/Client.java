@@ -111,11 +111,6 @@ public final class Client implements Tidetable {
     }
 
     @Override
-    public CompletableFuture<Boolean> findsQuorum() {
-        return QuorumPoll.start(dispatcher);
-    }
-
-    @Override
     public Schema table(String name) {
         return dispatcher.view().topology().table(name);
     }

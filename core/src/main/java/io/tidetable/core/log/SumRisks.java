@@ -1,5 +1,6 @@
 package io.tidetable.core.log;
 
+import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.Rows;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.CommittedEpoch;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
  *
  * <p>It adds up the sizes of the committed value and of all that uncommitted updates set or add. It cannot see the events
  * of the epoch that is running, so that epoch must give way if it turns out to endanger an add that was answered meanwhile.
+ * Work that is applied in pieces cannot give way, so no add can be checked until that work has ended.
  */
 final class SumRisks {
     /** Half the range. The other half is left to small amounts. */
@@ -43,6 +45,9 @@ final class SumRisks {
     /** While this is the newest committed epoch, every add waits for its verdict. */
     private long waryAfter = -1;
 
+    /** The last epoch that was cut here and had only a part of the work. */
+    private long lastPiece = -1;
+
     SumRisks(ClusterState state) {
         this.state = state;
     }
@@ -57,6 +62,17 @@ final class SumRisks {
     /** Call when the updates up to that stamp can be read. */
     void committed(long epoch) {
         large.headMap(epoch, true).clear();
+    }
+
+    /** Call when an epoch is cut. */
+    void cut(long epoch, Allowance.Work work) {
+        if (work != Allowance.Work.ALL) lastPiece = epoch;
+    }
+
+    /** Whether the update adds to an integer that pieces may yet move by any amount. */
+    boolean cannotCheck(RowUpdate update) {
+        return (state.arrears().any() || lastPiece >= state.nextEpoch())
+                && update.edits().stream().anyMatch(edit -> edit.add() && changesInteger(update, edit));
     }
 
     /** Call when all rounds of the open epoch have run here. Its rows then count too. */

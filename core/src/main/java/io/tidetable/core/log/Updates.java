@@ -259,6 +259,11 @@ public final class Updates {
                     update,
                     Refusal.BUSY,
                     "memory is at its limit, and the room for updates is used up, so only deletes are taken");
+        } else if (!update.conditional && logs.sums().cannotCheck(update.change)) {
+            refuse(
+                    update,
+                    Refusal.BUSY,
+                    "large work is being applied in pieces, and until it ends nobody can tell whether this add's sum fits");
         } else if (!changes.take(update.change, rows)) {
             refuse(update, Refusal.BUSY, "the changes of earlier updates fill the next epoch");
         } else {
@@ -299,6 +304,7 @@ public final class Updates {
     public Cut cut(long epoch, Allowance.Work work) {
         lastCut = epoch;
         changes.cut(work);
+        logs.sums().cut(epoch, work);
         Arrears arrears = state.arrears();
         if (!arrears.any()) return logs.pending().upTo(epoch);
         return logs.pending().upTo(epoch, update -> !arrears.hasApplied(update.partition, update.entry.position()));

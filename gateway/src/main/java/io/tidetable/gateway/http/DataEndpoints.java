@@ -93,10 +93,8 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, SharedSums sums, Node
 
     CompletableFuture<Response> update(Tidetable client, Exchange request, RowKey key) {
         Session session = request.openSession(client);
-        return request.idempotencyKey(client)
-                .thenCompose(identity -> work.runIf(
-                        request.hasLargeBody(),
-                        () -> UpdateJson.parse(key, request.takeBody()).withKey(identity)))
+        return work.runIf(request.hasLargeBody(), () -> UpdateJson.parse(key, request.takeBody()))
+                .thenCompose(update -> request.withIdempotencyKey(update, client))
                 .thenCompose(session::updateAsync)
                 .thenApply(saved -> Response.json(200, out -> UpdateJson.describe(saved, out)))
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof UnmetConditionException

@@ -11,6 +11,8 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.AsciiString;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.TimedKey;
+import io.tidetable.client.Update;
 import io.tidetable.gateway.serve.Answer;
 import io.tidetable.gateway.serve.Budget;
 import io.tidetable.gateway.serve.Call;
@@ -154,15 +156,24 @@ final class Exchange implements Call {
         return opened;
     }
 
-    /** Makes one up if the caller sent none. The answer names it, so that even then a 504 can be retried safely. */
-    CompletableFuture<byte[]> idempotencyKey(Tidetable client) {
+    /**
+     * The update with the caller's key. Without one, an update that only sets or deletes gets a made-up key, which the answer names.
+     * An add is refused, since no generic retry sends that key back.
+     */
+    CompletableFuture<Update> withIdempotencyKey(Update update, Tidetable client) {
         List<String> keys = head.headers().getAll(IDEMPOTENCY_KEY);
         if (keys.size() > 1) throw Failure.Kind.INVALID.because("send one Idempotency-Key header, not several");
         if (!keys.isEmpty())
-            return CompletableFuture.completedFuture(keys.getFirst().getBytes(StandardCharsets.ISO_8859_1));
+            return CompletableFuture.completedFuture(
+                    update.withKey(keys.getFirst().getBytes(StandardCharsets.ISO_8859_1)));
+        if (update.adds())
+            throw Failure.Kind.KEY_REQUIRED.because(
+                    "an add needs an Idempotency-Key header, or a retry would add again."
+                            + " Make a new key for each update, and send the same one with its retries, as in: -H 'Idempotency-Key: "
+                            + TimedKey.next() + "'");
         return client.newKey().thenApply(key -> {
             madeUpKey = key.toString();
-            return madeUpKey.getBytes(StandardCharsets.ISO_8859_1);
+            return update.withKey(madeUpKey);
         });
     }
 

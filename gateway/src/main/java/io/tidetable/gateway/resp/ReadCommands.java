@@ -17,8 +17,7 @@ record ReadCommands(Connection connection, HeavyWork work) {
         return new Plan(new Footprint(Footprint.Kind.READ, query.keys()), Operation.READ, () -> {
             RespWriter out = connection.reply();
             SharedSessions.Seat seat = connection.seat(Right.READ);
-            boolean readOnly = connection.isReadOnly();
-            boolean takesStale = query.statesAge() || readOnly;
+            boolean takesStale = query.statesAge() || connection.isReadOnly();
             return Stages.then(
                     caughtUp(takesStale),
                     open -> work.holding(
@@ -36,7 +35,7 @@ record ReadCommands(Connection connection, HeavyWork work) {
                                                     return new Answer.AtEpoch(read.epoch(), held.bytes(), out);
                                                 }));
                                     })
-                                    .start(takesStale, readOnly)));
+                                    .start(takesStale)));
         });
     }
 

@@ -38,12 +38,10 @@ final class SharedSessions {
     }
 
     private final Clients clients;
-    private final QuorumWatch quorum;
     private final Map<Name, Shared> byName = new HashMap<>();
 
     SharedSessions(Clients clients) {
         this.clients = clients;
-        quorum = new QuorumWatch(clients);
     }
 
     synchronized Seat join(Login login, String clientName, EventLoop loop) {
@@ -101,11 +99,6 @@ final class SharedSessions {
             return login;
         }
 
-        /** Any thread. */
-        CompletableFuture<Boolean> quorumSeemsLost(Open open) {
-            return quorum.seemsLost(open.client());
-        }
-
         boolean mayBeWide(String table) {
             return Clients.mayBeWide(clients.of(login, loop), table);
         }
@@ -134,7 +127,7 @@ final class SharedSessions {
             return polled;
         }
 
-        /** For a caller that wants an answer even if no newest epoch can be found, as when the quorum is lost. */
+        /** For a caller that wants an answer even if no newest epoch can be found, as while a node is silent. */
         CompletableFuture<Open> forAnyEpoch() {
             if (waited != null && !waited.isCompletedExceptionally()) return waited;
             CompletableFuture<Open> catchingUp = forReads();

@@ -4,7 +4,6 @@ import io.netty.channel.EventLoop;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Credentials;
 import io.tidetable.client.Futures;
-import io.tidetable.client.HomeNode;
 import io.tidetable.client.Operator;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
@@ -54,12 +53,6 @@ public final class Clients {
     /** For the status, which matters most when the node has not joined. */
     public Operator operator(Login login, EventLoop loop) {
         return operators.computeIfAbsent(new Key(loop, login.credentials()), key -> Operator.of(options(key)));
-    }
-
-    /** Whether this node's lease has run out, as it does without a quorum. */
-    public boolean isCutOff() {
-        HomeNode home = options.home();
-        return home != null && home.cutOffFor().get().isPositive();
     }
 
     private ClientOptions options(Key key) {

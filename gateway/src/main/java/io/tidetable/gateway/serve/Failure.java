@@ -18,6 +18,7 @@ public final class Failure extends RuntimeException {
     /** Each with its HTTP status, and its prefix in the Redis protocol. */
     public enum Kind {
         INVALID(400, "ERR"),
+        KEY_REQUIRED(400, "ERR"),
         OTHER_CLUSTER(400, "ERR"),
         UNAUTHENTICATED(401, "NOAUTH"),
         WRONG_CREDENTIALS(401, "WRONGPASS"),

@@ -8,7 +8,9 @@ import io.tidetable.wire.Request;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -50,7 +52,7 @@ class HttpCallsTest {
 
     @Test
     void severalKeysComeInOrderWithNullForAMissingRow() {
-        gateway.post(ROW + "b", ADD_ONE);
+        gateway.post(ROW + "b", ADD_ONE, KEY, "1");
         gateway.node.stale = true;
 
         JsonNode read = gateway.post(
@@ -101,18 +103,31 @@ class HttpCallsTest {
     }
 
     @Test
-    void anUpdateWithoutAKeyGetsAFreshOneThatItCanBeRetriedWith() {
-        gateway.post(ROW + "a", ADD_ONE);
-        String madeUp = gateway.post(ROW + "a", ADD_ONE).header(KEY);
-        gateway.post(ROW + "a", ADD_ONE, KEY, madeUp);
+    void aSetWithoutAKeyGetsAFreshOneThatItCanBeRetriedWith() {
+        String ban = "{\"set\": {\"banned\": true}}";
+        var first = gateway.post(ROW + "a", ban);
+        var second = gateway.post(ROW + "a", ban);
 
-        assertThat(gateway.get(ROW + "a").json().at("/row/views").asInt()).isEqualTo(2);
+        assertThat(second.body()).isNotEqualTo(first.body());
+        assertThat(gateway.post(ROW + "a", ban, KEY, second.header(KEY)).body()).isEqualTo(second.body());
+    }
+
+    @Test
+    void anAddWithoutAKeyIsRefusedWithAHeaderThatWorks() {
+        var refused = gateway.post(ROW + "a", "{\"set\": {\"banned\": true}, \"add\": {\"views\": 1}}");
+
+        assertThat(refused.status()).isEqualTo(400);
+        assertThat(refused.json().get("error").asString()).isEqualTo("key_required");
+        assertThat(gateway.get(ROW + "a").status()).isEqualTo(404);
+        String shown = refused.json().get("message").asString().replaceAll(".*-H 'Idempotency-Key: (.*)'", "$1");
+        assertThat(UUID.fromString(shown).version()).isEqualTo(7);
+        assertThat(gateway.post(ROW + "a", ADD_ONE, KEY, shown).status()).isEqualTo(200);
     }
 
     @Test
     void mergedTokensMakeAReadWaitForEachOfTheirUpdates() {
-        String a = gateway.post(ROW + "a", ADD_ONE).header(SESSION);
-        String b = gateway.post(ROW + "b", ADD_ONE).header(SESSION);
+        String a = gateway.post(ROW + "a", ADD_ONE, KEY, "1").header(SESSION);
+        String b = gateway.post(ROW + "b", ADD_ONE, KEY, "1").header(SESSION);
 
         gateway.get(ROW + "b", SESSION, b + " , " + a);
         gateway.get(ROW + "b", SESSION, a, SESSION, b);
@@ -125,7 +140,7 @@ class HttpCallsTest {
 
     @Test
     void aRefusalHandsTheCallersSessionBack() {
-        String token = gateway.post(ROW + "a", ADD_ONE).header(SESSION);
+        String token = gateway.post(ROW + "a", ADD_ONE, KEY, "1").header(SESSION);
 
         assertThat(gateway.post(ROW + "a", "{", SESSION, token).header(SESSION)).isEqualTo(token);
         assertThat(gateway.get(ROW + "a", SESSION, "junk").json().get("message").asString())
@@ -207,10 +222,12 @@ class HttpCallsTest {
 
     @Test
     void pipelinedRequestsRunAndAreAnsweredInOrder() throws IOException {
-        String pair = "POST " + ROW + "a HTTP/1.1\r\nContent-Length: " + ADD_ONE.length() + "\r\n\r\n" + ADD_ONE
-                + "HEAD /healthz HTTP/1.1\r\n\r\nGET " + ROW + "a HTTP/1.1\r\n\r\n";
+        String pair = "POST " + ROW + "a HTTP/1.1\r\n" + KEY + ": %d\r\nContent-Length: " + ADD_ONE.length()
+                + "\r\n\r\n" + ADD_ONE + "HEAD /healthz HTTP/1.1\r\n\r\nGET " + ROW + "a HTTP/1.1\r\n\r\n";
 
-        String replies = TestGateway.talk(gateway.httpPort(), pair.repeat(200));
+        String replies = TestGateway.talk(
+                gateway.httpPort(),
+                IntStream.range(0, 200).mapToObj(pair::formatted).collect(Collectors.joining()));
 
         assertThat(Pattern.compile("\"views\":(\\d+)").matcher(replies).results())
                 .map(match -> Integer.valueOf(match.group(1)))
