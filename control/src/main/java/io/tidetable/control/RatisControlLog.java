@@ -48,7 +48,7 @@ public final class RatisControlLog implements ControlLog, AutoCloseable {
                     config.folder(),
                     new RatisHost.Shared(
                             () -> new GuardedMachine(machines.get(), this::fail), leadership, links, wake::release));
-            this.seats = new SeatDriver(config, host, links, wake);
+            this.seats = new SeatDriver(config, host, links, wake, port::otherRelease);
         } catch (IOException | RuntimeException e) {
             port.close();
             throw e;

@@ -16,11 +16,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +44,7 @@ final class SeatDriver {
     private final Dialer dialer;
     private final SeatKeeper keeper;
     private final Semaphore wake;
+    private final Supplier<Optional<String>> otherRelease;
     private final Queue<Retirement> asked = new ConcurrentLinkedQueue<>();
     private final List<Retirement> unsaved = new ArrayList<>();
     private volatile List<String> retired;
@@ -53,7 +56,13 @@ final class SeatDriver {
     private boolean problemLogged;
 
     /** @param wake a permit ends the pause between two rounds */
-    SeatDriver(ControlConfig config, SeatHost host, Dialer dialer, Semaphore wake) {
+    SeatDriver(
+            ControlConfig config,
+            SeatHost host,
+            Dialer dialer,
+            Semaphore wake,
+            Supplier<Optional<String>> otherRelease) {
+        this.otherRelease = otherRelease;
         this.wake = wake;
         this.config = config;
         this.host = host;
@@ -164,7 +173,9 @@ final class SeatDriver {
     }
 
     /** Only a problem that lasts is logged, since every election and regroup passes through several. */
-    private void publish(String latest) {
+    private void publish(String keepers) {
+        // The keeper takes a node of another release for a silent one, and would advise retiring it.
+        String latest = keepers.isEmpty() ? keepers : otherRelease.get().orElse(keepers);
         if (!latest.equals(problem)) {
             problem = latest;
             problemSinceNanos = System.nanoTime();

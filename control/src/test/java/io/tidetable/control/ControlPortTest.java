@@ -10,6 +10,7 @@ import io.tidetable.control.net.Kind;
 import io.tidetable.control.net.PooledDialer;
 import io.tidetable.control.net.Sockets;
 import io.tidetable.core.port.DamageLog;
+import io.tidetable.wire.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +65,24 @@ final class ControlPortTest {
             }
             assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("cannot open the control port");
             cluster.commit("unharmed");
+        }
+    }
+
+    @Test
+    void aNodeOfAnotherReleaseIsNamedAndNobodyIsToldToRetireIt() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 5)) {
+            cluster.start(0);
+            int port = Sockets.controlPort(cluster.address(0)).getPort();
+            Map<String, byte[]> frames =
+                    Map.of("0.6.0 or earlier", new byte[] {0x54, 1}, "0.8.0 or later", new byte[] {0x54, 2, 3, 0x20});
+            for (var frame : frames.entrySet()) {
+                try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+                    socket.getOutputStream().write(frame.getValue());
+                    assertThat(socket.getInputStream().read()).isEqualTo(-1);
+                }
+                cluster.awaitProblem(0, frame.getKey(), Release.CURRENT);
+                assertThat(cluster.node(0).log.problem()).doesNotContain("retire");
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidetable.gateway;
 
+import io.tidetable.wire.Release;
 import io.tidetable.wire.Status;
 import java.util.List;
 
@@ -31,6 +32,7 @@ public final class Statuses {
                 List.of(0, -1),
                 List.of(new Status.EpochTiming(7, System.currentTimeMillis(), 100, 5, 10, 200, 30)),
                 List.of(new Status.HotKey("viewers", hotKey, 30, 0.3)),
-                new Status.Counters(7, 1, 100, 5, 0, 0, 0, 0, 0, 0));
+                new Status.Counters(7, 1, 100, 5, 0, 0, 0, 0, 0, 0),
+                Release.CURRENT);
     }
 }

@@ -10,6 +10,7 @@ import java.util.List;
  * @param problems what is wrong or being waited for, in plain words, and then any {@link #NOTE}s; only notes when healthy
  * @param barrier the nodes that the open epoch is waiting for
  * @param owners for each partition an index into {@code nodes}, or -1
+ * @param release that of the nodes, which all run the same one
  */
 public record Status(
         String cluster,
@@ -27,7 +28,8 @@ public record Status(
         List<Integer> owners,
         List<EpochTiming> recentEpochs,
         List<HotKey> hotKeys,
-        Counters counters) {
+        Counters counters,
+        @Since(Format.V6) String release) {
 
     /** Starts a line that may show a mistake, or may be as intended. It does not count against health. */
     public static final String NOTE = "note: ";

@@ -37,6 +37,7 @@ final class StatusText {
         add(
                 "Epoch       %d, lag %,d ms (interval %d ms), job version %d",
                 status.epoch(), status.lagMillis(), status.intervalMillis(), status.jobVersion());
+        add("Release     %s", status.release());
         add(
                 "Controller  %s",
                 status.controller().isEmpty()

@@ -1,5 +1,6 @@
 package io.tidetable.control.net;
 
+import io.tidetable.wire.Release;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -16,14 +17,18 @@ import org.apache.ratis.util.IOUtils;
  * One blocking connection, on which each request gets one reply.
  *
  * <pre>
- * frame: | version, 2 | kind, 1 | length, 4 | body |
+ * frame: | magic, 2 | protocol, 2 | kind, 1 | length, 4 | body |
  * </pre>
  */
 final class Connection implements Closeable {
     /** The kind of a reply whose body is the text of an error. */
     static final int ERROR = 255;
 
-    private static final short VERSION = 0x5401;
+    private static final short MAGIC = 0x5402;
+
+    /** Releases up to 0.6.0 started a frame with this, and named no protocol. */
+    private static final short EARLIER_MAGIC = 0x5401;
+
     private static final int MAX_BODY_BYTES = 256 << 20;
 
     record Frame(int kind, byte[] body) {}
@@ -45,7 +50,8 @@ final class Connection implements Closeable {
     }
 
     void write(Frame frame) throws IOException {
-        out.writeShort(VERSION);
+        out.writeShort(MAGIC);
+        out.writeShort(Release.PEER_PROTOCOL);
         out.writeByte(frame.kind());
         out.writeInt(frame.body().length);
         out.write(frame.body());
@@ -53,10 +59,11 @@ final class Connection implements Closeable {
     }
 
     Frame read() throws IOException {
-        short version = in.readShort();
-        if (version != VERSION)
-            throw new ProtocolException("%s speaks control protocol %04x, not %04x"
-                    .formatted(plain.getRemoteSocketAddress(), version, VERSION));
+        short magic = in.readShort();
+        if (magic == EARLIER_MAGIC) throw new OtherReleaseException(1);
+        if (magic != MAGIC) throw new ProtocolException("not a Tidetable node");
+        int version = in.readUnsignedShort();
+        if (version != Release.PEER_PROTOCOL) throw new OtherReleaseException(version);
         int kind = in.readUnsignedByte();
         int length = in.readInt();
         if (length < 0 || length > MAX_BODY_BYTES)

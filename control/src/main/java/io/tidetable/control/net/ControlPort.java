@@ -9,12 +9,14 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLHandshakeException;
 import org.apache.ratis.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +26,12 @@ public final class ControlPort implements Closeable {
     private static final int MAX_CONNECTIONS = 4096;
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
+    /** A node that looks for a quorum calls the others about once a second. */
+    private static final Duration STRANGER_MEMORY = Duration.ofSeconds(10);
+
+    /** The last caller of another release. */
+    private record Stranger(String problem, long heardNanos) {}
+
     public interface Handler {
         byte[] handle(Kind kind, byte[] body) throws IOException;
     }
@@ -32,6 +40,7 @@ public final class ControlPort implements Closeable {
     private final Sockets sockets;
     private final Set<Socket> open = ConcurrentHashMap.newKeySet();
     private final Object accepting = new Object();
+    private volatile @Nullable Stranger stranger;
 
     public ControlPort(String bindHost, String baseAddress, Sockets sockets) throws IOException {
         this.sockets = sockets;
@@ -48,6 +57,13 @@ public final class ControlPort implements Closeable {
         synchronized (accepting) {
             accept(handler);
         }
+    }
+
+    /** Names a node of another release, for as long as such a node keeps calling. */
+    public Optional<String> otherRelease() {
+        return Optional.ofNullable(stranger)
+                .filter(last -> System.nanoTime() - last.heardNanos < STRANGER_MEMORY.toNanos())
+                .map(Stranger::problem);
     }
 
     private void accept(Handler handler) {
@@ -102,6 +118,11 @@ public final class ControlPort implements Closeable {
     }
 
     private void end(Socket socket, IOException why) {
+        if (why instanceof OtherReleaseException) {
+            String host = socket.getInetAddress().getHostAddress();
+            stranger =
+                    new Stranger("cannot work with the node at " + host + ": " + why.getMessage(), System.nanoTime());
+        }
         // A peer that hangs up within the handshake has only given up its call.
         if (why instanceof ProtocolException
                 || (why instanceof SSLHandshakeException && !(why.getCause() instanceof EOFException)))

@@ -8,6 +8,7 @@ import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Trio;
+import io.tidetable.wire.Release;
 import io.tidetable.wire.Status;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,7 +109,8 @@ public final class StatusBoard {
                 counts.owners(),
                 List.copyOf(tally.timings),
                 tally.hotKeys,
-                tally.counters());
+                tally.counters(),
+                Release.CURRENT);
     }
 
     /** What a node can say when it reaches no controller. */
@@ -132,7 +134,8 @@ public final class StatusBoard {
                 counts.owners(),
                 List.of(),
                 List.of(),
-                new Tally().counters());
+                new Tally().counters(),
+                Release.CURRENT);
     }
 
     /** The members, and then the nodes that have left. */

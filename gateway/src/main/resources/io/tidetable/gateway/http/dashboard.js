@@ -207,7 +207,7 @@ async function refresh() {
     if (status.healthy) showHealth('Healthy', 'good', problems);
     else showHealth(status.serving ? 'Degraded' : 'Not fully serving', status.serving ? 'warn' : 'bad', problems);
     byId('identity').textContent =
-      `cluster ${status.cluster} · controller ${status.controller || 'unknown'} · job version ${status.job_version}`;
+      `cluster ${status.cluster} · controller ${status.controller || 'unknown'} · job version ${status.job_version} · Tidetable ${status.release}`;
     for (const show of [showFigures, showTimeline, showNodes, showPartitions, showHotKeys]) show(status, now);
     await showTables(status);
     document.body.className = '';

@@ -11,6 +11,7 @@ import io.tidetable.node.link.Handshake.Knock;
 import io.tidetable.node.link.Handshake.Welcome;
 import io.tidetable.node.net.Address;
 import io.tidetable.node.net.SparseLog;
+import io.tidetable.wire.Release;
 import java.util.Optional;
 
 /** The listener's side of the {@link Handshake}. It moves the connection to the event loop of its peer and lane. */
@@ -47,7 +48,7 @@ public final class Admission {
 
     private void answer(Knock knock, Optional<TcpLinks> running, Runnable admitted) {
         long incarnation = running.map(links -> links.self().incarnation()).orElse(Handshake.ANYONE);
-        Answer answer = new Answer(Handshake.VERSION, trust.tls().isPresent(), incarnation, Handshake.nonce());
+        Answer answer = new Answer(Release.PEER_PROTOCOL, trust.tls().isPresent(), incarnation, Handshake.nonce());
         Optional<String> mismatch = Handshake.mismatch(knock, answer);
         mismatch.ifPresent(this::warn);
         if (mismatch.isPresent() || !Handshake.reached(knock, answer)) {

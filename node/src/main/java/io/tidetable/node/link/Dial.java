@@ -19,6 +19,7 @@ import io.tidetable.node.link.Handshake.Welcome;
 import io.tidetable.node.net.Address;
 import io.tidetable.node.net.SparseLog;
 import io.tidetable.node.net.Transport;
+import io.tidetable.wire.Release;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -57,7 +58,7 @@ final class Dial {
         this.route = route;
         this.listener = listener;
         knock = new Knock(
-                Handshake.VERSION,
+                Release.PEER_PROTOCOL,
                 route.trust.tls().isPresent(),
                 route.lane,
                 route.self.incarnation(),

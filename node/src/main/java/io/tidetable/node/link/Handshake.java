@@ -4,6 +4,7 @@ import io.tidetable.core.port.Lane;
 import io.tidetable.core.port.Peer;
 import io.tidetable.node.net.Address;
 import io.tidetable.wire.Codec;
+import io.tidetable.wire.Release;
 import java.security.SecureRandom;
 import java.util.Optional;
 
@@ -24,9 +25,6 @@ import java.util.Optional;
  * a mismatch gets a clear error. Later versions may only append to them.
  */
 final class Handshake {
-    /** Of the messages between nodes. Those of clients have a version of their own. */
-    static final int VERSION = 9;
-
     static final int MAGIC = 0x54545031;
     /** In place of the listener's incarnation, for a hail. */
     static final long ANYONE = 0;
@@ -63,8 +61,8 @@ final class Handshake {
 
     /** Why the two cannot talk, whichever incarnations they are. */
     static Optional<String> mismatch(Knock knock, Answer answer) {
-        if (knock.wireVersion != answer.wireVersion)
-            return Optional.of("wire version " + knock.wireVersion + " cannot talk to version " + answer.wireVersion);
+        for (int protocol : new int[] {knock.wireVersion, answer.wireVersion})
+            if (protocol != Release.PEER_PROTOCOL) return Optional.of(Release.mismatch(protocol));
         return knock.tls == answer.tls ? Optional.empty() : Optional.of("only one of the two nodes uses TLS");
     }
 
