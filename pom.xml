@@ -28,8 +28,8 @@
   </modules>
 
   <properties>
-    <!-- More than one needs Maven itself to run on JDK 25, since it then loads the test classes. -->
-    <cli.forks>1</cli.forks>
+    <!-- For run-tests. It is JUnit's own version below, with 1 in place of 5. -->
+    <junit.platform.version>1.14.5</junit.platform.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <kafka.version>4.4.0</kafka.version>
@@ -323,6 +323,9 @@
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
+                <!-- Each compiler lives for seconds, which is too short to gain from the optimising JIT. -->
+                <arg>-J-XX:TieredStopAtLevel=1</arg>
+                <arg>-J-XX:+UseParallelGC</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.file=ALL-UNNAMED</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.main=ALL-UNNAMED</arg>

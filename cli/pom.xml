@@ -8,10 +8,6 @@
   </parent>
   <artifactId>tidetable-cli</artifactId>
   <description>The tidetable command</description>
-  <properties>
-    <!-- These tests mostly wait for real clusters. One fork for each ten cores leaves every cluster more than it needs. -->
-    <forkCount>${cli.forks}</forkCount>
-  </properties>
 
   <dependencies>
     <dependency>
@@ -102,16 +98,6 @@
       </resource>
     </resources>
     <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- The Kafka tests take a third of the time, so they must be among the first to start. -->
-          <runOrder>reversealphabetical</runOrder>
-          <systemPropertyVariables>
-            <tidetable.port-range>$${surefire.forkNumber}</tidetable.port-range>
-          </systemPropertyVariables>
-        </configuration>
-      </plugin>
       <plugin>
         <artifactId>maven-clean-plugin</artifactId>
         <version>3.4.1</version>

@@ -6,6 +6,7 @@ import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -17,16 +18,15 @@ public final class PortBlocks {
     private static final int RANDOM_FROM = 20_000;
 
     /** A stopped node's ports look free. So each process keeps to one range, and goes round it before it uses a block again. */
-    private static final int RANGES = 8;
+    private static final int RANGES = 16;
 
-    private static final int RANGE_PORTS = 1500;
+    private static final int RANGE_PORTS = 750;
     private static final int TRIES = 100;
 
     /** Processes that start clusters side by side, as tests do, can each be given a number of their own. */
-    private static final int RANGE = Math.floorMod(
-            Integer.getInteger(
-                    "tidetable.port-range", ThreadLocalRandom.current().nextInt(RANGES)),
-            RANGES);
+    private static final int RANGE = Optional.ofNullable(System.getenv("TIDETABLE_PORT_RANGE"))
+            .map(number -> Math.floorMod(Integer.parseInt(number), RANGES))
+            .orElseGet(() -> ThreadLocalRandom.current().nextInt(RANGES));
 
     private static int nextOffset = ThreadLocalRandom.current().nextInt(RANGE_PORTS / Address.PORTS) * Address.PORTS;
 
