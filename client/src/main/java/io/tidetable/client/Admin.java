@@ -65,4 +65,7 @@ public interface Admin {
 
     /** Lets batch time jump ahead to the nodes' clocks, which expires the rows that are due by then (R11). */
     void acceptClock();
+
+    /** Takes each pending erasure as far as it can go now. The controller's node calls this by itself. */
+    void advanceErasures();
 }

@@ -7,19 +7,21 @@ import java.util.List;
  *
  * @param number for {@link Tidetable#erasure}; it is the epoch from which the rows are missing
  * @param rows how many of the rows existed
- * @param keptIn the tables that still have a row with one of the keys, since it was not named, or a record that names one
- *     and waits for event time under another key; and as "output:NAME" each
- *     output, whose records may hold the keys until their time has passed
- * @param keptLetters the keys of up to 1,000 dead letters that mention a key but may be someone else's, and so stay
+ * @param keptIn the tables that still have a row with one of the keys, since they were not named
+ * @param keptLetters the keys of the dead letters that hold a key's bytes but may be someone else's, and so stay
+ * @param waitsFor as in {@link Progress}
  */
-public record Erasure(long number, int rows, int deadLetters, List<String> keptIn, List<String> keptLetters) {
+public record Erasure(
+        long number, int rows, int deadLetters, List<String> keptIn, List<String> keptLetters, List<String> waitsFor) {
     /**
      * @param partitions how many have yet to write a new checkpoint
      * @param nodes those, up or down, whose files may still hold the keys
+     * @param waitsFor the waiting records, outputs and request ids that still hold the keys, in words
+     * @param needsKeys whether the cluster has to be given the rows again, by {@link Tidetable#resumeErasure}
      */
-    public record Progress(int partitions, List<String> nodes) {
+    public record Progress(int partitions, List<String> nodes, List<String> waitsFor, boolean needsKeys) {
         public boolean gone() {
-            return nodes.isEmpty();
+            return nodes.isEmpty() && waitsFor.isEmpty();
         }
     }
 }

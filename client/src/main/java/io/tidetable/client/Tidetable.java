@@ -116,6 +116,12 @@ public interface Tidetable extends Operator {
     Erasure.Progress erasure(long number);
 
     /**
+     * Gives an erasure that {@linkplain Erasure.Progress#needsKeys needs its keys} the same rows again. It needs the rights
+     * of {@link #erase}. Blocks.
+     */
+    void resumeErasure(long number, List<RowKey> rows);
+
+    /**
      * At most {@code limit} committed records of an output. If there are none yet, it waits that long for one. A call that
      * fails has changed nothing, and can be made again with the same cursor.
      */

@@ -36,6 +36,7 @@ public final class Node {
     private final Leadership leadership;
     private List<Early> early = new ArrayList<>();
     private volatile @Nullable Roles roles;
+    private volatile boolean drivesErasures;
 
     public Node(NodeConfig config, Ports ports) {
         context = new Context(config, ports, new ClusterState());
@@ -111,6 +112,8 @@ public final class Node {
         if (member == null) member = new Roles(context, lease, disk, membership);
         member.reconcile();
         roles = member;
+        drivesErasures = context.self().equals(context.state().controller())
+                && context.state().purges().pending().findAny().isPresent();
         List<Early> held = early;
         early = new ArrayList<>();
         held.forEach(message -> receive(message.from, message.envelope));
@@ -146,6 +149,11 @@ public final class Node {
     public int catalogVersion() {
         Roles member = roles;
         return member == null ? 0 : member.reads().catalogVersion();
+    }
+
+    /** Whether this node is the controller, and an erasure is pending. Any thread. */
+    public boolean drivesErasures() {
+        return drivesErasures;
     }
 
     /** For how long this node has had no lease, or zero. Any thread. */

@@ -158,6 +158,10 @@ final class Incarnation implements AutoCloseable {
         return node.isDone() ? node.join().catalogVersion() : 0;
     }
 
+    boolean drivesErasures() {
+        return node.isDone() && node.join().drivesErasures();
+    }
+
     boolean ready() {
         return !host.ending().isDone() && node.isDone() && node.join().ready();
     }

@@ -9,6 +9,7 @@ import io.tidetable.core.Node;
 import io.tidetable.core.port.DamageLog;
 import io.tidetable.gateway.Gateway;
 import io.tidetable.gateway.GatewayConfig;
+import io.tidetable.gateway.access.Account;
 import io.tidetable.gateway.access.Accounts;
 import io.tidetable.kafka.KafkaSinks;
 import io.tidetable.kafka.KafkaSources;
@@ -19,8 +20,8 @@ import io.tidetable.node.memory.MemoryAccount;
 import io.tidetable.node.net.Address;
 import io.tidetable.node.net.Transport;
 import io.tidetable.node.security.AccountsWatcher;
+import io.tidetable.node.security.NodeAccount;
 import io.tidetable.node.security.SecretsFolder;
-import io.tidetable.node.security.SourcesAccount;
 import io.tidetable.node.security.Tls;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -54,8 +55,9 @@ public final class Server {
         Optional<Tls> tls = config.isSecured() ? Optional.of(Tls.load(secrets)) : Optional.empty();
         if (tls.isPresent()) secrets.checkCertifies(config.advertised().host());
         PeerTrust trust = new PeerTrust(secrets.clusterSecret(), tls);
-        var own = new SourcesAccount(secrets.clusterSecret());
-        Accounts accounts = own.addTo(Accounts.load(secrets.accounts(), tls.isEmpty()));
+        var own = new NodeAccount(Account.SOURCES, secrets.clusterSecret());
+        var eraser = new NodeAccount(Account.ERASURES, secrets.clusterSecret());
+        Accounts accounts = eraser.addTo(own.addTo(Accounts.load(secrets.accounts(), tls.isEmpty())));
         ClientPolicy policy = new ClientPolicy(accounts, tls, config.clients(), new RequestMeters(registry));
         try (FileChannel lock = config.folder().lock();
                 MemoryAccount memory = new MemoryAccount(config.protocol().memory(), registry);
@@ -66,6 +68,9 @@ public final class Server {
                         config.threads().network());
                 RatisControlLog controlLog = RatisControlLog.start(controlConfig(), Node::newMachine);
                 Gateway gateway = Gateway.start(gatewayConfig(policy));
+                ErasureDriver erasures = new ErasureDriver(
+                        eraser.clientOptions(config.advertised(), tls),
+                        () -> current().filter(Incarnation::drivesErasures).isPresent());
                 KafkaSources kafka = new KafkaSources(
                         config.id(), own.clientOptions(config.advertised(), tls).withHome(home()), registry);
                 KafkaSinks sinks = new KafkaSinks(

@@ -201,9 +201,24 @@ public sealed interface Reply {
      *
      * @param partitions how many have yet to write a base, before which no node can start
      * @param nodes those, up or down, that have yet to remove their older files
+     * @param holders what its erasure waits for, after which there is another purge
+     * @param needsKeys whether records wait, and the controller lacks the erased rows
      */
     @Tag(0xabd8)
-    record PurgeProgress(long id, int partitions, List<String> nodes) implements Reply {}
+    record PurgeProgress(
+            long id,
+            int partitions,
+            List<String> nodes,
+            @Since(Format.V6) List<KeyHolder> holders,
+            @Since(Format.V6) boolean needsKeys)
+            implements Reply {}
+
+    /** @param timeMillis the batch time of the newest committed epoch */
+    @Tag(0xabd9)
+    record Erasures(long id, long timeMillis, List<PendingErasure> pending) implements Reply {}
+
+    /** @param rows none unless records wait for event time and the controller has them */
+    record PendingErasure(ErasureState state, List<ErasureState.Row> rows) {}
 
     @Tag(0xa5d8)
     record KeyFields(long id, List<KeyField> fields) implements Reply {}

@@ -2,6 +2,7 @@ package io.tidetable.wire;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
+import java.util.List;
 import java.util.TreeSet;
 import java.util.zip.CRC32C;
 
@@ -326,6 +327,10 @@ public sealed interface Request {
     @Tag(0x3b15)
     record GetPurge(long id, long epoch) implements ForController {}
 
+    /** Answered by {@link Reply.Erasures}. It needs the admin right. */
+    @Tag(0x3b16)
+    record GetErasures(long id) implements ForController {}
+
     /** Answered by {@link Reply.Ticket}. It needs the admin right. */
     @Tag(0xade2)
     record GetTicket(long id) implements ForController {}
@@ -384,6 +389,15 @@ public sealed interface Request {
     /** Starts removing from all disks what they hold of that committed epoch and the earlier ones, but for the rows that were live then. */
     @Tag(0x408b)
     record Purge(long id, long epoch) implements Admin {}
+
+    /**
+     * As {@link Purge}, for an erasure that has or had to wait. It is refused as {@link Refusal#EPOCH_GONE} unless its revision
+     * is the next.
+     *
+     * @param rows for the controller to keep in memory while records wait
+     */
+    @Tag(0x408c)
+    record RecordErasure(long id, ErasureState erasure, List<ErasureState.Row> rows) implements Admin {}
 
     /** Answered by {@link Reply.CurrentJob}. Parameters may hold secrets, so it needs the admin right. A node that is cut off refuses it. */
     @Tag(0x38a7)

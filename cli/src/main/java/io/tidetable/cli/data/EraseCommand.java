@@ -25,6 +25,7 @@ import tools.jackson.databind.node.ObjectNode;
         footer = "%nExample: tidetable erase viewers,sessions alice bob --dir D")
 public final class EraseCommand extends DataCommand {
     private static final Duration POLL = Duration.ofMillis(250);
+    private static final int LETTERS_IN_REMARK = 20;
     private static final int POLLS_BETWEEN_REMARKS = 20;
 
     @Parameters(
@@ -43,18 +44,23 @@ public final class EraseCommand extends DataCommand {
     @Option(names = "--no-wait", description = "Return once the rows are deleted. The cluster goes on by itself.")
     private boolean noWait;
 
-    @Option(names = "--resume", paramLabel = "NUMBER", description = "Only wait for an erasure that has begun.")
+    @Option(
+            names = "--resume",
+            paramLabel = "NUMBER",
+            description =
+                    "Wait for an erasure that has begun. If it needs its keys again, give the same tables and keys too.")
     private @Nullable Long resumed;
 
     @Override
     void run(Tidetable client) throws IOException {
-        if (resumed != null && (!tables.isEmpty() || keysFile != null))
-            throw new IllegalArgumentException("--resume takes no tables or keys");
+        List<RowKey> rows = resumed != null && tables.isEmpty() && keysFile == null ? List.of() : rows();
         ObjectNode json = object();
-        long number = resumed != null ? resumed : begin(client, json);
-        Erasure.Progress progress = noWait ? client.erasure(number) : awaitGone(client, number);
+        long number = resumed != null ? resumed : begin(client, rows, json);
+        Erasure.Progress progress = noWait ? look(client, number, rows) : awaitGone(client, number, rows);
         json.put("erasure", number).put("gone", progress.gone()).put("partitions_left", progress.partitions());
         progress.nodes().forEach(json.putArray("nodes_left")::add);
+        progress.waitsFor().forEach(json.putArray("waits_for")::add);
+        json.put("needs_keys", progress.needsKeys());
         report(
                 progress.gone()
                         ? "erasure " + number + " is done: what it deleted is gone from every node's files"
@@ -62,22 +68,30 @@ public final class EraseCommand extends DataCommand {
                 json);
     }
 
-    private long begin(Tidetable client, ObjectNode json) throws IOException {
-        Erasure erasure = client.erase(rows());
+    private long begin(Tidetable client, List<RowKey> rows, ObjectNode json) {
+        Erasure erasure = client.erase(rows);
         remark("deleted %d rows and %d dead letters; if this is interrupted, wait again with --resume %d"
                 .formatted(erasure.rows(), erasure.deadLetters(), erasure.number()));
         if (!erasure.keptIn().isEmpty())
-            remark("the keys stay in tables that were not named, and in outputs until their time has passed: "
-                    + String.join(", ", erasure.keptIn()));
+            remark("the keys stay in tables that were not named: " + String.join(", ", erasure.keptIn()));
         if (!erasure.keptLetters().isEmpty())
             remark(
-                    "these dead letters mention a key but may be someone else's, so they stay. To erase them too, give them as"
+                    "these dead letters hold a key's bytes but may be someone else's, so they stay. To erase them too, give them as"
                             + " keys of the table dead_letters: "
-                            + printable(String.join(", ", erasure.keptLetters())));
+                            + printable(some(erasure.keptLetters())));
+        if (!noWait && !erasure.waitsFor().isEmpty()) remark(waitsFor(erasure.number(), erasure.waitsFor()));
         json.put("rows", erasure.rows()).put("dead_letters", erasure.deadLetters());
         erasure.keptIn().forEach(json.putArray("kept_in")::add);
         erasure.keptLetters().forEach(json.putArray("kept_letters")::add);
         return erasure.number();
+    }
+
+    private static String some(List<String> letters) {
+        int more = letters.size() - LETTERS_IN_REMARK;
+        return more <= 0
+                ? String.join(", ", letters)
+                : String.join(", ", letters.subList(0, LETTERS_IN_REMARK)) + " and " + more
+                        + " more, which --json lists";
     }
 
     private List<RowKey> rows() throws IOException {
@@ -96,13 +110,21 @@ public final class EraseCommand extends DataCommand {
         return rows;
     }
 
-    private Erasure.Progress awaitGone(Tidetable client, long number) {
+    private static Erasure.Progress look(Tidetable client, long number, List<RowKey> rows) {
+        Erasure.Progress progress = client.erasure(number);
+        if (!progress.needsKeys() || rows.isEmpty()) return progress;
+        client.resumeErasure(number, rows);
+        return client.erasure(number);
+    }
+
+    private Erasure.Progress awaitGone(Tidetable client, long number, List<RowKey> rows) {
         for (int polls = 1; ; polls++) {
             String state;
             try {
-                Erasure.Progress progress = client.erasure(number);
+                Erasure.Progress progress = look(client, number, polls % POLLS_BETWEEN_REMARKS == 1 ? rows : List.of());
                 if (progress.gone()) return progress;
                 state = waits(number, progress);
+                if (progress.needsKeys() && rows.isEmpty()) throw new IllegalArgumentException(state);
             } catch (RefusedException e) {
                 if (e.reason() != Refusal.UNAVAILABLE && e.reason() != Refusal.BUSY) throw e;
                 state = "the cluster does not answer just now: " + e.getMessage();
@@ -112,7 +134,15 @@ public final class EraseCommand extends DataCommand {
         }
     }
 
+    private static String waitsFor(long number, List<String> holders) {
+        return "erasure " + number + " waits for " + printable(String.join("; and for ", holders));
+    }
+
     private static String waits(long number, Erasure.Progress progress) {
+        if (progress.needsKeys())
+            return waitsFor(number, progress.waitsFor())
+                    + ". The cluster no longer has its keys, so run: erase TABLES KEYS --resume " + number;
+        if (!progress.waitsFor().isEmpty()) return waitsFor(number, progress.waitsFor());
         return "erasure " + number + " waits for "
                 + (progress.partitions() > 0
                         ? "new checkpoints of " + progress.partitions() + " partitions"

@@ -193,10 +193,14 @@ class EraseCommandTest extends LedgerCluster {
                 new String(ByteBuffer.allocate(Long.BYTES).putLong(hash).array(), ISO_8859_1));
     }
 
-    /** The control log and the nodes' own logs are searched too. */
     private static List<Path> filesWith(String text) throws IOException {
+        return filesWith(cluster.dir(), text);
+    }
+
+    /** The control log and the nodes' own logs are searched too. */
+    static List<Path> filesWith(Path folder, String text) throws IOException {
         List<Path> found = new ArrayList<>();
-        search(cluster.dir(), text, found);
+        search(folder, text, found);
         return found;
     }
 

@@ -35,9 +35,10 @@ class TimersOnClusterTest {
             visit(first, "ann,5000,bob\nbob,5000,\n");
             assertThat(Run.on(first, "erase", "users", "bob", "--no-wait")
                             .json()
-                            .get("kept_in"))
+                            .get("waits_for")
+                            .toString())
                     .as("ann's waiting record names him")
-                    .hasToString("[\"users:held:count\"]");
+                    .contains("users:held:count");
             Run.on(first, "backup", backup).json();
         }
     }

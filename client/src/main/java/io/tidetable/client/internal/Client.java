@@ -161,6 +161,11 @@ public final class Client implements Tidetable {
     }
 
     @Override
+    public void resumeErasure(long number, List<RowKey> rows) {
+        new Eraser(this, dispatcher).resume(number, rows);
+    }
+
+    @Override
     public Erasure.Progress erasure(long number) {
         if (number < 1) throw RefusedException.invalid("there has been no erasure " + number);
         return new Eraser(this, dispatcher).progress(number);
@@ -195,7 +200,7 @@ public final class Client implements Tidetable {
 
     @Override
     public Admin admin() {
-        return new ClientAdmin(dispatcher);
+        return new ClientAdmin(this, dispatcher);
     }
 
     @Override

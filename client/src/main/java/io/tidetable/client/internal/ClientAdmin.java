@@ -2,6 +2,7 @@ package io.tidetable.client.internal;
 
 import io.tidetable.client.Admin;
 import io.tidetable.client.RefusedException;
+import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
@@ -21,9 +22,11 @@ final class ClientAdmin implements Admin {
 
     private static final int MOST_TICKETS = 3;
 
+    private final Tidetable client;
     private final Dispatcher dispatcher;
 
-    ClientAdmin(Dispatcher dispatcher) {
+    ClientAdmin(Tidetable client, Dispatcher dispatcher) {
+        this.client = client;
         this.dispatcher = dispatcher;
     }
 
@@ -86,6 +89,11 @@ final class ClientAdmin implements Admin {
     public void retire(String node) {
         // A retirement needs no controller, and is the same however often and late it arrives.
         send(id -> new Request.Retire(id, node), dispatcher.options().timeout());
+    }
+
+    @Override
+    public void advanceErasures() {
+        new Eraser(client, dispatcher).advanceAll();
     }
 
     @Override

@@ -3,38 +3,43 @@ package io.tidetable.client.internal;
 import io.tidetable.client.Erasure;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutcomeUnknownException;
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputPage;
 import io.tidetable.client.RefusedException;
-import io.tidetable.client.ResendStream;
 import io.tidetable.client.RowKey;
-import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
-import io.tidetable.client.Update;
-import io.tidetable.wire.Catalog;
-import io.tidetable.wire.KeyField;
+import io.tidetable.wire.ErasureState;
+import io.tidetable.wire.KeyHolder;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** Deletes rows and their dead letters, and then has the cluster purge its history. Each step may be repeated. */
+/**
+ * Takes erasures through their steps, each of which may be repeated.
+ *
+ * <pre>
+ * delete the rows -> purge                                   if nothing else holds the keys
+ *                 -> purge, and record the holders
+ * waiting records have been folded -> delete the rows again, as above
+ * all other holders have gone      -> purge once more
+ * </pre>
+ */
 final class Eraser {
-    private static final int CALLS_AT_ONCE = 500;
-
     private final Tidetable client;
     private final Dispatcher dispatcher;
+    private final Deletions deletions;
 
     Eraser(Tidetable client, Dispatcher dispatcher) {
         this.client = client;
         this.dispatcher = dispatcher;
+        deletions = new Deletions(client);
     }
 
     Erasure erase(List<RowKey> named) {
@@ -42,50 +47,21 @@ final class Eraser {
         // Without the admin right this fails now, before anything is deleted.
         progress(0);
         Futures.await(client.refresh());
-        Set<RowKey> rows = new LinkedHashSet<>(heldFor(named));
-        rows.addAll(named);
+        List<RowKey> rows = named.stream().distinct().toList();
         for (RowKey row : rows) {
             if (Outputs.isLog(client.table(row.table()).name()))
                 throw RefusedException.invalid(
                         "an output's records cannot be erased; they leave when their time has passed");
         }
-
-        Session session = client.session();
-        session.sync();
-        int existed = existing(session, List.copyOf(rows)).size();
-        List<KeyField> keyFields =
-                ask(Reply.KeyFields.class, Request.GetKeyFields::new).fields();
+        Reply.KeyFields keyFields = ask(Reply.KeyFields.class, Request.GetKeyFields::new);
         try {
-            // A delete is a change, from which the job may make another of the rows again, or a dead letter. So may a
-            // timer or a waiting record. Changes cannot lead in a circle, so each pass settles one more table.
-            int passesLeft = client.map().catalog().tables().size();
-            int letters = 0;
-            Traces traces = Traces.NONE;
-            ResendStream whenLettersWent = null;
-            while (true) {
-                boolean deletesLetters = !traces.ownLetters().isEmpty();
-                delete(session, traces.ownLetters());
-                letters += traces.ownLetters().size();
-                delete(session, List.copyOf(rows));
-                session.sync();
-                traces = client.withSnapshot(snapshot -> Traces.find(snapshot, rows, keyFields));
-                if (whenLettersWent == null || deletesLetters) whenLettersWent = traces.resends();
-                // A resend that has read a letter before it went would still apply it.
-                if (traces.resends().isOpenSince(whenLettersWent))
-                    traces.resends().toggle(client);
-                else if (passesLeft-- == 0
-                        || (traces.ownLetters().isEmpty()
-                                && existing(session, List.copyOf(rows)).isEmpty())) break;
-            }
-
-            Set<String> keptIn = new LinkedHashSet<>();
-            existing(session, inEveryTable(rows)).forEach(row -> keptIn.add(row.table()));
-            keptIn.addAll(traces.tables());
-            outputs().forEach(keptIn::add);
-            delete(session, touches());
-            long purged = session.sync();
-            ask(Reply.Done.class, id -> new Request.Purge(id, purged));
-            return new Erasure(purged, existed, letters, List.copyOf(keptIn), traces.namedLetters());
+            Deletions.Done done = deletions.erase(rows, keyFields.fields());
+            List<KeyHolder> holders = holders(rows, 1);
+            long number = deletions.touchExpiring();
+            if (holders.isEmpty()) purge(number);
+            // Another erasure may have taken the number.
+            else while (!record(new ErasureState(number, 0, number, holders), rows)) number = deletions.nextEpoch();
+            return new Erasure(number, done.rows(), done.letters(), done.keptIn(), done.keptLetters(), words(holders));
         } catch (RefusedException | OutcomeUnknownException e) {
             // A refusal would say that nothing has changed. That is sure only if the account may not update at all.
             if (e instanceof RefusedException refused && refused.reason() == Refusal.FORBIDDEN) throw e;
@@ -95,62 +71,126 @@ final class Eraser {
 
     Erasure.Progress progress(long number) {
         Reply.PurgeProgress left = ask(Reply.PurgeProgress.class, id -> new Request.GetPurge(id, number));
-        return new Erasure.Progress(left.partitions(), left.nodes());
+        return new Erasure.Progress(left.partitions(), left.nodes(), words(left.holders()), left.needsKeys());
     }
 
-    /** Their records are never changed, and any field of one may hold a key. */
-    private Stream<String> outputs() {
-        return Outputs.names(client.map().catalog()).stream().map(name -> Outputs.PREFIX + name);
+    /** Gives a pending erasure its rows again. */
+    void resume(long number, List<RowKey> named) {
+        List<RowKey> rows = named.stream().distinct().toList();
+        Futures.await(client.refresh());
+        rows.forEach(row -> client.table(row.table()));
+        for (Reply.PendingErasure pending : pending().pending()) {
+            ErasureState erasure = pending.state();
+            Optional<KeyHolder.WaitingRecords> waiting = erasure.waitingRecords();
+            if (erasure.number() != number
+                    || waiting.isEmpty()
+                    || !pending.rows().isEmpty()) continue;
+            if (waiting.get().namedRows() != rows.size())
+                throw RefusedException.invalid("erasure %d was of %d rows, not of %d: give the same tables and keys"
+                        .formatted(number, waiting.get().namedRows(), rows.size()));
+            if (!eraseAgainOnceFolded(erasure, waiting.get(), rows)) record(erasure, rows);
+        }
     }
 
-    private List<RowKey> inEveryTable(Set<RowKey> rows) {
-        return client.map().catalog().tables().stream()
-                .flatMap(table -> rows.stream().map(row -> new RowKey(table.name(), row.key())))
-                .distinct()
-                .toList();
+    /** Takes each pending erasure as far as it can go now. */
+    void advanceAll() {
+        Futures.await(client.refresh());
+        Reply.Erasures all = pending();
+        List<ErasureState> freed = new ArrayList<>();
+        for (Reply.PendingErasure pending : all.pending()) {
+            ErasureState erasure = pending.state();
+            Optional<KeyHolder.WaitingRecords> waiting = erasure.waitingRecords();
+            if (waiting.isPresent()) {
+                List<RowKey> rows = pending.rows().stream()
+                        .map(row -> new RowKey(row.table(), row.key()))
+                        .toList();
+                if (!rows.isEmpty()) eraseAgainOnceFolded(erasure, waiting.get(), rows);
+                continue;
+            }
+            List<KeyHolder> left =
+                    erasure.holders().stream().filter(this::stillHolds).toList();
+            if (left.isEmpty()) freed.add(erasure);
+            else if (left.size() < erasure.holders().size()) record(erasure.next(erasure.epoch(), left), List.of());
+        }
+        if (freed.isEmpty()) return;
+        long epoch = deletions.touchAll();
+        for (ErasureState erasure : freed) record(erasure.next(epoch, List.of()), List.of());
     }
 
-    /** The records that wait to be folded into those rows. */
-    private List<RowKey> heldFor(List<RowKey> rows) {
-        return client.map().catalog().tables().stream()
-                .flatMap(table -> rows.stream()
-                        .filter(row -> table.name().startsWith(row.table() + Catalog.HELD_INFIX))
-                        .map(row -> new RowKey(table.name(), row.key())))
-                .toList();
-    }
-
-    private static List<RowKey> existing(Session session, List<RowKey> rows) {
-        List<Boolean> exist = forEach(rows, row -> session.getAsync(row).thenApply(read -> read.row() != null));
-        List<RowKey> found = new ArrayList<>();
-        for (int i = 0; i < rows.size(); i++) if (exist.get(i)) found.add(rows.get(i));
-        return found;
-    }
-
-    private static void delete(Session session, List<RowKey> rows) {
-        forEach(rows, row -> session.updateAsync(Update.of(row).delete()));
+    /** Returns false if some of those records still wait. */
+    private boolean eraseAgainOnceFolded(ErasureState erasure, KeyHolder.WaitingRecords waiting, List<RowKey> rows) {
+        if (!client.withSnapshot(snapshot -> new KeyHolders(snapshot, rows).waitingRecords(waiting.throughMillis()))
+                .isEmpty()) return false;
+        deletions.erase(
+                rows, ask(Reply.KeyFields.class, Request.GetKeyFields::new).fields());
+        List<KeyHolder> holders = holders(rows, waiting.round() + 1);
+        record(erasure.next(deletions.touchAll(), holders), rows);
+        return true;
     }
 
     /**
-     * A purge keeps the base of a partition that nothing has changed, and expiry is no change. So that base could keep an expired
-     * row, or an output's old records, for ever. A delete is a change, even of a dead letter that does not exist.
+     * A folded record may make one in a later stage wait, so there are as many rounds as stages. What waits after those came
+     * from later input, and waiting for that could go on for ever.
      */
-    private List<RowKey> touches() {
-        Reply.ClusterMap map = client.map();
-        if (map.catalog().tables().stream().allMatch(table -> table.expiryMillis() == 0)) return List.of();
-        return IntStream.range(0, map.owners().size())
-                .mapToObj(partition -> RowKey.of(Catalog.DEAD_LETTERS, partition + "-erasure"))
-                .toList();
+    private List<KeyHolder> holders(List<RowKey> rows, int round) {
+        return client.withSnapshot(snapshot -> {
+            var search = new KeyHolders(snapshot, rows);
+            List<KeyHolder> found = new ArrayList<>();
+            Map<String, Long> waiting =
+                    round <= KeyHolders.heldTables(snapshot.catalog()).size()
+                            ? search.waitingRecords(Long.MAX_VALUE)
+                            : Map.of();
+            waiting.values().stream()
+                    .max(Long::compare)
+                    .ifPresent(newest -> found.add(
+                            new KeyHolder.WaitingRecords(List.copyOf(waiting.keySet()), newest, round, rows.size())));
+            found.addAll(search.outputRecords());
+            return found;
+        });
     }
 
-    private static <T> List<T> forEach(List<RowKey> rows, Function<RowKey, CompletableFuture<T>> call) {
-        List<T> results = new ArrayList<>();
-        for (int from = 0; from < rows.size(); from += CALLS_AT_ONCE) {
-            List<CompletableFuture<T>> calls = rows.subList(from, Math.min(from + CALLS_AT_ONCE, rows.size())).stream()
-                    .map(call)
-                    .toList();
-            calls.forEach(answer -> results.add(Futures.await(answer)));
+    private boolean stillHolds(KeyHolder holder) {
+        return !(holder instanceof KeyHolder.OutputRecords output) || isKept(output);
+    }
+
+    private boolean isKept(KeyHolder.OutputRecords output) {
+        if (client.map().catalog().tableIndex(output.table()) < 0) return false;
+        String name = output.table().substring(Outputs.PREFIX.length());
+        OutputPage oldest = client.readOutput(name, OutputCursor.oldest(), 1, Duration.ZERO);
+        // A page may be empty because a shard's owner has yet to learn of the records' epoch.
+        long firstEpoch = oldest.records().isEmpty()
+                ? oldest.next().completeEpoch() + 1
+                : oldest.records().get(0).epoch();
+        return firstEpoch <= output.throughEpoch()
+                || output.inherited().stream().anyMatch(chunk -> deletions.exists(RowKey.of(output.table(), chunk)));
+    }
+
+    private void purge(long epoch) {
+        ask(Reply.Done.class, id -> new Request.Purge(id, epoch));
+    }
+
+    /** Returns false if the erasure of that number has changed meanwhile. */
+    private boolean record(ErasureState erasure, List<RowKey> rows) {
+        List<ErasureState.Row> all = rows.stream()
+                .map(row -> new ErasureState.Row(row.table(), row.key()))
+                .toList();
+        boolean sendsRows =
+                erasure.waitingRecords().isPresent() && ErasureState.Row.bytesOf(all) <= ErasureState.MOST_ROW_BYTES;
+        try {
+            ask(Reply.Done.class, id -> new Request.RecordErasure(id, erasure, sendsRows ? all : List.of()));
+            return true;
+        } catch (RefusedException e) {
+            if (e.reason() == Refusal.EPOCH_GONE) return false;
+            throw e;
         }
-        return results;
+    }
+
+    private Reply.Erasures pending() {
+        return ask(Reply.Erasures.class, Request.GetErasures::new);
+    }
+
+    private static List<String> words(List<KeyHolder> holders) {
+        return holders.stream().map(KeyHolder::describe).toList();
     }
 
     private <T extends Reply> T ask(Class<T> answer, LongFunction<Request> request) {

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
  * What holds the keys of some erased rows in places that a read of those keys does not reach.
  *
  * @param ownLetters the dead letters of those rows, which go with them
- * @param namedLetters the keys of some of the letters that only mention a key. They may be anyone's, and so stay.
+ * @param namedLetters the keys of the letters that only hold a key's bytes. They may be anyone's, and so stay.
  * @param tables those in which a key was found
  * @param resends shows whether a resend may hold letters in its memory
  */
@@ -26,7 +26,6 @@ record Traces(List<RowKey> ownLetters, List<String> namedLetters, Set<String> ta
     static final Traces NONE = new Traces(List.of(), List.of(), Set.of(), new ResendStream(0));
 
     private static final int SCAN_THREADS = 4;
-    private static final int MOST_NAMED = 1000;
 
     static Traces find(Snapshot snapshot, Set<RowKey> rows, List<KeyField> keyFields) {
         Catalog catalog = snapshot.catalog();
@@ -48,14 +47,6 @@ record Traces(List<RowKey> ownLetters, List<String> namedLetters, Set<String> ta
         if (!own.isEmpty() || !others.isEmpty()) tables.add(Catalog.DEAD_LETTERS);
         for (int number = 0; number < catalog.tables().size(); number++) {
             Catalog.Table table = catalog.tables().get(number);
-            // Records that wait for event time under another key may make the row again once they are folded.
-            if (table.name().contains(Catalog.HELD_INFIX))
-                snapshot.scan(
-                        table.name(),
-                        SCAN_THREADS,
-                        page -> page.forEach((key, row) -> {
-                            if (mentions.inUnknownForm(row.getBytes("records"))) tables.add(table.name());
-                        }));
             // An expired row that is yet to be reported cannot be read, but is still stored.
             if (table.expiryMillis() > 0 && catalog.isWatched(number))
                 snapshot.scanWithDeadlines(
@@ -65,7 +56,6 @@ record Traces(List<RowKey> ownLetters, List<String> namedLetters, Set<String> ta
                             if (keys.contains(ByteBuffer.wrap(key))) tables.add(table.name());
                         }));
         }
-        return new Traces(
-                List.copyOf(own), others.stream().limit(MOST_NAMED).toList(), tables, ResendStream.in(snapshot));
+        return new Traces(List.copyOf(own), List.copyOf(others), tables, ResendStream.in(snapshot));
     }
 }

@@ -27,11 +27,28 @@ class KeyMentionsTest {
     private final KeyMentions mentions = new KeyMentions(List.of(bytes("u1"), bytes("ann lee"), bytes("6")));
 
     @Test
-    void aKeyCountsInAnyTextFieldAsAWholeWord() {
+    void aDeadLetterIsFoundByAKeysBytesInAnyTextField() {
         assertThat(found("pay", event("u1", 1, ""))).isTrue();
         assertThat(found("pay", event("bob", 1, "a gift for ann lee."))).isTrue();
-        assertThat(found("pay", event("u12", 1, "menu1, u1-b, u1é and ann leeds")))
+        assertThat(found("pay", event("bob", 1, "menu12"))).isTrue();
+        assertThat(found("pay", event("u2", 1, "ann le"))).isFalse();
+    }
+
+    @Test
+    void anErasureWaitsOnlyForRecordsThatHaveAKeyAsAWholeWord() {
+        assertThat(mentions.inRecord(EVENT, event("bob", 1, "gift_u1-b"))).isTrue();
+        assertThat(mentions.inRecord(EVENT, event("u12", 1, "menu1, u1é and ann leeds")))
                 .isFalse();
+    }
+
+    @Test
+    void aKeyCountsInABinaryFormWhateverStandsAroundIt() {
+        List<Catalog.Field> raw = List.of(field("value", FieldType.BYTES));
+        byte[] record =
+                Row.of(new Schema("raw", 0, raw), List.of(bytes("\u0004u1B"))).packed();
+
+        assertThat(mentions.inRecord(raw, record)).isTrue();
+        assertThat(found("", record)).isTrue();
     }
 
     @Test
@@ -49,7 +66,7 @@ class KeyMentionsTest {
     @Test
     void recordsThatCannotBeDecodedAreSearchedAsBytes() {
         assertThat(found("", bytes("{\"user\": \"u1\", \"amount\": "))).isTrue();
-        assertThat(found("", bytes("{\"user\": \"u11\", \"amount\": "))).isFalse();
+        assertThat(found("", bytes("{\"user\": \"u2\", \"amount\": "))).isFalse();
         assertThat(found("", RowUpdate.CODEC.encode(new RowUpdate(1, bytes("u1"), true, List.of()))))
                 .isTrue();
         // The amount is packed as a letter, so only its length shows where the key ends.
@@ -63,7 +80,7 @@ class KeyMentionsTest {
     void aKeyCountsInTheCauseButNotAsItsLineNumber() {
         assertThat(found("already claimed by u1 at Pay.java:7", "pay", event("bob", 1, "")))
                 .isTrue();
-        assertThat(found("already claimed by u12 at Pay.java:6", "pay", event("bob", 1, "")))
+        assertThat(found("already claimed by u2 at Pay.java:6", "pay", event("bob", 1, "")))
                 .isFalse();
     }
 

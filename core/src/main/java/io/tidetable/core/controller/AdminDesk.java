@@ -49,6 +49,7 @@ final class AdminDesk {
     void request(Peer from, ToController.Forward forward) {
         Call call = new Call(from, forward);
         if (forward.request() instanceof Request.GetPurge get) call.answer(purges.progress(get));
+        else if (forward.request() instanceof Request.GetErasures get) call.answer(purges.pending(get));
         else if (forward.request() instanceof Request.GetTicket get) call.answer(tickets.issue(get.id()));
         else if (waiting.size() < MOST_WAITING) waiting.add(call);
         else
@@ -85,6 +86,10 @@ final class AdminDesk {
         return List.of(decision instanceof Decision.Deploy deploy ? deploys.takingEffect(deploy) : decision);
     }
 
+    List<String> erasureNotes() {
+        return purges.notes();
+    }
+
     /** The control log has what {@link #next} returned. */
     void decided() {
         if (current != null && current.sent) current.succeed();
@@ -110,6 +115,7 @@ final class AdminDesk {
             case Request.Drain drain -> drains.drain(call, drain);
             case Request.HandOver handOver -> drains.handOver(call, handOver);
             case Request.Purge purge -> purges.purge(call, purge);
+            case Request.RecordErasure record -> purges.record(call, record);
             case Request.AcceptClock _ -> {
                 barrier.acceptClock();
                 call.done();
@@ -117,6 +123,7 @@ final class AdminDesk {
             case Request.AcceptReplay _ -> call.propose(new Decision.AcceptReplay());
             case Request.GetStatus _,
                     Request.GetPurge _,
+                    Request.GetErasures _,
                     Request.GetTicket _,
                     Request.Ticketed _,
                     Request.GetJob _,

@@ -216,7 +216,8 @@ final class Controller {
                 Status status = board.status(
                         barrier.waitingFor(),
                         planner.awaited(),
-                        Stream.concat(barrier.problems().stream(), sidelines.problems().stream())
+                        Stream.of(barrier.problems(), sidelines.problems(), admin.erasureNotes())
+                                .flatMap(List::stream)
                                 .toList());
                 context.send(
                         from,

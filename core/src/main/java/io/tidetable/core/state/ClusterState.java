@@ -4,6 +4,7 @@ import io.tidetable.core.port.ControlLog;
 import io.tidetable.core.port.OutputClock;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.VoterCandidates;
+import io.tidetable.wire.ErasureState;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
 import java.nio.charset.StandardCharsets;
@@ -381,9 +382,13 @@ public final class ClusterState implements ControlLog.Machine {
         return purges.awaitsBase(partition, partitions);
     }
 
-    public Reply.PurgeProgress purgeProgress(long id, long epoch) {
+    public Reply.PurgeProgress purgeProgress(long id, ErasureState erasure, boolean needsKeys) {
         return new Reply.PurgeProgress(
-                id, purges.partitionsBehind(epoch, partitions), purges.nodesBehind(epoch, nodes));
+                id,
+                purges.partitionsBehind(erasure.epoch(), partitions),
+                purges.nodesBehind(erasure.epoch(), nodes),
+                erasure.holders(),
+                needsKeys);
     }
 
     public Checkpoints checkpoints(int partition) {

@@ -2,6 +2,7 @@ package io.tidetable.core.state;
 
 import io.tidetable.core.port.Peer;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.ErasureState;
 import io.tidetable.wire.Format;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Since;
@@ -94,6 +95,10 @@ public sealed interface Decision {
     /** Asks for the history up to the newest readable epoch to be removed from all disks; see {@link Purges}. */
     @Tag(0x408b)
     record Purge() implements Decision {}
+
+    /** Notes what an erasure waits for, and asks for a {@link Purge} unless one covers its epoch. */
+    @Tag(0x408c)
+    record RecordErasure(ErasureState erasure) implements Decision {}
 
     /** The node has removed its files of that epoch and the earlier ones. */
     @Tag(0xd139)

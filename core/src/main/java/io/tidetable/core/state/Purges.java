@@ -1,7 +1,11 @@
 package io.tidetable.core.state;
 
+import io.tidetable.wire.ErasureState;
+import io.tidetable.wire.Format;
+import io.tidetable.wire.Since;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,9 +25,18 @@ public final class Purges {
     /** A node that has yet to remove its older files, and the epoch through which it last did. */
     record Behind(String node, long purged) {}
 
-    record Image(long wanted, long rebasing, long rebased, List<Behind> behind) {}
+    record Image(
+            long wanted,
+            long rebasing,
+            long rebased,
+            List<Behind> behind,
+            @Since(Format.V6) List<ErasureState> erasures) {}
 
     private final Map<String, Long> behind = new TreeMap<>();
+
+    /** By number, the erasures that had to wait, until their last purge is over. */
+    private final Map<Long, ErasureState> erasures = new TreeMap<>();
+
     private long wanted;
     private long rebasing;
     private long rebased;
@@ -62,9 +75,24 @@ public final class Purges {
         wanted = Math.max(wanted, epoch);
     }
 
-    void nodePurged(Decision.Purged done) {
+    public Optional<ErasureState> erasure(long number) {
+        return Optional.ofNullable(erasures.get(number));
+    }
+
+    public Stream<ErasureState> pending() {
+        return erasures.values().stream().filter(erasure -> !erasure.holders().isEmpty());
+    }
+
+    void record(ErasureState erasure, long wholeEpoch) {
+        erasures.put(erasure.number(), erasure);
+        if (erasure.epoch() > wanted) want(wholeEpoch);
+    }
+
+    void nodePurged(Decision.Purged done, Nodes nodes) {
         if (done.epoch() >= rebased) behind.remove(done.node());
         else behind.computeIfPresent(done.node(), (_, before) -> Math.max(before, done.epoch()));
+        long everywhere = known(nodes).mapToLong(this::purged).min().orElse(0);
+        erasures.values().removeIf(erasure -> erasure.holders().isEmpty() && erasure.epoch() <= everywhere);
     }
 
     /** Call after each record. */
@@ -96,14 +124,16 @@ public final class Purges {
         List<Behind> nodes = behind.entrySet().stream()
                 .map(node -> new Behind(node.getKey(), node.getValue()))
                 .toList();
-        return List.of(new Image(wanted, rebasing, rebased, nodes));
+        return List.of(new Image(wanted, rebasing, rebased, nodes, List.copyOf(erasures.values())));
     }
 
     void restore(List<Image> stored) {
-        Image image = stored.isEmpty() ? new Image(0, 0, 0, List.of()) : stored.getFirst();
+        Image image = stored.isEmpty() ? new Image(0, 0, 0, List.of(), List.of()) : stored.getFirst();
         wanted = image.wanted;
         rebasing = image.rebasing;
         rebased = image.rebased;
+        erasures.clear();
+        image.erasures.forEach(erasure -> erasures.put(erasure.number(), erasure));
         behind.clear();
         image.behind.forEach(node -> behind.put(node.node, node.purged));
     }

@@ -3,6 +3,7 @@ package io.tidetable.core.state;
 import io.tidetable.core.port.OutputClock;
 import io.tidetable.core.port.Peer;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.ErasureState;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.OutputFloors;
 import io.tidetable.wire.Outputs;
@@ -64,7 +65,8 @@ final class Transitions {
             case Decision.Deploy deploy -> deploy(deploy);
             case Decision.AcceptReplay _ -> state.acceptedEpoch = state.nextEpoch++;
             case Decision.Purge _ -> state.purges.want(state.wholeEpoch());
-            case Decision.Purged done -> state.purges.nodePurged(done);
+            case Decision.RecordErasure(ErasureState erasure) -> state.purges.record(erasure, state.wholeEpoch());
+            case Decision.Purged done -> state.purges.nodePurged(done, state.nodes);
         }
     }
 

@@ -12,6 +12,9 @@ public record Account(String name, Set<Right> rights) {
     /** The nodes themselves, which send in what they read from Kafka and read outputs for it. No account in a file can have this name. */
     public static final Account SOURCES = new Account("(sources)", Set.of(Right.INGEST, Right.READ));
 
+    /** The controller's node, which finishes pending erasures. No account in a file can have this name. */
+    public static final Account ERASURES = new Account("(erasures)", Set.of(Right.READ, Right.UPDATE, Right.ADMIN));
+
     public Account {
         // Each request asks it, and an enum set answers with one bit.
         rights = Collections.unmodifiableSet(rights.isEmpty() ? EnumSet.noneOf(Right.class) : EnumSet.copyOf(rights));

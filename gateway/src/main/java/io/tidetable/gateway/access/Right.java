@@ -41,6 +41,7 @@ public enum Right {
                     Request.GetTicket _,
                     Request.Ticketed _,
                     Request.GetPurge _,
+                    Request.GetErasures _,
                     Request.RestoreStream _,
                     Request.ScanKeys _,
                     Request.RestoreKeys _ -> Optional.of(ADMIN);

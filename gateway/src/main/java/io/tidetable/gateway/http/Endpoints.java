@@ -27,6 +27,8 @@ record Endpoints(Clients clients, DataEndpoints data, StatusEndpoints status) {
             case Route.Erase _ -> client(request).thenCompose(client -> ErasureEndpoints.begin(client, request));
             case Route.GetErasure get ->
                 client(request).thenCompose(client -> ErasureEndpoints.progress(client, get.number()));
+            case Route.ResumeErasure resume ->
+                client(request).thenCompose(client -> ErasureEndpoints.resume(client, request, resume.number()));
             case Route.Fixed.STATUS -> status.status(operator(request));
             case Route.Fixed.TABLES -> client(request).thenCompose(status::tables);
             case Route.Fixed.METRICS -> status.metrics(operator(request));

@@ -21,9 +21,17 @@ final class ErasureEndpoints {
                         out.name("dead_letters").number(erasure.deadLetters());
                         write(erasure.keptIn(), out.name("kept_in"));
                         write(erasure.keptLetters(), out.name("kept_letters"));
+                        write(erasure.waitsFor(), out.name("waits_for"));
                     });
                 },
                 Thread::startVirtualThread);
+    }
+
+    static CompletableFuture<Response> resume(Tidetable client, Exchange request, long number) {
+        byte[] body = request.takeBody();
+        return CompletableFuture.runAsync(
+                        () -> client.resumeErasure(number, KeysJson.parse(body)), Thread::startVirtualThread)
+                .thenCompose(_ -> progress(client, number));
     }
 
     static CompletableFuture<Response> progress(Tidetable client, long number) {
@@ -35,6 +43,8 @@ final class ErasureEndpoints {
                         out.name("gone").raw(Boolean.toString(progress.gone()));
                         out.name("partitions_left").number(progress.partitions());
                         write(progress.nodes(), out.name("nodes_left"));
+                        write(progress.waitsFor(), out.name("waits_for"));
+                        out.name("needs_keys").raw(Boolean.toString(progress.needsKeys()));
                     });
                 },
                 Thread::startVirtualThread);

@@ -29,6 +29,8 @@ sealed interface Route {
 
     record GetErasure(long number) implements Route {}
 
+    record ResumeErasure(long number) implements Route {}
+
     /** Calls that are not reads or writes. */
     enum Fixed implements Route {
         STATUS,
@@ -45,12 +47,12 @@ sealed interface Route {
             case GetRow _, ReadRows _ -> Operation.READ;
             case UpdateRow _ -> Operation.UPDATE;
             case SendEvents _ -> Operation.INGEST;
-            case Erase _, GetErasure _, ListRows _, ReadOutput _, Fixed _, Page _ -> Operation.OTHER;
+            case Erase _, GetErasure _, ResumeErasure _, ListRows _, ReadOutput _, Fixed _, Page _ -> Operation.OTHER;
         };
     }
 
     default Right right() {
-        if (this instanceof Erase || this instanceof GetErasure) return Right.ADMIN;
+        if (this instanceof Erase || this instanceof GetErasure || this instanceof ResumeErasure) return Right.ADMIN;
         return switch (operation()) {
             case UPDATE -> Right.UPDATE;
             case INGEST -> Right.INGEST;

@@ -60,8 +60,11 @@ final class Router {
         if (path.equals("/v1/read")) return only(method.equals(HttpMethod.POST), target, new Route.ReadRows());
         if (path.equals("/v1/erasures")) return only(method.equals(HttpMethod.POST), target, new Route.Erase());
         Matcher erasure = ERASURE.matcher(path);
-        if (erasure.matches())
-            return only(isGet(method), target, new Route.GetErasure(Long.parseLong(erasure.group(1))));
+        if (erasure.matches()) {
+            long number = Long.parseLong(erasure.group(1));
+            if (method.equals(HttpMethod.POST)) return new Route.ResumeErasure(number);
+            return only(isGet(method), target, new Route.GetErasure(number));
+        }
         Matcher output = OutputEndpoint.PATH.matcher(path);
         if (output.matches()) return only(isGet(method), target, OutputEndpoint.route(text(output.group(1)), query));
         Matcher events = EVENTS.matcher(path);
@@ -78,10 +81,8 @@ final class Router {
     /** The value of the Allow header, for a target that exists. */
     static String allowed(String target) {
         String path = pathOf(target);
-        if (isListing(path)
-                || ERASURE.matcher(path).matches()
-                || OutputEndpoint.PATH.matcher(path).matches()) return "GET, HEAD";
-        if (path.startsWith(TABLES)) return "GET, HEAD, POST";
+        if (isListing(path) || OutputEndpoint.PATH.matcher(path).matches()) return "GET, HEAD";
+        if (path.startsWith(TABLES) || ERASURE.matcher(path).matches()) return "GET, HEAD, POST";
         return READ_ONLY.containsKey(path) ? "GET, HEAD" : "POST";
     }
 

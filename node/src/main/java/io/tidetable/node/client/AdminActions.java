@@ -20,6 +20,8 @@ final class AdminActions {
             case Request.AcceptClock _ -> "accept the clocks";
             case Request.AcceptReplay _ -> "accept replayed state";
             case Request.Purge purge -> "remove the history up to epoch " + purge.epoch() + ", for an erasure";
+            case Request.RecordErasure record ->
+                "record what erasure " + record.erasure().number() + " waits for";
             case Request.GetKeyFields _ -> "fetch the fields that hold keys, for an erasure";
             case Request.GetJob _ -> "fetch the job";
         };

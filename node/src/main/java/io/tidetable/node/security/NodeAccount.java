@@ -9,21 +9,22 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 
-/** The account under which nodes send in what they read from Kafka, and read outputs for it. Each derives the same one from the cluster's secret. */
-public final class SourcesAccount {
+/** An account that the nodes themselves use. Each derives its secret from the cluster's. */
+public final class NodeAccount {
+    private final Account account;
     private final String secret;
 
-    public SourcesAccount(ClusterSecret cluster) {
-        secret = HexFormat.of().formatHex(cluster.prove(Account.SOURCES.name().getBytes(StandardCharsets.UTF_8)));
+    public NodeAccount(Account account, ClusterSecret cluster) {
+        this.account = account;
+        secret = HexFormat.of().formatHex(cluster.prove(account.name().getBytes(StandardCharsets.UTF_8)));
     }
 
     public Accounts addTo(Accounts accounts) {
-        return accounts.with(Account.SOURCES, secret);
+        return accounts.with(account, secret);
     }
 
     public ClientOptions clientOptions(Address node, Optional<Tls> tls) {
-        ClientOptions options =
-                ClientOptions.of(List.of(node.toString())).withCredentials(Account.SOURCES.name(), secret);
+        ClientOptions options = ClientOptions.of(List.of(node.toString())).withCredentials(account.name(), secret);
         return tls.map(Tls::client).map(options::withTls).orElse(options);
     }
 }

@@ -1,0 +1,105 @@
+package io.tidetable.cli.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidetable.api.Job;
+import io.tidetable.api.JobBuilder;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** An erasure waits for what it may not remove, since others were promised it. */
+class PendingErasureTest extends LedgerCluster {
+    private static final Duration LONG = Duration.ofMinutes(1);
+    private static final StringBuilder VIEWS = new StringBuilder("user,video,at\n");
+    private static long clock = 1_000_000;
+
+    /** A view waits for event time under its video, and is then counted for its viewer and sent to an output. */
+    public static final class Views implements Job {
+        @Override
+        public void define(JobBuilder job) {
+            var views = job.source("views");
+            var user = views.key("user");
+            var video = views.key("video");
+            var at = views.integer("at");
+            var videos = job.table("videos");
+            var plays = videos.integer("plays");
+            var totals = job.table("totals");
+            var sum = totals.integer("sum");
+            var played = views.keyBy(video)
+                    .inEventTime(views.eventTime(at, Duration.ofSeconds(1)).waitForStreams(Duration.ZERO), at)
+                    .fold("play", videos, (view, row, context) -> {
+                        row.add(plays, 1);
+                        context.emit(view);
+                    });
+            played.keyBy(user).fold("count", totals, (_, row, _) -> row.add(sum, 1));
+            var seen = job.output("seen", Duration.ofSeconds(15));
+            played.sendTo(seen, (view, record) -> record.set(seen.key(), view, user));
+        }
+    }
+
+    @BeforeAll
+    static void deploy() throws IOException {
+        run("job", "deploy", LedgerJob.writeJar(Views.class, folder.resolve("views.jar")))
+                .json();
+    }
+
+    @Test
+    void itWaitsForARecordUnderAnotherKeyAndThenForTheOutputAndEndsWithoutItsCaller() throws IOException {
+        view("~alice-forgotten", "cats");
+        JsonNode begun = run("erase", "totals", "~alice-forgotten", "--no-wait").json();
+        assertThat(begun.get("gone").asBoolean()).isFalse();
+        assertThat(begun.get("waits_for").toString()).contains("videos:held:play");
+
+        passTheClock();
+        await().atMost(LONG)
+                .until(() -> progress(begun).get("waits_for").toString().contains("output:seen"));
+        await().atMost(LONG).until(() -> progress(begun).get("gone").asBoolean());
+
+        assertThat(row("~alice-forgotten").isNull()).isTrue();
+        assertThat(EraseCommandTest.filesWith(cluster.dir(), "alice-forgotten")).isEmpty();
+        assertThat(run("get", "videos", "cats").json().at("/rows/0/plays").asLong())
+                .isOne();
+    }
+
+    @Test
+    void aNewControllerKnowsWhatItWaitsForAndAsksForItsKeys() throws IOException {
+        view("^carol-forgotten", "dogs");
+        JsonNode begun = run("erase", "totals", "^carol-forgotten", "--no-wait").json();
+        JsonNode number = begun.get("erasure");
+        String controller = run("status").json().get("controller").asString();
+        for (var node : cluster.nodes()) if (node.id().equals(controller)) node.kill();
+        cluster.revive();
+        passTheClock();
+        await().atMost(LONG).until(() -> !row("^carol-forgotten").isNull());
+
+        assertThat(progress(begun).get("gone").asBoolean()).isFalse();
+        assertThat(run("status").toString()).contains("needs its keys again");
+        assertThat(run("erase", "--resume", number).error()).contains("erase TABLES KEYS --resume " + number);
+        assertThat(run("erase", "totals", "a", "b", "--resume", number).error()).contains("the same tables and keys");
+        JsonNode ended =
+                run("erase", "totals", "^carol-forgotten", "--resume", number).json();
+
+        assertThat(ended.get("gone").asBoolean()).isTrue();
+        assertThat(row("^carol-forgotten").isNull()).isTrue();
+        assertThat(EraseCommandTest.filesWith(cluster.dir(), "carol-forgotten")).isEmpty();
+    }
+
+    private static JsonNode progress(JsonNode begun) {
+        return run("erase", "--resume", begun.get("erasure"), "--no-wait").json();
+    }
+
+    private static void passTheClock() throws IOException {
+        view("bob", "birds");
+        view("bob", "birds");
+    }
+
+    private static void view(String user, String video) throws IOException {
+        clock += 10_000;
+        VIEWS.append("%s,%s,%d\n".formatted(user, video, clock));
+        run("ingest", file(VIEWS.toString()), "--stream", "views").json();
+    }
+}
