@@ -3,8 +3,11 @@ package io.tidetable.client;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Limits;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.TimeRules;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
 
 /**
  * Events for one source, packed as they are written, with no object per event. Set fields by their {@link Schema#field}
@@ -24,6 +27,8 @@ public final class EventBatch {
     private final boolean[] given;
     private final int mostEventBytes;
     private int count;
+    private boolean acceptsLate;
+    private Optional<Boolean> acceptsLeap = Optional.empty();
 
     public EventBatch(Schema source) {
         this.source = source;
@@ -33,6 +38,31 @@ public final class EventBatch {
         ends = new int[fields.length];
         given = new boolean[fields.length];
         discardEvent();
+    }
+
+    /**
+     * Says what happens if event time has gone on without this batch's stream, and has passed some of its events. By default the
+     * batch is refused whole, with {@link Refusal#LATE}. If it is accepted, those events become dead letters. {@link #clear}
+     * keeps this setting.
+     */
+    public EventBatch acceptLate(boolean accept) {
+        acceptsLate = accept;
+        return this;
+    }
+
+    /**
+     * Says whether a leap of over a day in the event times at this batch's end is real. By default such a batch is refused whole,
+     * with {@link Refusal#LEAP}, unless a bulk producer sends it: event time then waits for the next batch to show whether the leap
+     * was real. {@link #clear} keeps this setting.
+     */
+    public EventBatch acceptLeap(boolean accept) {
+        acceptsLeap = Optional.of(accept);
+        return this;
+    }
+
+    /** What {@link #acceptLate} and {@link #acceptLeap} come to. */
+    public TimeRules timeRules(boolean bulk) {
+        return new TimeRules(acceptsLate ? TimeRules.Late.ACCEPTED : TimeRules.Late.REFUSED, !acceptsLeap.orElse(bulk));
     }
 
     public EventBatch setLong(int field, long value) {

@@ -1,7 +1,6 @@
 package io.tidetable.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.api.EventTime;
 import io.tidetable.api.IntegerField;
@@ -204,16 +203,37 @@ class EventTimeTest {
         }
     }
 
-    /** Up to that event, the stream is the same as one with a real gap. */
     @Test
-    void expectedToFailALeapAtTheEndOfWhatWasReadMakesNothingLate() {
-        try (Rig rig = new Rig(diary(0), 1, 1)) {
-            rig.opened = 100;
-            sendTimes(rig, 100, 200, 50_000);
-            sendTimes(rig, 300);
-            assertThatThrownBy(() -> assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed))
-                            .isEmpty())
-                    .isInstanceOf(AssertionError.class);
+    void aRowOutlivesItsDeadlineUntilItsEventTimerHasFired() {
+        Job job = builder -> {
+            Source events = builder.source("events");
+            StringField key = events.key("key");
+            IntegerField at = events.integer("at");
+            EventTime clock = events.eventTime(at, Duration.ZERO).waitForStreams(Duration.ZERO);
+            Table sessions = builder.table("sessions").expireAfter(Duration.ofSeconds(3));
+            Timer closes = sessions.eventTimer("closes_at");
+            events.keyBy(key)
+                    .inEventTime(clock, at)
+                    .fold("visit", sessions, (event, row, _) -> row.setTimer(closes, event.get(at) + SILENCE));
+            Table closed = builder.table("closed");
+            IntegerField times = closed.integer("times");
+            closes.onFire("close", (timer, _, context) -> context.emit(timer))
+                    .keyBy(closes.key())
+                    .fold("count", closed, (_, row, _) -> row.add(times, 1));
+        };
+        try (Rig rig = new Rig(job, 2, 1)) {
+            rig.send("events", Packing.pack("a", 100L));
+            for (int epoch = 0; epoch < 10; epoch++) {
+                rig.commit();
+                rig.tidy();
+            }
+            rig.recoverAll();
+            rig.send("events", Packing.pack("b", 900L)).commit();
+            assertThat(rig.read("closed", "a")).containsExactly(1L);
+
+            for (int epoch = 0; epoch < 4; epoch++) rig.commit();
+            rig.recoverAll();
+            assertThat(rig.scan("sessions", rig.committed)).containsOnlyKeys("b");
         }
     }
 

@@ -10,6 +10,7 @@ import io.tidetable.core.port.Lookups;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.core.port.Rows;
+import io.tidetable.core.port.TimeNews;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.PackedReader;
@@ -43,6 +44,9 @@ final class Rig implements AutoCloseable {
     Catalog catalog;
     Program program;
     List<EpochRun.StreamHash> holds = List.of();
+    List<EpochRun.StreamHash> finished = List.of();
+    boolean afterStop;
+    long timersMillis = Long.MAX_VALUE;
     Allowance allowance = Allowance.UNLIMITED;
 
     /** False to have updates meet the rows of their own epoch, as in earlier releases. */
@@ -112,7 +116,7 @@ final class Rig implements AutoCloseable {
                 if (routing.nodeOfPartition()[partition.partition()] == node)
                     tasks.add(new Program.Task(partition, updatesOf(partition.partition())));
             runs.add(program.begin(opened, time(opened), tasks, routing, workers));
-            runs.getLast().hold(holds);
+            runs.getLast().inform(new TimeNews(holds, finished, afterStop, timersMillis));
             if (tellsParent) runs.getLast().succeed(time(committed));
             runs.getLast().limit(allowance);
         }

@@ -122,6 +122,7 @@ public sealed interface Request {
      * cannot be trimmed, so an overlap is a conflict.
      *
      * @param queuedMillis for how long its producer has had the batch, which makes reads stale as a backlog does; or {@link #BULK}
+     * @param finishes whether its sender has no more events for the stream, so that event time need not wait for any
      * @param state becomes the stream's state if this batch is the one that takes the stream to offset {@code to}
      */
     @Tag(0x64c0)
@@ -135,7 +136,9 @@ public sealed interface Request {
             int count,
             byte[] events,
             int queuedMillis,
-            @Since(Format.V6) StreamState state)
+            @Since(Format.V6) StreamState state,
+            @Since(Format.V6) TimeRules timeRules,
+            @Since(Format.V6) boolean finishes)
             implements Request {
         /**
          * The offset of a stream that takes no more batches. An empty batch up to it needs the admin right. If its
@@ -166,6 +169,32 @@ public sealed interface Request {
                 byte[] events,
                 int queuedMillis) {
             this(id, cluster, source, stream, from, to, count, events, queuedMillis, StreamState.NONE);
+        }
+
+        public Produce(
+                long id,
+                long cluster,
+                int source,
+                String stream,
+                long from,
+                long to,
+                int count,
+                byte[] events,
+                int queuedMillis,
+                StreamState state) {
+            this(
+                    id,
+                    cluster,
+                    source,
+                    stream,
+                    from,
+                    to,
+                    count,
+                    events,
+                    queuedMillis,
+                    state,
+                    TimeRules.UNREFUSABLE,
+                    false);
         }
 
         public boolean bulk() {

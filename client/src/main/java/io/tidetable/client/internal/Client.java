@@ -132,7 +132,7 @@ public final class Client implements Tidetable {
     public CompletableFuture<Reply.Committed> send(
             String stream, long from, long to, EventBatch batch, StreamState state) {
         try {
-            return dispatcher.submit(new SendCall(dispatcher, StreamBatch.of(stream, from, to, batch, state)));
+            return dispatcher.submit(new SendCall(dispatcher, StreamBatch.of(stream, from, to, batch, state, false)));
         } catch (RefusedException e) {
             return CompletableFuture.failedFuture(e);
         }

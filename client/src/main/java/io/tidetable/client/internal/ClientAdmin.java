@@ -10,6 +10,7 @@ import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.TimeRules;
 import io.tidetable.wire.UsedKeys;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +59,8 @@ final class ClientAdmin implements Admin {
     @Override
     public CompletableFuture<Reply.Committed> restoreStream(Reply.StreamChecksums stream) {
         Reply.StreamOffset at = stream.position();
-        var skip = new StreamBatch(at.source(), at.stream(), 0, at.nextOffset(), 0, new byte[0], at.state());
+        var skip = new StreamBatch(
+                at.source(), at.stream(), 0, at.nextOffset(), 0, new byte[0], at.state(), TimeRules.UNREFUSABLE, false);
         return dispatcher.submit(new SendCall(dispatcher, skip) {
             @Override
             public Request request(long id) {

@@ -6,12 +6,22 @@ import io.tidetable.wire.Limits;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.StreamState;
+import io.tidetable.wire.TimeRules;
 import java.nio.charset.StandardCharsets;
 
 /** Packed events at their place in a stream. */
-record StreamBatch(int source, String stream, long from, long to, int count, byte[] events, StreamState state) {
+record StreamBatch(
+        int source,
+        String stream,
+        long from,
+        long to,
+        int count,
+        byte[] events,
+        StreamState state,
+        TimeRules timeRules,
+        boolean finishes) {
     /** @throws RefusedException if a node would refuse it for its form */
-    static StreamBatch of(String stream, long from, long to, EventBatch batch, StreamState state) {
+    static StreamBatch of(String stream, long from, long to, EventBatch batch, StreamState state, boolean bulk) {
         checkName(stream);
         if (from < 0 || to < from || to - from < batch.count())
             throw RefusedException.invalid(
@@ -24,7 +34,22 @@ record StreamBatch(int source, String stream, long from, long to, int count, byt
         } catch (MalformedException e) {
             throw RefusedException.invalid(String.valueOf(e.getMessage()));
         }
-        return new StreamBatch(batch.source().number(), stream, from, to, batch.count(), batch.toBytes(), state);
+        return new StreamBatch(
+                batch.source().number(),
+                stream,
+                from,
+                to,
+                batch.count(),
+                batch.toBytes(),
+                state,
+                batch.timeRules(bulk),
+                false);
+    }
+
+    /** Says that nothing follows the stream's events before that offset. */
+    static StreamBatch finishing(int source, String stream, long offset) {
+        return new StreamBatch(
+                source, stream, offset, offset, 0, new byte[0], StreamState.NONE, TimeRules.UNREFUSABLE, true);
     }
 
     static void checkName(String stream) {
@@ -44,6 +69,7 @@ record StreamBatch(int source, String stream, long from, long to, int count, byt
     }
 
     Request request(long id, long cluster, int queuedMillis) {
-        return new Request.Produce(id, cluster, source, stream, from, to, count, events, queuedMillis, state);
+        return new Request.Produce(
+                id, cluster, source, stream, from, to, count, events, queuedMillis, state, timeRules, finishes);
     }
 }

@@ -13,12 +13,15 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** The caller's side of a producer: offsets and back-pressure. Its {@link Pipeline} does the sending. */
 final class StreamProducer implements Producer {
     /** What a batch is charged beyond its events, so that tiny batches are bounded too. */
     private static final int BATCH_OVERHEAD_BYTES = 1024;
+
+    private static final int FINISH_WAIT_SECONDS = 2;
 
     private final Dispatcher dispatcher;
     private final ProducerOptions options;
@@ -63,7 +66,7 @@ final class StreamProducer implements Producer {
         if (batch.source().number() != source.number())
             throw RefusedException.invalid("this producer sends to '" + source.name() + "', not '"
                     + batch.source().name() + "'");
-        StreamBatch packed = StreamBatch.of(options.stream(), nextOffset, to, batch, state);
+        StreamBatch packed = StreamBatch.of(options.stream(), nextOffset, to, batch, state, options.bulk());
         int charge = charge(batch);
         if (dispatcher.loop().inEventLoop() && !hasRoomFor(batch))
             throw new IllegalStateException("a send on the client's network thread cannot wait for room");
@@ -118,11 +121,24 @@ final class StreamProducer implements Producer {
 
     @Override
     public void close() {
+        boolean running = !closed && !toldOfFailure;
         try {
-            if (!closed && !toldOfFailure && !isSettledOnLoop()) flush();
+            if (running && !isSettledOnLoop()) flush();
         } finally {
             abort();
         }
+        if (running && nextOffset > options.firstOffset()) finish();
+    }
+
+    /** Tells event time not to wait for this stream. If no node hears that, event time only waits longer, so a failure is no error. */
+    private void finish() {
+        if (!dispatcher.view().topology().map().catalog().hasEventTime(source.number())) return;
+        var told = dispatcher.submit(
+                new SendCall(dispatcher, StreamBatch.finishing(source.number(), options.stream(), nextOffset)));
+        if (!dispatcher.loop().inEventLoop())
+            told.handle((answer, failure) -> true)
+                    .completeOnTimeout(false, FINISH_WAIT_SECONDS, TimeUnit.SECONDS)
+                    .join();
     }
 
     /** The network thread cannot flush, and need not if all has committed. */

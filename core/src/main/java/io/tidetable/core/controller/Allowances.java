@@ -9,6 +9,7 @@ import io.tidetable.core.state.Arrears;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.StoredBatch;
+import io.tidetable.core.state.StreamId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -76,6 +77,11 @@ final class Allowances {
     /** Whether the last epoch to open had only a part of the work. Input and some updates wait until one with all work begins. */
     boolean heldWorkBack() {
         return opened != Work.ALL;
+    }
+
+    /** The stream whose batch the epoch that opened last stores, or applies a piece of. */
+    Optional<StreamId> storedStream() {
+        return Optional.ofNullable(stored).map(StoredBatch::stream);
     }
 
     /** Whether the next epoch does a part of the work of an earlier one. */

@@ -168,7 +168,7 @@ final class Barrier {
         prepared.clear();
         epoch = new CommittedEpoch(state.nextEpoch(), time.nextMillis());
         var message = ToRunner.Opening.of(
-                input.open(epoch, admitted.plan()), state.layout().owners());
+                input.open(epoch, admitted.plan(), time), state.layout().owners());
         state.layout().owners().forEach(owner -> context.send(owner, message));
         leases.renewOwed();
     }

@@ -140,4 +140,13 @@ final class BatchClock {
                 + "batch time is %d s behind the nodes' clocks; if they are right, run accept-clock, and the rows that are due by then expire"
                         .formatted(TimeUnit.MILLISECONDS.toSeconds(behindMillis)));
     }
+
+    /** For a job with timers, which wait for clocks that are behind batch time. */
+    Optional<String> leadProblem() {
+        if (-behindMillis < WORTH_TELLING.toMillis()) return Optional.empty();
+        String weight = -behindMillis < PROBATION.toMillis() ? Status.NOTE : "";
+        return Optional.of(weight
+                + "batch time is %d s ahead of the nodes' clocks, so timers that are set from batch time fire that much later; check the clocks. If they are right, the lead is gone after twice that time"
+                        .formatted(TimeUnit.MILLISECONDS.toSeconds(-behindMillis)));
+    }
 }

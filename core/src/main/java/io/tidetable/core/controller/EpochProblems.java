@@ -34,6 +34,7 @@ final class EpochProblems {
             problems.add("input is pushed back on, because memory is at its limit on " + input.full());
         restore.problem().ifPresent(problems::add);
         input.problem().ifPresent(problems::add);
+        input.lateEvents().ifPresent(problems::add);
         time.problem().ifPresent(problems::add);
         return problems;
     }

@@ -10,6 +10,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Gives each epoch its batch time. It feeds the {@link BatchClock} with the members' reports, and fits that clock to commits. */
 final class EpochTime {
+    /** Batch time may lead the calendars by this much through their jitter alone. */
+    private static final long JITTER_MILLIS = 1000;
+
     private final ClusterState state;
     private final Restore restore;
     private final BatchClock clock;
@@ -19,6 +22,12 @@ final class EpochTime {
 
     /** Whether an epoch has been given up since the last commit, for the sake of the updates that it left behind. */
     private boolean wentBack;
+
+    /** Whether every machine has restarted since the last commit. */
+    private boolean unmeasuredStop;
+
+    /** The median of the members' calendars at the last tick that a majority answered. Before that tick, any answers do. */
+    private long calendarMillis;
 
     EpochTime(ClusterState state, Restore restore, long nowNanos) {
         this.state = state;
@@ -32,6 +41,8 @@ final class EpochTime {
      * @param catchingUp whether the epoch does a part of an earlier one's work, so that batch time stands still
      */
     boolean read(Reports reports, long tickNanos, boolean catchingUp) {
+        if (reports.fromMajority()
+                || (calendarMillis == 0 && !reports.byMember().isEmpty())) calendarMillis = reports.wallMillis();
         if (catchingUp) {
             clock.standStill();
             return true;
@@ -43,6 +54,7 @@ final class EpochTime {
                     && clock.hasBeenRead()
                     && restore.beginning().isEmpty();
         resumes |= clock.mayLeap();
+        unmeasuredStop |= !clock.hasBeenRead() && !reports.sawItAll();
         if (!clock.hasBeenRead() && state.timeStoodStill()) clock.standStill();
         clock.measured(
                 state.committedMillis() + TimeUnit.NANOSECONDS.toMillis(reports.sinceCommitNanos()),
@@ -57,6 +69,19 @@ final class EpochTime {
         long step = state.arrears().any() || wentBack ? 0 : 1;
         long earliestMillis = restore.beginning().isPresent() ? 0 : state.committedMillis() + step;
         return Math.max(earliestMillis, clock.millis());
+    }
+
+    /**
+     * How far timers may fire in an epoch with that batch time. Batch time cannot go back, so it is ahead of calendars that have
+     * been mended. A timer that fires early cannot be taken back, so timers then go by the calendars.
+     */
+    long timersMillis(long epochMillis) {
+        return epochMillis - calendarMillis > JITTER_MILLIS ? calendarMillis : epochMillis;
+    }
+
+    /** Whether the epoch that opens now is the first after a stop whose length batch time may not show. */
+    boolean followsUnmeasuredStop() {
+        return unmeasuredStop;
     }
 
     /**
@@ -88,6 +113,7 @@ final class EpochTime {
     void committed(boolean early) {
         resumes = early;
         wentBack = false;
+        unmeasuredStop = false;
     }
 
     /** An operator says that the clocks are right. */
@@ -96,6 +122,7 @@ final class EpochTime {
     }
 
     Optional<String> problem() {
-        return clock.problem();
+        return clock.problem()
+                .or(() -> clock.leadProblem().filter(_ -> state.job().catalog().hasTimers()));
     }
 }

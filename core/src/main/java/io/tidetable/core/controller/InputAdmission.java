@@ -3,6 +3,8 @@ package io.tidetable.core.controller;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Allowance;
+import io.tidetable.core.port.EpochRun;
+import io.tidetable.core.port.TimeNews;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.core.state.Decision;
@@ -23,8 +25,10 @@ final class InputAdmission {
     private final EpochSizer sizer;
     private final Allowances allowances;
     private final Alignment alignment = new Alignment();
+    private final SourceClocks clocks;
     private Manifest manifest;
-    private BehindStreams behind = BehindStreams.of(List.of());
+    private BehindStreams behind = BehindStreams.of(List.of(), Optional.empty());
+    private List<EpochRun.StreamHash> finished = List.of();
     private List<String> full = List.of();
     private boolean admitsInput;
 
@@ -39,6 +43,7 @@ final class InputAdmission {
         state = context.state();
         sizer = new EpochSizer(context.tuning().rangeBytes(), context.tuning().commitsPerInterval(), hadNoInput());
         allowances = new Allowances(state, context.tuning().shuffleBytes());
+        clocks = new SourceClocks(state);
         manifest = Manifest.of(Map.of(), state, false);
     }
 
@@ -56,6 +61,7 @@ final class InputAdmission {
                 allowances.inputQuota(),
                 alignment.pushedBack(),
                 alignment.only(),
+                clocks.all(),
                 full);
     }
 
@@ -76,7 +82,10 @@ final class InputAdmission {
         Allowances.Plan plan = allowances.open(reports, needsTime, hasRoom);
         admitsInput = hasRoom && plan.allowance().work() == Allowance.Work.ALL;
         manifest = Manifest.admitting(reports.byMember(), state, plan.admissible());
-        behind = BehindStreams.of(reports.byMember().values());
+        behind = BehindStreams.of(
+                reports.byMember().values(),
+                allowances.storedStream().filter(stream -> catalog.hasEventTime(stream.source())));
+        finished = behind.finished(reports.byMember().values(), manifest);
         // A late member may hold updates. Expiry and timers need batch time to pass, and accepted state a new epoch.
         // Only an epoch frees the memory of rows that were deleted.
         boolean onlyInput = admitsInput
@@ -88,9 +97,10 @@ final class InputAdmission {
         return new Admitted(plan, onlyInput);
     }
 
-    ToRunner.Open open(CommittedEpoch epoch, Allowances.Plan plan) {
-        return new ToRunner.Open(
-                state.version(), epoch, manifest.attempts(), behind.holds(), plan.allowance(), plan.portion());
+    ToRunner.Open open(CommittedEpoch epoch, Allowances.Plan plan, EpochTime time) {
+        var news = new TimeNews(
+                behind.holds(), finished, time.followsUnmeasuredStop(), time.timersMillis(epoch.timeMillis()));
+        return new ToRunner.Open(state.version(), epoch, manifest.attempts(), news, plan.allowance(), plan.portion());
     }
 
     /** That of the last tick that was answered. */
@@ -101,6 +111,7 @@ final class InputAdmission {
     /** A tick has needed no epoch. */
     void idled() {
         alignment.clear();
+        clocks.idled();
         allowances.idled();
     }
 
@@ -116,6 +127,7 @@ final class InputAdmission {
     void committed(Collection<ToController.Prepared> reports) {
         allowances.committed(reports);
         alignment.committed(reports);
+        clocks.committed(reports, manifest.consumed());
     }
 
     /** Call when a tick or an epoch has ended, if its length says something of its size. */
@@ -151,6 +163,10 @@ final class InputAdmission {
     /** The streams that had a backlog, and gave the last epoch nothing. */
     List<StreamId> missing() {
         return behind.missingFrom(manifest);
+    }
+
+    Optional<String> lateEvents() {
+        return clocks.problem();
     }
 
     boolean pushesBack(StreamId stream) {

@@ -7,6 +7,7 @@ import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
+import io.tidetable.core.state.StreamTime;
 import io.tidetable.wire.StreamState;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -69,6 +70,7 @@ record Manifest(
             long next = whole.to();
             List<Span> spans = new ArrayList<>();
             StreamState streamState = StreamState.NONE;
+            StreamTime time = StreamTime.NONE;
             List<Offer> passedOver = new ArrayList<>(0);
             stream.getValue().sort(BY_OFFSET);
             Peer reader = furthestReader(stream.getValue(), next, admissible);
@@ -81,6 +83,7 @@ record Manifest(
                     spans.addAll(offer.range.parts());
                     spans.add(offer.range.span());
                     streamState = streamState.then(offer.range.state());
+                    time = time.then(offer.range.time());
                     events += offer.range.events();
                     whole = whole.followedBy(offer.range.span(), offer.range.bytes());
                     next = whole.to();
@@ -96,7 +99,7 @@ record Manifest(
             }
             if (spans.isEmpty()) continue;
             if (whole.checked() && !whole.equals(spans.getLast())) spans.add(whole);
-            consumed.add(new Decision.Consumed(stream.getKey(), spans, streamState));
+            consumed.add(new Decision.Consumed(stream.getKey(), spans, streamState, time));
         }
         return new Manifest(attempts, ranges, consumed, events, leftBehind, leftOut, discarded);
     }

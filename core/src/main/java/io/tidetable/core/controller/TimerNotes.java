@@ -39,7 +39,7 @@ final class TimerNotes {
     }
 
     /** No note if there is no stream. */
-    private static Stream<String> naming(String note, Stream<StreamId> streams) {
+    static Stream<String> naming(String note, Stream<StreamId> streams) {
         List<String> names = streams.map(StreamId::name).toList();
         if (names.isEmpty()) return Stream.empty();
         int shown = Math.min(names.size(), MOST_NAMES);

@@ -5,6 +5,7 @@ import io.tidetable.core.port.Routing;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.core.state.StreamPosition;
+import io.tidetable.core.state.StreamTime;
 import io.tidetable.wire.StreamState;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** One try of a read task at a range of a stream: it gathers batches, is routed, and is then offered to every epoch until one takes it. */
 final class Attempt {
     /** @param events how many of the attempt's first events the blocks and the checksum cover */
-    record Routed(List<byte[]> blocks, int events, long checksum) {}
+    record Routed(List<byte[]> blocks, int events, long checksum, List<BatchTimes> times) {}
 
     private static final int MOST_PARTED_BYTES = 64 << 10;
     private static final int MOST_PARTED_ATTEMPTS = 16;
@@ -42,6 +43,15 @@ final class Attempt {
 
     /** Set once its task has ended, for as long as its blocks take room. */
     RoutingRoom.@Nullable Claim claim;
+
+    /** Set with {@link #sent}: for each batch, if a stage waits for its source's clock. */
+    List<BatchTimes> times = List.of();
+
+    /** How far it takes its stream in event time. Set by the {@link TimeCheck}. */
+    StreamTime time = StreamTime.NONE;
+
+    /** Whether the {@link TimeCheck} keeps it from the next epoch. */
+    boolean withheld;
 
     /** Whether it was in the latest report. */
     boolean offered;
@@ -95,6 +105,10 @@ final class Attempt {
         return batches.size();
     }
 
+    Submission batch(int number) {
+        return sources.get(number);
+    }
+
     /** Has that batch stored when it is next taken. */
     void foundTooLarge(int batch) {
         sources.get(batch).tooLarge = true;
@@ -146,14 +160,17 @@ final class Attempt {
     }
 
     /** On a worker, after the last batch was added. */
-    Routed route(Program program, Routing routing, Program.Room room) {
-        Program.Routed routed = stores
-                ? new Program.Routed(program.store(batches.getFirst(), routing), events)
-                : program.route(new Program.Input(stream.source(), stream.name(), from, batches), routing, room);
+    Routed route(Program program, Routing routing, Program.Room room, long presentMillis) {
+        var input = new Program.Input(stream.source(), stream.name(), from, batches);
+        Program.Routed routed = stores ? program.store(input, routing) : program.route(input, routing, room);
+        int taken = stores ? events : routed.events();
         CRC32C checksum = new CRC32C();
-        for (int i = 0, left = routed.events(); left > 0 && i < batches.size(); left -= countOf(i++))
+        for (int i = 0, left = taken; left > 0 && i < batches.size(); left -= countOf(i++))
             checksum.update(batches.get(i));
-        return new Routed(routed.blocks(), routed.events(), checksum.getValue());
+        List<BatchTimes> seen = routed.times().stream()
+                .map(batch -> BatchTimes.of(batch, presentMillis))
+                .toList();
+        return new Routed(routed.blocks(), taken, checksum.getValue(), seen);
     }
 
     /** Its range, once it is as long as what was routed. */

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -190,6 +191,33 @@ final class Backlog {
         taken = events > 0 ? attempt.to : attempt.from;
         if (events == 0) attempts.removeLast().over = true;
         takeAll();
+    }
+
+    /** Oldest first. */
+    Iterable<Attempt> attempts() {
+        return attempts;
+    }
+
+    /**
+     * Refuses a batch of that attempt, and turns back the batches that its sender has sent behind it. Call only while no epoch
+     * can take the attempt. Returns the attempts that this voids: that one and those behind it.
+     */
+    List<Attempt> refuse(Attempt attempt, Submission batch, Reply.Refused refusal) {
+        List<Attempt> voided =
+                attempts.stream().dropWhile(earlier -> !earlier.equals(attempt)).toList();
+        List<Submission> gone = waiting.stream()
+                .filter(other ->
+                        other.equals(batch) || (other.sequence == batch.sequence && other.from() > batch.from()))
+                .sorted(Comparator.comparingLong(Submission::from).reversed())
+                .toList();
+        waiting.removeAll(Set.copyOf(gone));
+        // The refusal comes last, so that a producer knows by then that none of the others can take effect.
+        for (Submission each : gone) {
+            heldBytes -= each.request().events().length;
+            each.reply(each.equals(batch) ? refusal : each.turnedBack());
+        }
+        cutShort(attempt, 0);
+        return voided;
     }
 
     /** Whether a read task is at work on it. */

@@ -59,6 +59,12 @@ final class BlockSender {
         gathered.clear();
     }
 
+    /** Has the owners drop the blocks of those attempts. They would keep them until the stream moves on, which it may never do. */
+    void withdraw(List<Long> attempts) {
+        var message = new ToRunner.Withdrawal(attempts);
+        grid.owners().forEach(owner -> context.send(owner, Lane.EPOCH, message));
+    }
+
     /** @param blocks one for each owner, as its input to that round */
     void shuffle(Grid over, long epoch, int round, List<byte[]> blocks) {
         split(

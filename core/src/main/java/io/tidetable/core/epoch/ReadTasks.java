@@ -4,12 +4,14 @@ import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Program;
+import io.tidetable.core.port.SourceClock;
 import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.JobVersion;
 import io.tidetable.core.state.Layout;
 import io.tidetable.wire.KafkaFormat;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -105,12 +107,14 @@ final class ReadTasks {
         Layout layout = state.layout();
         Program program = programs.current();
         Workers.Urgency urgency = attempt.bulk ? Workers.Urgency.BACKGROUND : Workers.Urgency.INPUT;
-        context.workers().run(urgency, () -> attempt.route(program, layout.routing(), limit), routed -> {
+        long presentMillis = presentMillis();
+        context.workers().run(urgency, () -> attempt.route(program, layout.routing(), limit, presentMillis), routed -> {
             running.remove(attempt);
             review.accept(routed);
             if (!attempt.over) {
                 blocks.send(attempt, layout.owners(), routed.blocks());
                 attempt.sent = attempt.span(routed);
+                attempt.times = routed.times();
                 stream.turn.servedAt = nextNumber;
             }
             start(stream, false);
@@ -132,6 +136,25 @@ final class ReadTasks {
             claim.settle(routed.blocks());
             attempt.claim = claim;
         }
+    }
+
+    /** Call before a report, after {@link #flush}, with the clocks of its tick. */
+    void checkTimes(Collection<Backlog> streams, List<SourceClock> clocks) {
+        if (started.stream().allMatch(attempt -> attempt.times.isEmpty())) return;
+        var check = new TimeCheck(state, clocks, presentMillis());
+        List<Long> voided = streams.stream()
+                .flatMap(stream -> check.judge(stream).stream())
+                .filter(attempt -> attempt.sent != null)
+                .map(attempt -> attempt.number)
+                .toList();
+        if (voided.isEmpty()) return;
+        forgetEnded();
+        blocks.withdraw(voided);
+    }
+
+    /** Batch time lags after a stop of all machines, and a calendar may be behind too. */
+    private long presentMillis() {
+        return Math.max(state.committedMillis(), context.host().wallMillis());
     }
 
     private void forgetEnded() {

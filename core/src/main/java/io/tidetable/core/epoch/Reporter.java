@@ -42,6 +42,7 @@ final class Reporter {
     private final ReadTasks tasks;
     private final InputLag lag;
     private final PieceRoom pieceRoom;
+    private final FinishedStreams finished;
     private Shares shares;
 
     /** From a loss until the next report. */
@@ -77,9 +78,14 @@ final class Reporter {
         this.hasUpdates = hasUpdates;
         state = context.state();
         tasks = new ReadTasks(context, programs, this::reportIfRouted);
+        finished = new FinishedStreams(state);
         pieceRoom = new PieceRoom(context);
         shares = Shares.first(context.tuning().rangeBytes());
         committedNanos = context.now();
+    }
+
+    FinishedStreams finished() {
+        return finished;
     }
 
     Shares shares() {
@@ -176,6 +182,7 @@ final class Reporter {
     private void report(ToRunner.Tick answered) {
         tick = null;
         tasks.flush();
+        tasks.checkTimes(streams, answered.clocks());
         long now = context.now();
         List<ToController.Range> ranges = new ArrayList<>();
         Shares next = answered.shares().or(shares);
@@ -192,7 +199,7 @@ final class Reporter {
         hasReported = true;
         var age = new ToController.InputAge(
                 now - oldest, lag.report(answered.tick(), tickNanos, ranges), OutsideLag.of(context));
-        var input = new ToController.Input(ranges, demands, lag.takeBehind());
+        var input = new ToController.Input(ranges, demands, lag.takeBehind(), finished.take());
         context.tellController(
                 new ToController.Report(answered.tick(), input, age, hasUpdates.getAsBoolean(), memory(), clocks(now)));
         for (Backlog stream : streams) {
@@ -234,7 +241,7 @@ final class Reporter {
             // These get epochs that the other input has no part in, so that must not crowd them out.
             boolean apart =
                     attempt.stores || attempt.stream.resendsLetters(state.job().catalog());
-            attempt.offered = attempt.sent != null && room > 0 && (nodeRoom > 0 || apart);
+            attempt.offered = attempt.sent != null && !attempt.withheld && room > 0 && (nodeRoom > 0 || apart);
             // Live input is routed while the epoch before runs. Bulk input waits for the commit, so as not to slow it.
             attempt.holdsShare = !attempt.offered || (bulk && !next.bulkAlone());
             streamRoom.put(attempt.stream, attempt.offered ? room - attempt.bytes : 0);
@@ -250,7 +257,8 @@ final class Reporter {
                     now - attempt.arrivalNanos,
                     attempt.batches(),
                     attempt.stores,
-                    attempt.state()));
+                    attempt.state(),
+                    attempt.time));
         }
     }
 }

@@ -88,7 +88,7 @@ public final class Runner {
             this.work = work;
             this.early = early;
             work.listen(early);
-            work.hold(open.holds());
+            work.inform(open.time());
             work.succeed(context.state().recent(1).getFirst().timeMillis());
             work.limit(open.allowance());
         }

@@ -5,6 +5,7 @@ import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,7 @@ final class Staging {
 
     private void count(ToRunner.Records message) {
         switch (message) {
-            case ToRunner.Block _, ToRunner.Blocks _ -> {}
+            case ToRunner.Block _, ToRunner.Blocks _, ToRunner.Withdrawal _ -> {}
             case ToRunner.Shuffle(long epoch, int round, byte[] records) -> count(epoch, round, records.length);
             case ToRunner.Shuffles(long epoch, int round, Parcel parcel) -> count(epoch, round, parcel.bytes());
             case ToRunner.Relayed(long epoch, int round, Parcel parcel) -> count(epoch, round, parcel.bytes());
@@ -60,6 +61,13 @@ final class Staging {
             case ToRunner.Blocks blocks -> {
                 for (ToRunner.TaskParcel sent : blocks.parcels())
                     toRelay.put(key(from, sent.origin()), new Staged<>(sent.origin(), sent.parcel()));
+            }
+            case ToRunner.Withdrawal(List<Long> attempts) -> {
+                for (long attempt : attempts) {
+                    var key = new OfAttempt(new ToRunner.AttemptId(from, attempt));
+                    direct.remove(key);
+                    toRelay.remove(key);
+                }
             }
             case ToRunner.Shuffle(long epoch, int round, byte[] records) ->
                 direct.put(new OfRound(from, epoch, round), new Staged<>(null, records));

@@ -7,6 +7,7 @@ import io.tidetable.wire.Packed;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.TimeRules;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +28,9 @@ final class Submission {
 
     /** Whether a read task has found that it makes more than an epoch can take. */
     boolean tooLarge;
+
+    /** Whether the {@link TimeCheck} has withheld it from an epoch. */
+    boolean objectedTo;
 
     /** Whether the members are being asked what they remember of its offsets. */
     boolean inquiring;
@@ -101,6 +105,11 @@ final class Submission {
 
     long kafkaFormat() {
         return caller.kafkaFormat();
+    }
+
+    /** Kafka's records can go nowhere else, whatever the client that passes them on has asked for. */
+    TimeRules timeRules() {
+        return kafkaFormat() == 0 ? request.timeRules() : TimeRules.UNREFUSABLE;
     }
 
     boolean deserted() {

@@ -5,6 +5,7 @@ import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.core.state.StreamPosition;
+import io.tidetable.core.state.StreamTime;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.StreamState;
 import java.nio.charset.StandardCharsets;
@@ -17,7 +18,8 @@ import java.util.List;
  * every node for every busy stream, so it leaves out what that state tells: names and starting offsets.
  *
  * <pre>
- * stream: its number + 1, or 0, source and name | count of spans | spans | length of its new state | state
+ * stream: its number + 1, or 0, source and name | count of spans * 2, + 1 with a time | spans | length of its new state | state | time
+ * time:   its newest time | when it was seen | when it was reported late
  * span:   its overlap with what came before | length | checksum + 1
  * </pre>
  */
@@ -31,13 +33,16 @@ final class PackedInput {
             int number = before.streamNumber(stream);
             out.add(number + 1L);
             if (number < 0) out.add(stream.source()).add(stream.name().getBytes(StandardCharsets.UTF_8));
-            out.add(consumed.spans().size());
+            StreamTime time = consumed.time();
+            out.add(2L * consumed.spans().size() + (time.isKnown() ? 1 : 0));
             long next = before.stream(stream).next();
             for (Span span : consumed.spans()) {
                 out.add(next - span.from()).add(span.to() - span.from()).add(span.checksum() + 1);
                 next = span.to();
             }
             out.add(consumed.state().bytes());
+            if (time.isKnown())
+                out.add(time.newestMillis()).add(time.seenMillis()).add(time.reportedLateMillis());
         }
         return out.toBytes();
     }
@@ -51,12 +56,15 @@ final class PackedInput {
                     : before.streams().get(number);
             List<Span> spans = new ArrayList<>();
             long next = position.next();
-            for (int count = in.length(); count > 0; count--) {
+            int head = in.length();
+            for (int count = head / 2; count > 0; count--) {
                 long from = next - in.varint();
                 next = from + in.varint();
                 spans.add(new Span(from, next, in.varint() - 1));
             }
-            input.add(new Decision.Consumed(position.stream(), spans, new StreamState(counted(in, bytes))));
+            var state = new StreamState(counted(in, bytes));
+            StreamTime time = head % 2 == 0 ? StreamTime.NONE : new StreamTime(in.varint(), in.varint(), in.varint());
+            input.add(new Decision.Consumed(position.stream(), spans, state, time));
         }
         return input;
     }

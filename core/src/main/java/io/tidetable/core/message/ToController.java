@@ -8,6 +8,7 @@ import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
+import io.tidetable.core.state.StreamTime;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.StreamState;
@@ -108,8 +109,9 @@ public sealed interface ToController extends Message {
      *
      * @param ranges input whose blocks are on their way to the owners
      * @param behind the streams of sources with an event time that are known to have a backlog
+     * @param finished the streams of such sources whose senders have lately said that nothing follows
      */
-    record Input(List<Range> ranges, List<Demand> demands, List<StreamId> behind) {}
+    record Input(List<Range> ranges, List<Demand> demands, List<StreamId> behind, List<StreamId> finished) {}
 
     /**
      * How old the input is that a member's ranges lack.
@@ -175,7 +177,8 @@ public sealed interface ToController extends Message {
             long ageNanos,
             int batches,
             boolean stores,
-            StreamState state) {}
+            StreamState state,
+            StreamTime time) {}
 
     /**
      * The first round is done. Its timing shows who is slow.

@@ -3,6 +3,8 @@ package io.tidetable.core.message;
 import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.SourceClock;
+import io.tidetable.core.port.TimeNews;
 import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.wire.Tag;
@@ -16,6 +18,7 @@ public sealed interface ToRunner extends Message {
      *
      * @param ahead the streams whose batches are to be refused until the next tick, so that event time can catch up with them
      * @param only if there are any, memory is at its limit, and these streams alone are taken, since event time waits for them
+     * @param clocks the event times that the epoch will judge its input by. A controller knows none before its first commit.
      * @param full the nodes that were at their memory limit at the last tick
      */
     @Tag(0xc5bd)
@@ -27,6 +30,7 @@ public sealed interface ToRunner extends Message {
             InputQuota quota,
             List<EpochRun.StreamHash> ahead,
             List<EpochRun.StreamHash> only,
+            List<SourceClock> clocks,
             List<String> full)
             implements ToRunner {}
 
@@ -35,32 +39,27 @@ public sealed interface ToRunner extends Message {
             long version,
             CommittedEpoch epoch,
             List<AttemptId> manifest,
-            List<EpochRun.StreamHash> holds,
+            TimeNews time,
             Allowance allowance,
             Portion portion) {}
 
     /** An {@link Open} on its way, with a {@link PackedManifest}. */
     @Tag(0xed38)
     record Opening(
-            long version,
-            CommittedEpoch epoch,
-            byte[] manifest,
-            List<EpochRun.StreamHash> holds,
-            Allowance allowance,
-            Portion portion)
+            long version, CommittedEpoch epoch, byte[] manifest, TimeNews time, Allowance allowance, Portion portion)
             implements ToRunner {
         public static Opening of(Open open, List<Peer> owners) {
             return new Opening(
                     open.version,
                     open.epoch,
                     PackedManifest.pack(open.manifest, owners),
-                    open.holds,
+                    open.time,
                     open.allowance,
                     open.portion);
         }
 
         public Open unpack(List<Peer> owners) {
-            return new Open(version, epoch, PackedManifest.unpack(manifest, owners), holds, allowance, portion);
+            return new Open(version, epoch, PackedManifest.unpack(manifest, owners), time, allowance, portion);
         }
     }
 
@@ -90,6 +89,10 @@ public sealed interface ToRunner extends Message {
     /** One owner's large part of a read task's output. */
     @Tag(0xd46d)
     record Block(Origin origin, byte[] records) implements Records {}
+
+    /** No epoch will take those attempts of the sender's, since a batch of theirs has been refused. */
+    @Tag(0x7d01)
+    record Withdrawal(List<Long> attempts) implements Records {}
 
     /** What read tasks made for the receiver's column. */
     @Tag(0xb9a6)

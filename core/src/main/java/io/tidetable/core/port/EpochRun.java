@@ -36,8 +36,17 @@ public interface EpochRun {
      * @param overdueMillis for how long the oldest work that is left to the next epoch has been due, on its own clock
      * @param notes for the status, which shows once what several nodes say
      * @param heldTables the numbers of the tables in which records wait for event time on this node, after the epoch
+     * @param clocks the sources' event times, if this node has the clocks
+     * @param keepsDeadLetters whether the job has an event time, and this node's partitions hold a dead letter
      */
-    record Timers(long fired, long overdueMillis, List<String> notes, Waiting waiting, List<Integer> heldTables) {}
+    record Timers(
+            long fired,
+            long overdueMillis,
+            List<String> notes,
+            Waiting waiting,
+            List<SourceClock> clocks,
+            boolean keepsDeadLetters,
+            List<Integer> heldTables) {}
 
     /**
      * The records that wait for event time on one node.
@@ -78,8 +87,8 @@ public interface EpochRun {
      */
     long peakBytes();
 
-    /** Before the first round: the streams that have a backlog, and so hold their event time even while they give nothing. */
-    void hold(List<StreamHash> holds);
+    /** Before the first round. */
+    void inform(TimeNews news);
 
     /**
      * Before the first round: the batch time of the last epoch that committed. Updates meet the rows that were live then, which

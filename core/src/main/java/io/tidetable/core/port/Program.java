@@ -49,8 +49,12 @@ public interface Program {
      */
     record Piece(int source, String stream, long offset, int skipped, int events, boolean last, boolean givenUp) {}
 
-    /** A block for each node, made of so many of the input's first events. */
-    record Routed(List<byte[]> blocks, int events) {}
+    /**
+     * A block for each node, made of so many of the input's first events.
+     *
+     * @param times for each batch that was read, the times of its events. There are none unless a stage waits for the source's clock.
+     */
+    record Routed(List<byte[]> blocks, int events, List<long[]> times) {}
 
     /** A read task: decodes, maps, combines and splits input into a block for each node. Bad records travel as dead letters. Any thread. */
     Routed route(Input input, Routing routing, Room room);
@@ -60,8 +64,8 @@ public interface Program {
         return route(input, routing, Room.UNLIMITED).blocks();
     }
 
-    /** In place of a read task: blocks that only put the packed batch into rows of the first partition. Any thread. */
-    List<byte[]> store(byte[] batch, Routing routing);
+    /** In place of a read task: blocks that only put the input's one batch into rows of the first partition, and so take no event. Any thread. */
+    Routed store(Input batch, Routing routing);
 
     /** A read task for a piece of that batch, which it finds in the partition's rows as of a committed epoch. Any thread. */
     List<byte[]> route(Piece piece, Rows rows, long epoch, long timeMillis, Routing routing, Room room);

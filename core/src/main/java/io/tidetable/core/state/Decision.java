@@ -83,7 +83,8 @@ public sealed interface Decision {
     record Consumed(
             StreamId stream,
             List<Span> spans,
-            @Since(Format.V6) StreamState state) {}
+            @Since(Format.V6) StreamState state,
+            @Since(Format.V6) StreamTime time) {}
 
     @Tag(0x5d07)
     record Deploy(JobSpec job, Catalog catalog) implements Disruptive {}

@@ -21,7 +21,8 @@ public record StreamPosition(
         long next,
         List<Reply.Mark> marks,
         List<Span> spans,
-        @Since(Format.V6) List<StateAt> states) {
+        @Since(Format.V6) List<StateAt> states,
+        @Since(Format.V6) StreamTime time) {
     /** The state that the stream has had from that offset on. */
     public record StateAt(long offset, StreamState state) {}
 
@@ -34,10 +35,10 @@ public record StreamPosition(
     private static final int WHOLE_SPANS = 4;
 
     static StreamPosition start(StreamId stream) {
-        return new StreamPosition(stream, 0, List.of(), List.of(), List.of());
+        return new StreamPosition(stream, 0, List.of(), List.of(), List.of(), StreamTime.NONE);
     }
 
-    StreamPosition advance(long epoch, List<Span> admitted, StreamState state) {
+    StreamPosition advance(long epoch, List<Span> admitted, StreamState state, StreamTime reached) {
         long end = admitted.getLast().to();
         List<Reply.Mark> newMarks = new ArrayList<>(marks);
         newMarks.add(new Reply.Mark(epoch, next, end));
@@ -46,7 +47,7 @@ public record StreamPosition(
         List<StateAt> newStates = new ArrayList<>(states);
         if (!state.isEmpty()) newStates.add(new StateAt(end, state));
         // A node knows that its attempt has won by finding its range, so none of this epoch's is left out.
-        return new StreamPosition(stream, end, newMarks, newSpans, newStates)
+        return new StreamPosition(stream, end, newMarks, newSpans, newStates, time.then(reached))
                 .keeping(REMEMBERED, REMEMBERED, admitted.size());
     }
 
@@ -97,7 +98,8 @@ public record StreamPosition(
                 next,
                 List.copyOf(latest),
                 List.copyOf(kept.reversed()),
-                List.copyOf(states.subList(outdated, states.size())));
+                List.copyOf(states.subList(outdated, states.size())),
+                time);
     }
 
     public StreamState state() {

@@ -24,7 +24,7 @@ final class Streams {
     StreamPosition get(StreamId stream) {
         StreamPosition own = own(stream);
         return own.next() == 0 && underClosure(stream)
-                ? new StreamPosition(stream, Request.Produce.CLOSED, List.of(), List.of(), List.of())
+                ? new StreamPosition(stream, Request.Produce.CLOSED, List.of(), List.of(), List.of(), StreamTime.NONE)
                 : own;
     }
 
@@ -60,7 +60,8 @@ final class Streams {
     void commit(long epoch, List<Decision.Consumed> input) {
         boolean closing = false;
         for (Decision.Consumed consumed : input) {
-            StreamPosition position = own(consumed.stream()).advance(epoch, consumed.spans(), consumed.state());
+            StreamPosition position =
+                    own(consumed.stream()).advance(epoch, consumed.spans(), consumed.state(), consumed.time());
             put(position);
             closing |= isClosure(position);
         }

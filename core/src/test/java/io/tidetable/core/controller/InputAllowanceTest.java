@@ -6,6 +6,7 @@ import io.tidetable.core.message.ToController;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
+import io.tidetable.core.state.StreamTime;
 import io.tidetable.wire.StreamState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,16 @@ class InputAllowanceTest {
 
     private static ToController.Range range(String stream) {
         return new ToController.Range(
-                new StreamId(0, stream), new Span(0, 1, 0), List.of(), 0, 1, 1, 0, 1, false, StreamState.NONE);
+                new StreamId(0, stream),
+                new Span(0, 1, 0),
+                List.of(),
+                0,
+                1,
+                1,
+                0,
+                1,
+                false,
+                StreamState.NONE,
+                StreamTime.NONE);
     }
 }

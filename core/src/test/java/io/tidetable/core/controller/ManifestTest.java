@@ -8,6 +8,7 @@ import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
+import io.tidetable.core.state.StreamTime;
 import io.tidetable.wire.StreamState;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,13 +30,14 @@ class ManifestTest {
                 1000 + attempt,
                 1,
                 false,
-                StreamState.NONE);
+                StreamState.NONE,
+                StreamTime.NONE);
     }
 
     private static ToController.Report report(List<ToController.Range> ranges) {
         return new ToController.Report(
                 1,
-                new ToController.Input(ranges, List.of(), List.of()),
+                new ToController.Input(ranges, List.of(), List.of(), List.of()),
                 new ToController.InputAge(0, 0, ToController.Outside.NONE),
                 false,
                 new ToController.Memory(false, false, true, false),

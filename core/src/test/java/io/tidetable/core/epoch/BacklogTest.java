@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.core.state.StreamPosition;
+import io.tidetable.core.state.StreamTime;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.List;
@@ -23,7 +24,7 @@ class BacklogTest {
 
     @Test
     void inputKeepsItsAgeWhenALaterResendTakesItsPlace() {
-        var position = new StreamPosition(new StreamId(0, "s"), 31, List.of(), List.of(), List.of());
+        var position = new StreamPosition(new StreamId(0, "s"), 31, List.of(), List.of(), List.of(), StreamTime.NONE);
         Backlog backlog = new Backlog(position, 1 << 20, _ -> Long.MAX_VALUE);
         Submission resend = batch(30, 36, 600);
         resend.overlap.exhausted(31);
@@ -38,7 +39,7 @@ class BacklogTest {
 
     @Test
     void batchesBeyondTheWindowWaitAndKeepTheirAge() {
-        var position = new StreamPosition(new StreamId(0, "s"), 0, List.of(), List.of(), List.of());
+        var position = new StreamPosition(new StreamId(0, "s"), 0, List.of(), List.of(), List.of(), StreamTime.NONE);
         Backlog backlog = new Backlog(position, 1 << 20, _ -> 4);
         backlog.add(batch(10, 15, 100));
         backlog.add(batch(0, 5, 200));

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.TimeNews;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Proposal;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
+import io.tidetable.core.state.StreamTime;
 import io.tidetable.wire.StreamState;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,7 +32,8 @@ class PackingTest {
                         new StreamId(i % 2, "a producer with a long name, né " + i),
                         List.of(new Span(
                                 from, from + 1000, i < 2 ? Span.uncheckedWith(i * 0xffff_ffffL) : 0xffff_ffffL - i)),
-                        i == 5 ? new StreamState(new byte[] {1, 2}) : StreamState.NONE))
+                        i == 5 ? new StreamState(new byte[] {1, 2}) : StreamState.NONE,
+                        i == 6 ? new StreamTime(7, 8, 9) : StreamTime.NONE))
                 .toList();
     }
 
@@ -53,7 +56,7 @@ class PackingTest {
                 3,
                 new CommittedEpoch(4, 5),
                 List.of(new ToRunner.AttemptId(-6, 0), new ToRunner.AttemptId(Long.MIN_VALUE, 1L << 40)),
-                List.of(EpochRun.StreamHash.of(1, "s")),
+                new TimeNews(List.of(EpochRun.StreamHash.of(1, "s")), List.of(), true, 4),
                 new Allowance(Allowance.Work.DUE, 7, 8, 9),
                 new ToRunner.Portion(10, true));
 

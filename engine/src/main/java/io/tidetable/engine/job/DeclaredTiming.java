@@ -37,7 +37,7 @@ final class DeclaredTiming {
         require(source.declares(time), "'" + time.name() + "' was not declared by " + source);
         require(clocks.stream().noneMatch(other -> other.source == source), source + " has an event time already");
         int number = clocks.size();
-        clocks.add(new EventClock(source, lateness));
+        clocks.add(new EventClock(source, time, lateness));
         source.flow.steps.add(planner -> new Step.Progress(planner.clockNumber(number), time));
         return clocks.getLast();
     }
@@ -128,21 +128,22 @@ final class DeclaredTiming {
         Map<String, Long> known = TimerDates.of(catalog);
         Map<String, Long> dates = new TreeMap<>();
         for (DeclaredTimer timer : timers)
-            if (!timer.inEventTime && !timer.builtIn)
-                dates.put(timer.name(), known.getOrDefault(timer.name(), firstDate(timer, previous)));
+            if (!timer.builtIn) dates.put(timer.name(), known.getOrDefault(timer.name(), firstDate(timer, previous)));
         return TimerDates.with(catalog, dates);
     }
 
     /** An upgraded catalog knows a timer only by its stage. */
     private static long firstDate(DeclaredTimer timer, @Nullable Catalog previous) {
         if (previous == null) return 0;
+        if (timer.inEventTime) return TimerDates.UNDATED;
         int source = previous.sourceIndex(
                 Catalog.TIMER_PREFIX + timer.table.job.stages.get(timer.stage).name());
         boolean wasTimer = source >= 0 && previous.sources().get(source).live();
         return wasTimer ? TimerDates.ofAll(previous) : TimerDates.UNDATED;
     }
 
-    Timing plan(Planner planner, Catalog catalog, List<Plan.Stage> stages, List<Watch> watches) {
+    /** @param firstReportStage the id from which the stages of the clocks' reports will lie, clock by clock */
+    Timing plan(Planner planner, Catalog catalog, List<Plan.Stage> stages, List<Watch> watches, int firstReportStage) {
         List<Timing.Timer> planned = new ArrayList<>();
         for (DeclaredTimer timer : timers)
             planned.add(new Timing.Timer(
@@ -152,17 +153,30 @@ final class DeclaredTiming {
                     planner.stageId(timer.stage),
                     timer.inEventTime,
                     timer.builtIn,
-                    TimerDates.since(catalog, timer.name())));
+                    since(timer, catalog)));
+        List<Timing.Clock> plannedClocks = new ArrayList<>();
+        for (EventClock clock : planner.clocks())
+            plannedClocks.add(new Timing.Clock(
+                    clock,
+                    clock.source.name,
+                    catalog.sourceIndex(clock.source.name),
+                    planner.stageId(clock.stage),
+                    firstReportStage + plannedClocks.size() * EventClock.Report.values().length));
         return new Timing(
                 paused,
                 TimerDates.deployed(catalog),
                 TimerDates.gap(catalog),
                 planned,
-                planner.clocks().stream()
-                        .map(clock -> new Timing.Clock(clock, clock.source.name, planner.stageId(clock.stage)))
-                        .toList(),
+                plannedClocks,
                 new Sequences(stages, watches, planned).plan(this, planner, catalog),
                 dropped(catalog));
+    }
+
+    /** A timer in event time kept no row under 0.6.0, so it has no date until a deploy names it. */
+    private static long since(DeclaredTimer timer, Catalog catalog) {
+        return timer.inEventTime
+                ? TimerDates.of(catalog).getOrDefault(timer.name(), TimerDates.UNDATED)
+                : TimerDates.since(catalog, timer.name());
     }
 
     private List<Timing.Dropped> dropped(Catalog catalog) {

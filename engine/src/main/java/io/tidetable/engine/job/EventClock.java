@@ -1,24 +1,26 @@
 package io.tidetable.engine.job;
 
+import static io.tidetable.engine.job.ClockStreams.OUTAGE;
+import static io.tidetable.engine.job.ClockStreams.pack;
+
 import io.tidetable.api.BytesField;
 import io.tidetable.api.Context;
 import io.tidetable.api.EventTime;
 import io.tidetable.api.IntegerField;
+import io.tidetable.api.KeyedFlow;
 import io.tidetable.api.Row;
 import io.tidetable.api.RowView;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Tuple;
+import io.tidetable.engine.job.ClockStreams.Entry;
 import io.tidetable.engine.table.RowEditor;
 import io.tidetable.wire.Catalog;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -42,7 +44,7 @@ public final class EventClock implements EventTime {
     /** A stream is ahead once it leads the slowest by this much. Live streams are closer, so they do not wait for each other. */
     public static final long AHEAD_MILLIS = 10_000;
 
-    private static final int MOST_BYTES = 40_000 * Stream.BYTES;
+    private static final int MOST_BYTES = ClockStreams.MOST_ENTRIES * Entry.BYTES;
 
     /** The report of a leap has its time added to this, which is far below the offer of any time that a calendar shows. */
     private static final long LEAP = -(3L << 61);
@@ -55,7 +57,7 @@ public final class EventClock implements EventTime {
     /** Holds the clock back when input starts, for the streams that have not been heard from yet. */
     public static final long UNHEARD_STREAM = 0;
 
-    private static final Stream UNHEARD = new Stream(UNHEARD_STREAM, 0, 0);
+    private static final Entry UNHEARD = new Entry(UNHEARD_STREAM, 0, 0);
 
     /** Stands for the stream in the report that the clock has not ticked for a long time. */
     public static final long OUTAGE_STREAM = 1;
@@ -63,48 +65,19 @@ public final class EventClock implements EventTime {
     /** A gap between two ticks from which producers may have given up, as in a stop of the cluster or before a restore. */
     private static final long OUTAGE_MILLIS = 10_000;
 
-    /** Comes first among the streams from an outage until the next event. Only a leap's newest time is negative too, and none is first. */
-    private static final Stream OUTAGE = new Stream(OUTAGE_STREAM, -1, 0);
+    /** For how long the clock waits for a sender's silent stream, unless the job says otherwise. */
+    private static final long SENDERS_PATIENCE_MILLIS = 60_000;
 
-    /**
-     * @param id a hash of its name
-     * @param newest an {@link #offer} if this stands for a leap that the clock has yet to believe
-     */
-    private record Stream(long id, long newest, long silentMillis) {
-        static final int BYTES = 3 * Long.BYTES;
+    /** The kinds of report. Each has a stage of its own, in this order, and lineage stores the stages' ids. */
+    public enum Report {
+        /** A sender's stream has given events. Nothing may be known of its next ones, so the clock is patient with it. */
+        SENT,
 
-        boolean isLeap() {
-            return newest < BACKLOG;
-        }
+        /** Any other stream has given events, or a stream has a backlog, an offer or a leap, or there has been an outage. */
+        PROGRESS,
 
-        Stream and(Stream other) {
-            return new Stream(id, Math.max(newest, other.newest), Math.min(silentMillis, other.silentMillis));
-        }
-
-        Stream silentFor(long moreMillis) {
-            return new Stream(id, newest, silentMillis + moreMillis);
-        }
-    }
-
-    /**
-     * What the row's reports come to.
-     *
-     * @param leaps those that no later report of their stream has settled
-     * @param backlogs the streams that have been said to have one since the last tick
-     * @param believed the times of the leaps that have turned out to be real
-     */
-    private record Known(Map<Long, Stream> streams, Map<Long, Stream> leaps, Set<Long> backlogs, List<Long> believed) {
-        void believe(Stream leap) {
-            believed.add(offer(leap.newest));
-            streams.computeIfPresent(
-                    leap.id, (_, stream) -> stream.and(new Stream(leap.id, offer(leap.newest), stream.silentMillis)));
-        }
-
-        List<Stream> all() {
-            List<Stream> all = new ArrayList<>(streams.values());
-            all.addAll(leaps.values());
-            return all;
-        }
+        /** A stream's sender has said that nothing follows. */
+        FINISHED
     }
 
     final DeclaredSource source;
@@ -113,7 +86,13 @@ public final class EventClock implements EventTime {
     final int stage;
 
     private final long latenessMillis;
+    private final IntegerField eventTime;
+
+    /** For how long the clock waits for other streams to start, and for a silent stream that is not a sender's. */
     private long patienceMillis = Duration.ofSeconds(10).toMillis();
+
+    /** For how much longer it waits for a sender's. */
+    private long extraMillis = SENDERS_PATIENCE_MILLIS - patienceMillis;
 
     private final IntegerField reportedTime;
     private final IntegerField reportedStream;
@@ -123,10 +102,11 @@ public final class EventClock implements EventTime {
     private final BytesField streams;
     private final DeclaredTimer tick;
 
-    EventClock(DeclaredSource source, Duration lateness) {
+    EventClock(DeclaredSource source, IntegerField eventTime, Duration lateness) {
         Definition.require(!lateness.isNegative(), "the lateness of " + source + " cannot be negative");
         Definition job = source.job;
         this.source = source;
+        this.eventTime = eventTime;
         latenessMillis = lateness.toMillis();
         DeclaredTable table = (DeclaredTable) job.table(source.name + "_time");
         time = table.integer("time");
@@ -139,7 +119,9 @@ public final class EventClock implements EventTime {
         reportedTime = reports.integer("time");
         reportedStream = reports.integer("stream");
         stage = job.stages.size();
-        new DeclaredFlow(reports, reports.toString(), 0).keyBy(key).fold(table.name, table, this::report);
+        new DeclaredFlow(reports, reports.toString(), 0)
+                .keyBy(key)
+                .fold(table.name, table, (report, row, context) -> report(report, row, context, 0));
         tick.onFire(source.name + Catalog.TICK_SUFFIX, this::tick);
     }
 
@@ -147,11 +129,17 @@ public final class EventClock implements EventTime {
     public EventTime waitForStreams(Duration patience) {
         Definition.require(!patience.isNegative(), source + " cannot wait for its streams for a negative time");
         patienceMillis = patience.toMillis();
+        extraMillis = 0;
         return this;
     }
 
     public long latenessMillis() {
         return latenessMillis;
+    }
+
+    /** The field of the source that gives an event its time. */
+    public IntegerField eventTime() {
+        return eventTime;
     }
 
     public long timeIn(RowView row) {
@@ -161,7 +149,7 @@ public final class EventClock implements EventTime {
     /** The newest time of each stream, by the hash of its name. Call before the tick, which forgets the silent ones. */
     public Map<Long, Long> streamsIn(RowView row) {
         Map<Long, Long> times = new LinkedHashMap<>();
-        for (Stream stream : unpack(row)) times.put(stream.id, stream.newest);
+        for (Entry stream : unpack(row)) times.put(stream.id(), stream.newest());
         return times;
     }
 
@@ -173,18 +161,21 @@ public final class EventClock implements EventTime {
     /**
      * Whether the clock is about to tick for the first time after an outage, and no stream has given an event since. The silence
      * of all then says nothing of which streams have ended, so it must not count until one of them is back.
+     *
+     * @param afterStop whether there has been an outage that batch time may not show
      */
-    public boolean endsOutage(RowView row, long timeMillis) {
-        return row.timer(tick) != 0
-                && timeMillis - row.timer(tick) > OUTAGE_MILLIS
-                && !awaitsInput(row)
-                && unpack(row).stream().noneMatch(stream -> stream.silentMillis == 0);
+    public boolean endsOutage(RowView row, long timeMillis, boolean afterStop) {
+        if (row.timer(tick) == 0 || awaitsInput(row)) return false;
+        if (afterStop) return true;
+        return timeMillis - row.timer(tick) > OUTAGE_MILLIS
+                && unpack(row).stream()
+                        .noneMatch(stream -> stream.silentMillis() == 0 || stream.silentMillis() == -extraMillis);
     }
 
     /** Whether input has just started with one stream, and the clock waits only in case others follow. */
     public boolean awaitsStart(RowView row) {
-        Collection<Stream> known = unpack(row);
-        return known.size() == 2 && known.stream().anyMatch(stream -> stream.id == UNHEARD.id);
+        Collection<Entry> known = unpack(row);
+        return known.size() == 2 && known.stream().anyMatch(stream -> stream.id() == UNHEARD.id());
     }
 
     /** Whether no stream has given an event since an outage. */
@@ -205,11 +196,32 @@ public final class EventClock implements EventTime {
         return LEAP + Math.min(time, MOST_LEAP);
     }
 
-    private void report(Tuple report, Row row, Context context) {
+    KeyedFlow.Fold foldOf(Report kind) {
+        return (report, row, context) -> {
+            makeRoom(row);
+            switch (kind) {
+                case SENT -> report(report, row, context, -extraMillis);
+                case PROGRESS -> report(report, row, context, 0);
+                case FINISHED -> {
+                    if (row.length(streams) > 0) append(row, Entry.finished(report.get(reportedStream)));
+                }
+            }
+        };
+    }
+
+    private void makeRoom(Row row) {
+        if (row.length(streams) < MOST_BYTES) return;
+        List<Entry> entries = read(row).thinned();
+        if (awaitsInput(row)) entries.addFirst(OUTAGE);
+        row.set(streams, pack(entries));
+    }
+
+    /** @param silenceMillis the silence that a stream which has given events starts with */
+    private void report(Tuple report, Row row, Context context, long silenceMillis) {
         long reported = report.get(reportedTime);
         if (reported > LEAP && reported <= LEAP + MOST_LEAP) {
             if (reported - LEAP <= context.timeMillis() && row.length(streams) > 0)
-                append(row, new Stream(report.get(reportedStream), offer(reported - LEAP), 0));
+                append(row, new Entry(report.get(reportedStream), offer(reported - LEAP), 0));
             return;
         }
         if (reported < BACKLOG) {
@@ -217,7 +229,7 @@ public final class EventClock implements EventTime {
             if (reported > context.timeMillis()) return;
         }
         if (reported == BACKLOG && report.get(reportedStream) == OUTAGE_STREAM) {
-            List<Stream> known = read(row).all();
+            List<Entry> known = read(row).all();
             known.addFirst(OUTAGE);
             row.set(streams, pack(known));
             return;
@@ -225,15 +237,15 @@ public final class EventClock implements EventTime {
         if (reported != BACKLOG && awaitsInput(row))
             row.set(streams, pack(read(row).all()));
         long given = Math.clamp(reported, 0, context.timeMillis());
-        long silent = reported == BACKLOG ? patienceMillis - AFTER_BACKLOG_MILLIS : 0;
+        long silent = reported == BACKLOG ? patienceMillis - AFTER_BACKLOG_MILLIS : silenceMillis;
         if (given > row.get(newest)) row.set(newest, given);
         if (row.length(streams) == 0) row.set(streams, pack(List.of(UNHEARD)));
-        append(row, new Stream(report.get(reportedStream), given, silent));
+        append(row, new Entry(report.get(reportedStream), given, silent));
         if (row.timer(tick) == 0) row.setTimer(tick, context.timeMillis());
     }
 
-    private void append(Row row, Stream entry) {
-        // Reports pile up while timers are paused.
+    private void append(Row row, Entry entry) {
+        // Only the lineage of 0.6.0 and earlier finds the row full, since later reports make room first.
         if (row.length(streams) == MOST_BYTES) row.set(streams, pack(read(row).all()));
         ((RowEditor) row).append(streams, pack(List.of(entry)));
     }
@@ -241,19 +253,19 @@ public final class EventClock implements EventTime {
     private void tick(Tuple firing, Row row, Context context) {
         long passed = Math.min(context.timeMillis() - firing.get(tick.time()), LONGEST_TICK_MILLIS);
         boolean awaitsInput = awaitsInput(row);
-        Known known = read(row);
-        List<Stream> doubted = new ArrayList<>();
-        for (Stream leap : known.leaps.values()) {
-            if (known.backlogs.contains(leap.id) && leap.silentMillis < LEAP_PATIENCE_MILLIS)
+        ClockStreams known = read(row);
+        List<Entry> doubted = new ArrayList<>();
+        for (Entry leap : known.leaps.values()) {
+            if (known.backlogs.contains(leap.id()) && leap.silentMillis() < LEAP_PATIENCE_MILLIS)
                 doubted.add(leap.silentFor(passed));
             else known.believe(leap);
         }
         for (long leap : known.believed) if (leap > row.get(newest)) row.set(newest, leap);
-        List<Stream> heard = known.streams.values().stream()
-                .map(stream -> awaitsInput && stream.newest > 0 ? stream : stream.silentFor(passed))
-                .filter(stream -> stream.silentMillis < patienceMillis)
+        List<Entry> heard = known.streams.values().stream()
+                .map(stream -> awaitsInput && stream.newest() > 0 ? stream : stream.silentFor(passed))
+                .filter(stream -> stream.silentMillis() < patienceMillis)
                 .collect(Collectors.toCollection(ArrayList::new));
-        long slowest = heard.stream().mapToLong(Stream::newest).min().orElse(row.get(newest));
+        long slowest = heard.stream().mapToLong(Entry::newest).min().orElse(row.get(newest));
         if (slowest > latenessMillis) row.set(time, Math.max(row.get(time), slowest - latenessMillis));
         if (awaitsInput && !heard.isEmpty()) heard.addFirst(OUTAGE);
         heard.addAll(doubted);
@@ -262,30 +274,11 @@ public final class EventClock implements EventTime {
     }
 
     /** One for each stream, out of all its reports. */
-    private Collection<Stream> unpack(RowView row) {
+    private Collection<Entry> unpack(RowView row) {
         return read(row).streams.values();
     }
 
-    private Known read(RowView row) {
-        var known = new Known(new LinkedHashMap<>(), new LinkedHashMap<>(), new HashSet<>(), new ArrayList<>());
-        for (ByteBuffer in = ByteBuffer.wrap(row.get(streams)); in.remaining() >= Stream.BYTES; ) {
-            Stream entry = new Stream(in.getLong(), in.getLong(), in.getLong());
-            if (entry.isLeap()) {
-                known.leaps.merge(entry.id, entry, (one, other) -> one.newest < other.newest ? one : other);
-            } else if (!entry.equals(OUTAGE)) {
-                known.streams.merge(entry.id, entry, Stream::and);
-                if (entry.newest == 0 && entry.silentMillis == patienceMillis - AFTER_BACKLOG_MILLIS)
-                    known.backlogs.add(entry.id);
-                Stream leap = entry.newest > 0 ? known.leaps.remove(entry.id) : null;
-                if (leap != null && entry.newest >= offer(leap.newest) - latenessMillis) known.believe(leap);
-            }
-        }
-        return known;
-    }
-
-    private static byte[] pack(Collection<Stream> all) {
-        ByteBuffer out = ByteBuffer.allocate(all.size() * Stream.BYTES);
-        for (Stream stream : all) out.putLong(stream.id).putLong(stream.newest).putLong(stream.silentMillis);
-        return out.array();
+    private ClockStreams read(RowView row) {
+        return new ClockStreams(row.get(streams), latenessMillis, patienceMillis - AFTER_BACKLOG_MILLIS);
     }
 }

@@ -118,9 +118,13 @@ public final class Planner {
                         catalog.sourceIndex(watch.letterSource()),
                         new Plan.Inlet(watch.letterSource(), watch.change(), watch.then()));
         int rounds = 1 + stages.stream().mapToInt(Plan.Stage::round).max().orElse(0);
-        Timing timing = job.timing.plan(this, catalog, stages, watches);
+        Timing timing = job.timing.plan(this, catalog, stages, watches, stages.size() + job.timing.sequences.size());
         for (Timing.Sequence sequence : timing.sequences())
             for (Timing.Waiting waiting : sequence.stages()) takeLettersOutOfTurn(sequence, waiting, stages, inlets);
+        for (Timing.Clock clock : timing.clocks())
+            for (EventClock.Report kind : EventClock.Report.values())
+                stages.add(stages.get(clock.stage())
+                        .with(clock.stageOf(kind), clock.row().foldOf(kind)));
         return new Plan(catalog.version(), rounds, tables, stages, firstRestoringStage, inlets, watches, timing);
     }
 

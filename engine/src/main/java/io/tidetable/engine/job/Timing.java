@@ -40,14 +40,22 @@ public record Timing(
         public static final Comparator<Timer> IN_TURN =
                 Comparator.comparingInt(Timer::table).thenComparingInt(Timer::field);
 
-        /** Whether its row outlives its deadline until it has fired. An event time cannot be compared with a deadline. */
+        /** Whether its row outlives its deadline until it has fired, if it is set for a time before that deadline. */
         public boolean keepsRow() {
-            return !inEventTime && !builtIn;
+            return !builtIn;
         }
     }
 
-    /** @param stage takes each read task's newest time */
-    public record Clock(EventClock row, String source, int stage) {}
+    /**
+     * @param inlet the number of its source
+     * @param stage the stage that the catalog knows. It takes the reports in the lineage of 0.6.0 and earlier.
+     * @param firstReportStage the first of the stages that take reports now, one for each kind
+     */
+    public record Clock(EventClock row, String source, int inlet, int stage, int firstReportStage) {
+        public int stageOf(EventClock.Report kind) {
+            return firstReportStage + kind.ordinal();
+        }
+    }
 
     /**
      * A stage in event time.
@@ -91,6 +99,11 @@ public record Timing(
 
     /** The table where records waited for a stage in event time that an earlier job had, and this one lacks. */
     public record Dropped(int table, String name) {}
+
+    /** Whether some stage in event time waits for the clock of that number. */
+    public boolean awaits(int clock) {
+        return sequences.stream().flatMapToInt(Sequence::clocks).anyMatch(awaited -> awaited == clock);
+    }
 
     public boolean unused() {
         return timers.isEmpty();

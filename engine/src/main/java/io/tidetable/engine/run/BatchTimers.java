@@ -31,7 +31,8 @@ final class BatchTimers {
 
     void fire(TaskState task, TaskTimers timers) {
         List<Firing> due = new ArrayList<>();
-        for (Timing.Timer timer : all) timers.takeDue(timer, task.timeMillis, due);
+        long jobsMillis = Math.min(task.timeMillis, timers.epoch.news.timersMillis());
+        for (Timing.Timer timer : all) timers.takeDue(timer, timer.builtIn() ? task.timeMillis : jobsMillis, due);
         due.sort(Comparator.comparingLong(Firing::time));
         Map<RowName, List<Timing.Timer>> unfired = new HashMap<>();
         for (Firing taken : due) {

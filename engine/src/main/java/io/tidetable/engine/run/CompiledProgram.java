@@ -74,7 +74,7 @@ public final class CompiledProgram implements Program {
     }
 
     @Override
-    public List<byte[]> store(byte[] batch, Routing routing) {
+    public Routed store(Input batch, Routing routing) {
         return inLane(lane -> lane.reader.store(batch, routing));
     }
 

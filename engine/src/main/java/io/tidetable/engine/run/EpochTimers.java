@@ -2,6 +2,8 @@ package io.tidetable.engine.run;
 
 import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.EpochRun;
+import io.tidetable.core.port.SourceClock;
+import io.tidetable.core.port.TimeNews;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Timing;
 import io.tidetable.engine.table.UnfiredTimers;
@@ -28,20 +30,26 @@ final class EpochTimers {
     /** How far behind an event time must be, beyond its lateness, for the status to say so. */
     private static final long WORTH_TELLING_MILLIS = 60_000;
 
+    private static final int DEAD_LETTERS = 0;
+
     final EventTimes eventTimes;
     final long stepsPerTask;
     final LongAdder fired = new LongAdder();
     final LongAdder waitingBytes = new LongAdder();
 
     /** Set before the first round. */
-    List<EpochRun.StreamHash> holds = List.of();
+    TimeNews news = TimeNews.NONE;
 
     /** Set in the first round, by the task that has the clocks. */
     volatile List<EpochRun.StreamHash> ahead = List.of();
 
     volatile List<EpochRun.StreamHash> slowest = List.of();
 
+    volatile List<SourceClock> clocks = List.of();
+
     volatile boolean keyCrowded;
+
+    private volatile boolean keepsDeadLetters;
 
     /** For the keys that are taken from timers' queues, and for what stages in event time then fold. Set before the first round. */
     Ration dueKeys = new Ration(Allowance.UNLIMITED);
@@ -75,6 +83,7 @@ final class EpochTimers {
     /** For the partition's writer, after the last round. */
     void finish(TaskState task) {
         for (int table : heldTables) if (task.partition.hasRows(table)) heldTablesWithRows.add(table);
+        if (eventTimes.now.length > 0 && task.partition.hasRows(DEAD_LETTERS)) keepsDeadLetters = true;
     }
 
     void limit(Allowance allowance) {
@@ -113,6 +122,8 @@ final class EpochTimers {
                 overdueMillis.get(),
                 notes,
                 new EpochRun.Waiting(waitingBytes.sum(), keyCrowded, ahead, slowest),
+                clocks,
+                keepsDeadLetters,
                 List.copyOf(heldTablesWithRows));
     }
 }

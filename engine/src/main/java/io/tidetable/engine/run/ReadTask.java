@@ -1,5 +1,6 @@
 package io.tidetable.engine.run;
 
+import io.tidetable.api.IntegerField;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.engine.job.Plan;
@@ -14,9 +15,12 @@ import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Rejected;
 import io.tidetable.wire.Resent;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.LongStream;
 
 /** One thread's read tasks: checks each event, and runs it through the steps before the first shuffle. */
 final class ReadTask {
@@ -54,14 +58,34 @@ final class ReadTask {
 
     Program.Routed route(Program.Input input, Routing routing, Program.Room room) {
         shuffle.sendFromReadTask();
-        int taken = read(input, new ReadLimit(room, routing, shuffle));
-        return new Program.Routed(shuffle.seal(routing), taken);
+        List<long[]> times = new ArrayList<>();
+        int taken = read(input, new ReadLimit(room, routing, shuffle), times);
+        return new Program.Routed(shuffle.seal(routing), taken, times);
     }
 
-    List<byte[]> store(byte[] batch, Routing routing) {
+    Program.Routed store(Program.Input input, Routing routing) {
         shuffle.sendFromReadTask();
+        byte[] batch = input.batches().getFirst();
         stored.put(batch);
-        return shuffle.seal(routing);
+        return new Program.Routed(shuffle.seal(routing), 0, timesIn(input.source(), batch));
+    }
+
+    /** The event times of a batch that is not run through the job yet. */
+    private List<long[]> timesIn(int source, byte[] batch) {
+        Optional<IntegerField> time = shuffle.progress.awaitedTimeOf(source);
+        if (time.isEmpty()) return List.of();
+        LongStream.Builder times = LongStream.builder();
+        copy.fill(batch, 0, batch.length);
+        for (PackedReader in = new PackedReader(batch, 0, batch.length); in.hasMore(); ) {
+            long from = copy.start() + in.skip(in.length());
+            try {
+                events[source].decodeChecked(from, copy.start() + in.position());
+                times.add(Math.max(0, events[source].get(time.get())));
+            } catch (MalformedException _) {
+                // It becomes a dead letter, whatever its time.
+            }
+        }
+        return List.of(times.build().toArray());
     }
 
     List<byte[]> route(Program.Piece piece, List<byte[]> parts, Routing routing, Program.Room room) {
@@ -69,13 +93,14 @@ final class ReadTask {
         byte[] batch = BatchRows.events(parts, piece.skipped(), piece.events());
         var input = new Program.Input(piece.source(), piece.stream(), piece.offset() + piece.skipped(), List.of(batch));
         if (piece.givenUp()) giveUp(input, batch);
-        else read(input, new ReadLimit(room, routing, shuffle));
+        else read(input, new ReadLimit(room, routing, shuffle), new ArrayList<>());
         if (piece.last()) stored.remove(parts.size());
         return shuffle.seal(routing);
     }
 
-    /** Returns how many events it took. */
-    private int read(Program.Input input, ReadLimit limit) {
+    /** Returns how many events it took, and adds each batch's event times as {@link Program.Routed} has them. */
+    private int read(Program.Input input, ReadLimit limit, List<long[]> times) {
+        boolean timed = shuffle.progress.awaitedTimeOf(input.source()).isPresent();
         activity.reading(input.stream());
         long offset = input.offset();
         for (byte[] batch : input.batches()) {
@@ -83,8 +108,9 @@ final class ReadTask {
             copy.fill(batch, 0, batch.length);
             PackedReader in = new PackedReader(batch, 0, batch.length);
             while (in.hasMore() && !limit.reached()) offset = routeSome(input, offset, batch, in, limit);
+            if (timed) times.add(shuffle.progress.endBatch());
         }
-        shuffle.progress.report(input.stream(), shuffle);
+        shuffle.progress.report(input, shuffle);
         return (int) (offset - input.offset());
     }
 

@@ -119,7 +119,7 @@ final class ReloadableProgram implements Program {
     }
 
     @Override
-    public List<byte[]> store(byte[] batch, Routing routing) {
+    public Routed store(Input batch, Routing routing) {
         return live().store(batch, routing);
     }
 

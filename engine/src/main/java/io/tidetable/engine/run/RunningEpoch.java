@@ -3,6 +3,7 @@ package io.tidetable.engine.run;
 import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Routing;
+import io.tidetable.core.port.TimeNews;
 import io.tidetable.core.port.Workers;
 import io.tidetable.engine.memory.Buffer;
 import java.nio.ByteBuffer;
@@ -66,8 +67,8 @@ final class RunningEpoch implements EpochRun {
     }
 
     @Override
-    public void hold(List<StreamHash> holds) {
-        timers.holds = holds;
+    public void inform(TimeNews news) {
+        timers.news = news;
     }
 
     @Override

@@ -1,13 +1,17 @@
 package io.tidetable.engine.run;
 
+import io.tidetable.api.IntegerField;
 import io.tidetable.core.port.EpochRun;
+import io.tidetable.core.port.Program;
 import io.tidetable.engine.job.EventClock;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Timing;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.Catalog;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -25,7 +29,7 @@ final class StreamProgress {
     private static final int NO_CLOCK = -1;
 
     private final CompiledProgram program;
-    private final List<Plan.Stage> stages;
+    private final List<Timing.Clock> clocks;
     private final List<Slots> reports;
 
     /** A read task has one source, and so one clock at most. */
@@ -33,13 +37,24 @@ final class StreamProgress {
 
     private final Longs times = new Longs();
 
+    /** How many of the times belong to batches that have ended. */
+    private int ended;
+
     StreamProgress(CompiledProgram program) {
         this.program = program;
         Plan plan = program.plan;
-        stages = plan.timing().clocks().stream()
-                .map(each -> plan.stages().get(each.stage()))
+        clocks = plan.timing().clocks();
+        reports = clocks.stream()
+                .map(each -> new Slots(plan.stages().get(each.stage()).input()))
                 .toList();
-        reports = stages.stream().map(stage -> new Slots(stage.input())).toList();
+    }
+
+    /** The field that gives a source's events their time, if some stage waits for that source's clock. */
+    Optional<IntegerField> awaitedTimeOf(int source) {
+        for (int number = 0; number < clocks.size(); number++)
+            if (clocks.get(number).inlet() == source && program.plan.timing().awaits(number))
+                return Optional.of(clocks.get(number).row().eventTime());
+        return Optional.empty();
     }
 
     void saw(int clock, long time) {
@@ -47,24 +62,36 @@ final class StreamProgress {
         times.add(Math.max(0, time));
     }
 
+    /** The times that have been seen since the last batch ended. */
+    long[] endBatch() {
+        long[] batch = new long[times.size() - ended];
+        for (int i = 0; i < batch.length; i++) batch[i] = times.get(ended++);
+        return batch;
+    }
+
     /** At the end of a read task. */
-    void report(String name, Shuffle shuffle) {
+    void report(Program.Input input, Shuffle shuffle) {
         if (clock == NO_CLOCK) return;
-        Plan.Stage stage = stages.get(clock);
+        Timing.Clock own = clocks.get(clock);
+        Plan.Stage stage = program.plan.stages().get(own.stageOf(EventClock.Report.PROGRESS));
+        // Kafka's backlog is always known, and resent dead letters are no stream that goes on.
+        boolean fromSender = input.source() == own.inlet() && !input.stream().startsWith(Catalog.KAFKA_STREAM_PREFIX);
+        Plan.Stage first = fromSender ? program.plan.stages().get(own.stageOf(EventClock.Report.SENT)) : stage;
         Slots report = reports.get(clock);
-        long stream = EpochRun.StreamHash.hash(name);
-        long latenessMillis = program.plan.timing().clocks().get(clock).row().latenessMillis();
+        long stream = EpochRun.StreamHash.hash(input.stream());
+        long latenessMillis = own.row().latenessMillis();
         long[] leaps = takeLastLeap(latenessMillis);
         dropLeaps(latenessMillis);
         long newest = newestUpTo(Long.MAX_VALUE);
         long newestByCalendar = newestUpTo(System.currentTimeMillis());
         long reported = Math.max(oldest(), newestUpTo(program.lastTimeMillis));
-        shuffle.send(stage, fill(report, stream, reported));
+        shuffle.send(first, fill(report, stream, reported));
         if (newestByCalendar > reported) shuffle.send(stage, fill(report, stream, EventClock.offer(newestByCalendar)));
         if (newest > Math.max(reported, newestByCalendar))
             shuffle.send(stage, fill(report, stream, EventClock.offer(newest)));
         for (long leap : leaps) shuffle.send(stage, fill(report, stream, EventClock.leap(leap)));
         clock = NO_CLOCK;
+        ended = 0;
         times.trim();
         times.truncate(0);
     }

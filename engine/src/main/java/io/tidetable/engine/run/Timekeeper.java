@@ -1,6 +1,7 @@
 package io.tidetable.engine.run;
 
 import io.tidetable.core.port.EpochRun;
+import io.tidetable.core.port.SourceClock;
 import io.tidetable.engine.job.EventClock;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Timing;
@@ -36,22 +37,38 @@ final class Timekeeper {
         made.fold(task, round); // A dead letter of a timer may have been sent again, and have failed again.
         if (round == 0) {
             long[] before = eventTimes(task);
+            if (before.length > 0) tellClocks(task, timers.epoch.news.finished(), EventClock.Report.FINISHED);
             if (!timing.paused()) {
                 if (before.length > 0) fireWithClocks(task, timers);
                 else batchTimers.fire(task, timers);
             }
             long[] now = eventTimes(task);
-            for (int clock = 0; clock < now.length; clock++)
-                timers.epoch.eventTimes.announce(clock, before[clock], now[clock]);
+            if (now.length > 0) announce(before, now, timers.epoch);
         }
         if (timing.paused()) return;
         for (Sequencer sequencer : sequencers) if (sequencer.round() == round) sequencer.run(task, timers);
         timers.epoch.fired.add(made.takeFired());
     }
 
+    private void announce(long[] before, long[] now, EpochTimers epoch) {
+        List<SourceClock> clocks = new ArrayList<>();
+        for (int number = 0; number < now.length; number++) {
+            Timing.Clock clock = timing.clocks().get(number);
+            epoch.eventTimes.announce(number, before[number], now[number]);
+            clocks.add(new SourceClock(clock.inlet(), now[number], clock.row().latenessMillis()));
+        }
+        epoch.clocks = clocks;
+    }
+
     /** The clocks tick among the timers on batch time. The streams that they leave far ahead go to the controller. */
     private void fireWithClocks(TaskState task, TaskTimers timers) {
-        holdClocks(task, timers.epoch.holds);
+        for (Timing.Clock clock : timing.clocks())
+            if (clock.row().endsOutage(rowOf(clock, task), task.timeMillis, timers.epoch.news.afterStop()))
+                tellClocks(
+                        task,
+                        List.of(new EpochRun.StreamHash(clock.inlet(), EventClock.OUTAGE_STREAM)),
+                        EventClock.Report.PROGRESS);
+        tellClocks(task, timers.epoch.news.behind(), EventClock.Report.PROGRESS);
         List<Map<Long, Long>> streams = timing.clocks().stream()
                 .map(clock -> clock.row().streamsIn(rowOf(clock, task)))
                 .toList();
@@ -60,7 +77,7 @@ final class Timekeeper {
         List<SlowestStreams.Clock> states = new ArrayList<>();
         for (int number = 0; number < streams.size(); number++) {
             Timing.Clock clock = timing.clocks().get(number);
-            int source = sourceOf(clock);
+            int source = clock.inlet();
             long time = clock.row().timeIn(rowOf(clock, task));
             if (clock.row().awaitsStart(rowOf(clock, task))) timers.epoch.eventTimes.announceStart(number);
             states.add(new SlowestStreams.Clock(
@@ -78,23 +95,17 @@ final class Timekeeper {
         timers.epoch.slowest = SlowestStreams.of(timing.sequences(), states);
     }
 
-    private int sourceOf(Timing.Clock clock) {
-        return plan.inlets().stream().map(Plan.Inlet::name).toList().indexOf(clock.source());
-    }
-
     private RowEditor rowOf(Timing.Clock clock, TaskState task) {
         return made.row(task, plan.stages().get(clock.stage()).table(), StreamProgress.CLOCK_KEY);
     }
 
-    /** Reports for the streams that have a backlog, and of an outage. As made-up records they get into lineage, so a replay holds the clock too. */
-    private void holdClocks(TaskState task, List<EpochRun.StreamHash> holds) {
+    /** Reports those streams without a time. As made-up records the reports get into lineage, so a replay moves the clock alike. */
+    private void tellClocks(TaskState task, List<EpochRun.StreamHash> streams, EventClock.Report kind) {
         for (Timing.Clock clock : timing.clocks()) {
             Slots report = new Slots(plan.stages().get(clock.stage()).input());
-            if (clock.row().endsOutage(rowOf(clock, task), task.timeMillis))
-                made.add(clock.stage(), StreamProgress.fill(report, EventClock.OUTAGE_STREAM, EventClock.BACKLOG));
-            for (EpochRun.StreamHash hold : holds)
-                if (plan.inlets().get(hold.source()).name().equals(clock.source()))
-                    made.add(clock.stage(), StreamProgress.fill(report, hold.stream(), EventClock.BACKLOG));
+            for (EpochRun.StreamHash stream : streams)
+                if (stream.source() == clock.inlet())
+                    made.add(clock.stageOf(kind), StreamProgress.fill(report, stream.stream(), EventClock.BACKLOG));
         }
         made.fold(task, 0);
     }

@@ -46,7 +46,8 @@ record PostedEvents(
     }
 
     private EventBatch all(Schema source) {
-        EventBatch batch = new EventBatch(source);
+        EventBatch batch =
+                new EventBatch(source).acceptLate(place.acceptsLate()).acceptLeap(place.acceptsLeap());
         EventJson.strict().addLines(lines, 0, lines.length, 1, batch);
         if (batch.sizeBytes() > Limits.BATCH_BYTES)
             throw Failure.Kind.TOO_LARGE.because("these events are over " + Limits.BATCH_BYTES + " bytes when stored");

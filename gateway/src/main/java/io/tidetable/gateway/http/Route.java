@@ -23,7 +23,8 @@ sealed interface Route {
     record ReadOutput(String output, String from, Optional<OutputCursor> cursor, int limit, Duration longestWait)
             implements Route {}
 
-    record SendEvents(String source, String stream, long offset) implements Route {}
+    record SendEvents(String source, String stream, long offset, boolean acceptsLate, boolean acceptsLeap)
+            implements Route {}
 
     record Erase() implements Route {}
 

@@ -8,6 +8,7 @@ import io.tidetable.gateway.serve.Listings;
 import io.tidetable.gateway.serve.Utf8;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -107,7 +108,12 @@ final class Router {
         if (stream.isEmpty() || !OFFSET.matcher(offset).matches())
             throw Failure.Kind.INVALID.because("events need ?stream=NAME&offset=N, where N counts the stream's earlier"
                     + " events and is 0 for a new stream; they make a resend safe");
-        return new Route.SendEvents(source, stream, Long.parseLong(offset));
+        List<String> accepted =
+                query.get("accept").map(words -> List.of(words.split(",", -1))).orElse(List.of());
+        if (!List.of("late", "leap").containsAll(accepted))
+            throw Failure.Kind.INVALID.because("accept takes late, leap or late,leap");
+        return new Route.SendEvents(
+                source, stream, Long.parseLong(offset), accepted.contains("late"), accepted.contains("leap"));
     }
 
     private static Route only(boolean allowed, String target, Route route) {

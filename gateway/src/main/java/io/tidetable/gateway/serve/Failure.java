@@ -31,6 +31,8 @@ public final class Failure extends RuntimeException {
         TOO_LARGE(413, "ERR"),
         ID_REUSED(422, "IDREUSED"),
         KEY_EXPIRED(422, "IDEXPIRED"),
+        LATE(422, "ERR"),
+        LEAP(422, "ERR"),
         INTERNAL(500, "ERR"),
         UNAVAILABLE(503, "UNAVAILABLE"),
         BUSY(503, "OVERLOADED"),
@@ -75,6 +77,14 @@ public final class Failure extends RuntimeException {
         return switch (cause) {
             case Failure failure -> failure;
             case ConflictException _ -> new Failure(Kind.CONFLICT, cause.getMessage(), cause);
+            case RefusedException refused
+            when refused.reason() == Refusal.LATE ->
+                Kind.LATE.because(cause.getMessage()
+                        + ". Send the post again with &accept=late to have its late events kept as dead letters");
+            case RefusedException refused
+            when refused.reason() == Refusal.LEAP ->
+                Kind.LEAP.because(cause.getMessage()
+                        + ". Mend the dates, or send the post again with &accept=leap if the leap is real");
             case RefusedException refused -> new Failure(kindOf(refused.reason()), cause.getMessage(), cause);
             case OutcomeUnknownException _ -> new Failure(Kind.UNKNOWN, cause.getMessage(), cause);
             default -> {
@@ -111,6 +121,8 @@ public final class Failure extends RuntimeException {
             case OTHER_CLUSTER -> Kind.OTHER_CLUSTER;
             case UNAUTHENTICATED -> Kind.UNAUTHENTICATED;
             case FORBIDDEN -> Kind.FORBIDDEN;
+            case LATE -> Kind.LATE;
+            case LEAP -> Kind.LEAP;
             case BUSY -> Kind.BUSY;
             case NOT_OWNER, UNAVAILABLE, EPOCH_GONE -> Kind.UNAVAILABLE;
         };

@@ -34,6 +34,8 @@ public final class Epochs implements Watcher {
     private final TreeMap<Long, Long> storedBatches = new TreeMap<>();
 
     private boolean anyTooLarge;
+    private boolean calendarsWereStepped;
+    private final Map<Long, Long> timersMillisOf = new HashMap<>();
 
     private final TreeMap<Long, Long> committedByTime = new TreeMap<>();
     private final TreeMap<Long, Long> committedByOpening = new TreeMap<>();
@@ -50,6 +52,13 @@ public final class Epochs implements Watcher {
         }
         if (!(message instanceof ToRunner.Opening open)) return;
         openedAt.putIfAbsent(open.epoch().epoch(), world.now());
+        calendarsWereStepped |= world.servers.stream().anyMatch(server -> server.handicaps.wallStepMillis != 0);
+        long timersMillis = open.time().timersMillis();
+        if (timersMillis != open.epoch().timeMillis()
+                && !calendarsWereStepped
+                && !state.arrears().any())
+            throw new Violation("OnTime", "timers do not go by batch time, though every calendar has been right");
+        timersMillisOf.put(open.epoch().epoch(), timersMillis);
     }
 
     @Override
@@ -69,7 +78,8 @@ public final class Epochs implements Watcher {
         if (state.arrears().batch().isPresent()) throw new Violation("P3Whole", "a part of a batch can be read");
         if (!committed.add(state.committed())) return;
         committedByOpening.put(Objects.requireNonNull(openedAt.get(state.committed())), state.committed());
-        committedByTime.putIfAbsent(state.recent(1).getFirst().timeMillis(), state.committed());
+        long timersMillis = Objects.requireNonNull(timersMillisOf.get(state.committed()));
+        if (committedByTime.ceilingKey(timersMillis) == null) committedByTime.put(timersMillis, state.committed());
         world.trace.count("epochs", 1);
     }
 
@@ -104,7 +114,7 @@ public final class Epochs implements Watcher {
         return Objects.requireNonNullElse(committed.ceiling(epoch), Long.MAX_VALUE);
     }
 
-    /** The first whose batch time is that or later. */
+    /** The first whose batch time, and whose calendars if those are behind it, had reached that time. */
     long firstCommittedAtTime(long timeMillis) {
         var first = committedByTime.ceilingEntry(timeMillis);
         return first == null ? Long.MAX_VALUE : first.getValue();

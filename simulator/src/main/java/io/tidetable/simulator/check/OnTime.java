@@ -9,7 +9,7 @@ import io.tidetable.simulator.time.Trace;
 import java.util.Arrays;
 
 /**
- * Each timer fires once, in the first committed epoch whose batch time has reached it. In event time, each event is
+ * Each timer fires once, in the first committed epoch whose batch time and calendars have reached it. In event time, each event is
  * folded once and in turn, or still waits for the clock, or is a dead letter.
  */
 public final class OnTime implements Invariant {

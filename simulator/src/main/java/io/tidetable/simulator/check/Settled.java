@@ -30,7 +30,7 @@ public final class Settled {
                 && status.partitions().shortOfCopies() == 0;
     }
 
-    /** Machines that are lost for good may leave the cluster with fewer than five, or too few to finish a drain, which status rightly mentions, as it does past damage, a disk that the simulator has made fail, and an event time that stands still. */
+    /** Machines that are lost for good may leave the cluster with fewer than five, or too few to finish a drain, which status rightly mentions, as it does past damage, a disk that the simulator has made fail, an event time that stands still, and a batch time that began with wrong calendars. */
     public static boolean drained(Status status) {
         return status.nodes().stream().allMatch(node -> node.load().backlogBytes() == 0)
                 && status.partitions().moving() == 0
@@ -38,6 +38,7 @@ public final class Settled {
                         .allMatch(problem -> problem.contains("nodes are up")
                                 || problem.contains("cannot finish draining")
                                 || problem.contains("damage was found")
+                                || problem.contains("ahead of the nodes' clocks")
                                 || (problem.contains("its disk has failed") && Mount.namesInjected(problem))
                                 || problem.startsWith(Status.NOTE + "the event time"));
     }

@@ -6,8 +6,11 @@ import io.tidetable.simulator.job.Write;
 import io.tidetable.simulator.time.Dice;
 import io.tidetable.simulator.time.Timeline;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.StreamState;
+import io.tidetable.wire.TimeRules;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +32,9 @@ final class Producer {
     private int committed;
     private int sent;
     private int rewinds;
+
+    /** It accepts dead letters for the events before this offset, since one of them has been refused as late. */
+    private int acceptsLateTo;
 
     Producer(Clients clients, String stream, boolean unruly) {
         this.clients = clients;
@@ -112,10 +118,27 @@ final class Producer {
         byte[] bytes = packed.toByteArray();
         // A batch behind a gap is no input yet, so it only counts as having arrived when it is known to have.
         boolean mayWait = unruly && from > committed;
+        var rules = new TimeRules(from < acceptsLateTo ? TimeRules.Late.ACCEPTED : TimeRules.Late.REFUSED, true);
         connections.call(
                 to,
-                id -> new Request.Produce(id, connections.cluster(), source(), stream, from, end, batch.size(), bytes),
+                id -> new Request.Produce(
+                        id,
+                        connections.cluster(),
+                        source(),
+                        stream,
+                        from,
+                        end,
+                        batch.size(),
+                        bytes,
+                        0,
+                        StreamState.NONE,
+                        rules,
+                        false),
                 answer -> {
+                    if (answer.reply() instanceof Reply.Refused refused && refused.reason() == Refusal.LATE) {
+                        clients.world.trace.count("batches refused as late", 1);
+                        acceptsLateTo = events.size();
+                    }
                     Reply reply = answer.reply() instanceof Reply.Uncompared resend ? resend.stream() : answer.reply();
                     if (reply instanceof Reply.Committed done)
                         acknowledge(done, end, mayWait ? clients.world.now() : answer.arrivedAt());

@@ -9,6 +9,7 @@ import io.tidetable.core.port.OutputClock;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.core.port.Rows;
+import io.tidetable.core.port.TimeNews;
 import io.tidetable.core.port.Workers;
 import io.tidetable.engine.OffHeapEngine;
 import io.tidetable.simulator.Outcome;
@@ -111,7 +112,7 @@ final class SteadyEngine implements Engine {
         }
 
         @Override
-        public List<byte[]> store(byte[] batch, Routing routing) {
+        public Routed store(Input batch, Routing routing) {
             return real.store(batch, routing);
         }
 
@@ -183,8 +184,8 @@ final class SteadyEngine implements Engine {
         }
 
         @Override
-        public void hold(List<StreamHash> holds) {
-            real.hold(holds);
+        public void inform(TimeNews news) {
+            real.inform(news);
         }
 
         @Override
