@@ -28,6 +28,7 @@ import io.tidetable.cli.node.SecretsCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -99,6 +100,7 @@ public final class Main {
         commands.forEach(root::addSubcommand);
         return root.setExpandAtFiles(false) // a key may start with @
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(Path.class, LocalPaths::parse)
                 .setUsageHelpAutoWidth(true)
                 .setParameterExceptionHandler((e, args) -> wrongUsage(e))
                 .setExecutionExceptionHandler((e, command, parsed) -> failed(e, command));

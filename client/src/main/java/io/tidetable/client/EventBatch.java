@@ -25,6 +25,7 @@ public final class EventBatch {
     private final int[] starts;
     private final int[] ends;
     private final boolean[] given;
+    private final BitSet nulls = new BitSet(0);
     private final int mostEventBytes;
     private int count;
     private boolean acceptsLate;
@@ -118,6 +119,7 @@ public final class EventBatch {
     public EventBatch setNull(int field) {
         begin(field);
         starts[field] = NULL;
+        nulls.set(field);
         return this;
     }
 
@@ -180,6 +182,13 @@ public final class EventBatch {
             if (given[i]) fieldNumbers.set(i);
         }
         Arrays.fill(given, false);
+    }
+
+    /** As {@link #moveGivenTo}, and also for each field that an event has named as null. */
+    public void moveNamedTo(BitSet fieldNumbers) {
+        moveGivenTo(fieldNumbers);
+        fieldNumbers.or(nulls);
+        nulls.clear();
     }
 
     public Schema source() {

@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.cli.LocalPaths;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Operator;
@@ -35,6 +36,10 @@ public final class BackupCommand extends DataCommand {
 
     @Override
     void run(Tidetable client) throws IOException {
+        if (!Files.isDirectory(folder)
+                && (LocalPaths.foreignEnding(folder).isPresent()
+                        || folder.toString().endsWith(".gz")))
+            throw new IOException(folder + " is named as a file, and a backup is a folder. Leave the ending out.");
         if (Files.exists(folder) && !(Files.isDirectory(folder) && PathUtils.isEmptyDirectory(folder)))
             throw new IOException(folder + " is not an empty folder");
         int versionBefore = client.admin().job().version();

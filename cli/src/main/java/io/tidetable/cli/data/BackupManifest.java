@@ -55,6 +55,9 @@ record BackupManifest(
 
     static BackupManifest read(Path dir) throws IOException {
         Path file = dir.resolve(FILE);
+        if (Files.isRegularFile(dir))
+            throw new IOException(dir
+                    + " is a file, and a backup is a folder. Unpack an archive first, or load an export with import.");
         if (!Files.isRegularFile(file)) throw new IOException(dir + " is not a finished backup: it has no " + FILE);
         try {
             var json = MAPPER.readTree(file);

@@ -37,7 +37,7 @@ final class CsvEvents {
     private final CsvOptions options;
     private final CsvHeader header;
     private final ColumnNames columnNames;
-    private final LineHashes hashes;
+    private final LineListener listener;
     private final boolean spaced;
     private final EventBatch batch;
 
@@ -47,8 +47,8 @@ final class CsvEvents {
             CsvOptions options,
             CsvHeader header,
             ColumnNames columnNames,
-            LineHashes hashes) {
-        this.hashes = hashes;
+            LineListener listener) {
+        this.listener = listener;
         this.spool = spool;
         this.remarks = remarks;
         this.options = options;
@@ -65,15 +65,23 @@ final class CsvEvents {
                 .onMalformedInput(CodingErrorAction.REPLACE)
                 .replaceWith(UNDECODABLE);
         new CsvRows(new InputStreamReader(input.text(), decoder), input.growing(), header, options, remarks)
-                .forEach(this::take);
+                .forEach((line, cells) -> {
+                    take(line, cells);
+                    return !listener.hasEnough();
+                });
+        endBatch();
+    }
+
+    private void endBatch() throws IOException {
         spool.add(batch);
+        batch.clear();
+        listener.batchEnded();
     }
 
     private void remarkOnColumns() {
         for (int column = 0; column < header.fields().length; column++) {
-            if (header.fields()[column] < 0)
-                remarks.say("ignoring column " + (column + 1) + ", '"
-                        + header.names().get(column) + "', which is not a field");
+            if (header.fields()[column] >= 0) spool.noteNamed(header.fields()[column]);
+            else remarks.unknownColumn(column + 1, header.names().get(column));
         }
         for (Catalog.Field field : header.missing(spool.source()))
             remarks.say("there is no column for '" + field.name() + "', so it has its default");
@@ -81,7 +89,9 @@ final class CsvEvents {
 
     private void take(long line, List<CsvCell> cells) throws IOException {
         if (isBlank(cells, 0) || line == header.line()) return;
-        if (line < header.line()) leaveOutTitle(line, cells);
+        if (line <= remarks.takenLines()) {
+            if (line > header.line()) listener.passedOver(line, LineHashes.ofCsv(cells));
+        } else if (line < header.line()) leaveOutTitle(line, cells);
         else if (isHeaderToo(line, cells)) leaveOutHeader(line, cells);
         else {
             checkNoHeaderFollows(line, cells);
@@ -198,21 +208,20 @@ final class CsvEvents {
     }
 
     private void refuse(long line, String problem) {
-        remarks.badLine(Lines.atLine(line, RefusedException.invalid(problem)));
+        remarks.badLine(line, RefusedException.invalid(problem));
     }
 
     private void add(long line, List<CsvCell> cells) throws IOException {
         try {
-            spool.rules().pack(into -> pack(line, cells, into), batch);
-            hashes.add(LineHashes.ofCsv(cells), remarks.skipped());
+            pack(line, cells, batch);
+            listener.event(line, LineHashes.ofCsv(cells), remarks.skipped());
             remarkOnTotal(line, cells);
         } catch (RefusedException e) {
             batch.discardEvent();
-            remarks.badLine(Lines.atLine(line, e));
+            listener.passedOver(line, LineHashes.ofCsv(cells));
+            remarks.badLine(line, e);
         }
-        if (batch.sizeBytes() < Spool.BATCH_BYTES) return;
-        spool.add(batch);
-        batch.clear();
+        if (batch.sizeBytes() >= Spool.BATCH_BYTES) endBatch();
     }
 
     private void pack(long line, List<CsvCell> cells, EventBatch into) {

@@ -2,7 +2,6 @@ package io.tidetable.cli.data;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import io.tidetable.client.RefusedException;
-import io.tidetable.client.json.Lines;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
@@ -12,7 +11,8 @@ import java.util.List;
 /** Cuts a CSV file into rows. A row whose quotes are wrong costs its first line only: reading goes on from the next. */
 final class CsvRows {
     interface Visitor {
-        void row(long line, List<CsvCell> cells) throws IOException;
+        /** Returns whether to go on. */
+        boolean row(long line, List<CsvCell> cells) throws IOException;
     }
 
     private static final String MARK = "\uFEFF";
@@ -39,7 +39,7 @@ final class CsvRows {
                 if (visitRest(visitor)) return;
             } catch (Malformed e) {
                 lines.rewind(e.lines.subList(1, e.lines.size()));
-                remarks.badLine(Lines.atLine(nextLine++, RefusedException.invalid(e.problem)));
+                remarks.badLine(nextLine++, RefusedException.invalid(e.problem));
             } catch (UncheckedIOException e) {
                 throw e.getCause();
             }
@@ -76,7 +76,7 @@ final class CsvRows {
                 return true;
             }
             check(text, open);
-            visitor.row(nextLine, cells);
+            if (!visitor.row(nextLine, cells)) return true;
             nextLine += span;
         }
         if (lines.heldBack()) remarks.heldBack(nextLine);

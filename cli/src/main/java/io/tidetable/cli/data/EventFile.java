@@ -4,16 +4,14 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
 import io.tidetable.client.json.EventJson;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Partitioning;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,82 +32,48 @@ final class EventFile {
             description = "Read a field from the CSV column or the JSON member of that name. May be repeated.")
     private Map<String, String> columns = new LinkedHashMap<>();
 
-    /** @param opening a hash of the first line that may be an event, which stays as the file grows */
-    record Content(Fingerprint fingerprint, String opening, Likeness likeness) {}
+    /** @param firstLine the first that may be an event, without spaces around it */
+    record Content(Fingerprint fingerprint, String firstLine) {}
 
     Remarks remarks(Consumer<String> say) {
         return options.remarks(say);
     }
 
-    /** @param growing whether its last line may still be being written */
-    Content read(String name, String file, boolean growing, Spool spool, Remarks remarks) throws IOException {
-        Likeness likeness = new Likeness();
-        StringBuilder opening = new StringBuilder();
-        Fingerprint fingerprint = read(name, file, growing, spool, remarks, likeness, opening);
-        likeness.end(remarks.skipped());
-        return content(fingerprint, opening, likeness);
-    }
-
-    /** Reads a finished file once more, in silence, for the runs of its lines after that many events. */
-    RunMarks runsAfter(long events, String name, String file, SourceRules rules) throws IOException {
-        RunMarks runs = new RunMarks();
-        AtomicLong seen = new AtomicLong();
-        LineHashes later = (hash, _) -> {
-            if (seen.incrementAndGet() > events) runs.add(hash);
-        };
-        try (Spool spool = new Spool(rules.again())) {
-            read(name, file, false, spool, new Remarks(_ -> {}, true), later, new StringBuilder());
-        }
-        return runs;
-    }
-
-    private Fingerprint read(
-            String name,
-            String file,
-            boolean growing,
-            Spool spool,
-            Remarks remarks,
-            LineHashes hashes,
-            StringBuilder opening)
+    /** @param hashed the lengths of the starts that the fingerprint is to have */
+    Content read(EventInput file, NavigableSet<Long> hashed, Spool spool, Remarks remarks, LineListener listener)
             throws IOException {
         Schema names = asNamedInFile(spool.source());
         EventJson json = options.json(remarks);
         JsonLinesReader.LineFormat events = (text, from, to, batch) -> json.add(text, from, to, names, batch);
-        return options.readAndHash(name, file, growing, input -> {
+        StringBuilder firstLine = new StringBuilder();
+        Fingerprint fingerprint = options.read(file.name(), file.file(), hashed, file.growing(), input -> {
             String start = input.peek(SNIFFED_BYTES);
-            Optional<CsvHeader> header = header(start, names);
-            opening.append(opening(start, header));
-            if (header.isPresent())
-                new CsvEvents(spool, remarks, csv, header.get(), new ColumnNames(names), hashes).read(input);
+            Optional<CsvHeader> header =
+                    startsAsJson(start) ? Optional.empty() : new HeaderSearch(start, names, csv.quotes()).find();
+            firstLine.append(firstLine(start, header));
+            if (header.isPresent()) {
+                // The rows that a stream has may be older than a key that a deploy has added.
+                header.get().check(remarks.judgesAll() ? names : names.withoutRules(0, 0));
+                new CsvEvents(spool, remarks, csv, header.get(), new ColumnNames(names), listener).read(input);
+            }
             // The first line may be a comment or be cut, and is then a bad line like any other.
             else if (startsAsJson(start) || start.contains("\n{"))
-                new JsonLinesReader(events, spool, remarks, hashes).read(input);
+                new JsonLinesReader(events, spool, remarks, listener).read(input);
             else throw unknownFormat(names);
-            remarks.absentFields(spool.absentFields());
         });
+        return new Content(fingerprint, firstLine.toString());
     }
 
-    /** Enough to find the file's stream. No line is checked, and its likeness is that of an empty file. */
-    Content identify(String name, String file, Schema source) throws IOException {
-        StringBuilder opening = new StringBuilder();
-        Fingerprint fingerprint = options.readAndHash(name, file, false, input -> {
-            String start = input.peek(SNIFFED_BYTES);
-            opening.append(opening(start, header(start, asNamedInFile(source))));
-            input.text().transferTo(OutputStream.nullOutputStream());
-        });
-        return content(fingerprint, opening, new Likeness());
+    Fingerprint fingerprint(EventInput file, NavigableSet<Long> hashed) throws IOException {
+        return options.read(
+                file.name(),
+                file.file(),
+                hashed,
+                false,
+                input -> input.text().transferTo(OutputStream.nullOutputStream()));
     }
 
-    private Optional<CsvHeader> header(String start, Schema names) {
-        return startsAsJson(start) ? Optional.empty() : new HeaderSearch(start, names, csv.quotes()).find();
-    }
-
-    private static Content content(Fingerprint fingerprint, CharSequence opening, Likeness likeness) {
-        byte[] text = opening.toString().getBytes(StandardCharsets.UTF_8);
-        return new Content(fingerprint, Long.toHexString(Partitioning.hash(text, 0, text.length)), likeness);
-    }
-
-    private static String opening(String start, Optional<CsvHeader> header) {
+    private static String firstLine(String start, Optional<CsvHeader> header) {
         return start.lines()
                 .skip(header.map(CsvHeader::line).orElse(0))
                 .map(String::strip)

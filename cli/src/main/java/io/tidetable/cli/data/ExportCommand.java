@@ -1,11 +1,13 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.cli.LocalPaths;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -37,6 +39,10 @@ public final class ExportCommand extends DataCommand {
             }
             return;
         }
+        Optional<String> ending = LocalPaths.foreignEnding(file);
+        if (ending.isPresent())
+            throw new IOException("export writes only JSON Lines, and no ." + ending.get()
+                    + " file. End the name in .jsonl, or in .jsonl.gz to have it gzipped.");
         Written written = client.withSnapshot(
                 snapshot -> new Written(TableExport.toFile(snapshot, name, file), snapshot.epoch()));
         report(

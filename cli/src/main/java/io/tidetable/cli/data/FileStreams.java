@@ -1,183 +1,221 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.cli.files.FileIndex;
+import io.tidetable.cli.files.FilePath;
+import io.tidetable.cli.files.FileState;
+import io.tidetable.cli.files.LinePlace;
+import io.tidetable.cli.upgrade.ReleasedFiles;
 import io.tidetable.client.Futures;
-import java.io.BufferedInputStream;
+import io.tidetable.client.Schema;
+import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Reply;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.IntStream;
-import org.apache.commons.io.IOUtils;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the stream of a file for which the user named none. That is named by the file's content, unless the file begins
- * with the whole of one that was sent earlier: it has then grown, and a new stream would apply those lines twice.
+ * Finds the stream of a file for which the user named none. The first rule that fits decides.
  *
- * <p>All files with one {@link EventFile.Content#opening opening} share a list of {@link Registers}, named
- * file-list-OPENING-N. Before a file sends anything under its own name, it takes the list's next place, with its length
- * and a little of its hash. Only one run can win a place, so runs that overlap agree on the stream.
- *
- * <p>The fifth release left only a file's length, under the hash of the longest of its {@link
- * Fingerprint#standardLengths standard starts}. Those registers are read too.
+ * <ol>
+ *   <li>A file that has a stream's path, and begins with the bytes that the stream remembers, goes on with that stream.
+ *   <li>With {@code --same-as}, the file goes on with that stream.
+ *   <li>A file that begins with the whole of one that an earlier release took goes on with that file's stream.
+ *   <li>Without {@code --apply-whole}, a file is refused if it has a stream's first event, or has a stream's path and holds
+ *       that stream's last event.
+ *   <li>Any other file gets a new stream.
+ * </ol>
  */
-record FileStreams(Registers registers, Path file, EventFile.Content content) {
-    private static final String FILE = "file-";
-    private static final String LIST = "file-list-";
-    private static final String START = "file-start-";
-    /** The rest of a place holds the length, up to 8 TiB. */
-    private static final int HASH_BITS = 19;
-    /** A shorter start may be no more than a header, which unrelated files share. */
-    private static final long TELLING_START_BYTES = 4096;
-
+final class FileStreams {
     /**
-     * @param committed how many events the stream has
-     * @param grown whether the stream is named by another length of this file
+     * @param adopted whether the stream's state does not describe this file yet, although the stream has events
+     * @param remark what the user should be told once the file has passed its checks, or nothing
      */
-    record Found(String stream, long committed, boolean grown) {}
+    record Found(Start start, boolean adopted, String remark) {}
 
-    /** @param applyWhole whether a file that looks like an edited copy of an earlier one gets a stream all the same */
-    Found find(long events, boolean applyWhole) throws IOException {
-        Fingerprint print = content.fingerprint();
-        NavigableMap<Long, String> starts = print.starts();
-        var askedLengths = registers.get(named(START, starts.values()));
-        var askedMarks = content.likeness().judge(registers);
-        Found own = streamOf(print.whole());
-        if (own.committed() > 0 || events == 0) return own;
+    private final Tidetable client;
+    private final Schema source;
+    private final EventInput input;
+    private final FilePath path;
+    private final Opening opening;
+    private final FileIndex byPath;
 
-        List<Long> lengths = Futures.await(askedLengths);
-        Optional<Found> earlier = byLengths(lengths);
-        if (earlier.isPresent()) {
-            content.likeness().leaveMarks(registers, Futures.await(askedMarks));
-            return earlier.get();
+    /** One for each hash of the opening, so the last is that of the first event. */
+    private final List<FileIndex> byFirstEvent;
+
+    private final Map<String, Reply.StreamOffset> known = new LinkedHashMap<>();
+    private final List<Survey> surveys = new ArrayList<>();
+
+    /** @param sameAs a stream to look at, beside those that share the file's path or first event */
+    FileStreams(Tidetable client, Schema source, EventInput input, @Nullable String sameAs) throws IOException {
+        this.client = client;
+        this.source = source;
+        this.input = input;
+        path = input.path();
+        var askedByPath = FileIndex.ofPath(client, source, path);
+        opening = Opening.of(input, source);
+        byFirstEvent = awaitAll(opening.hashes().stream().map(hash -> FileIndex.ofFirstEvent(client, source, hash)));
+        byPath = Futures.await(askedByPath);
+        Stream<String> names = Stream.concat(byPath.streams().stream(), withFirstEvent().stream());
+        for (var stream : awaitAll(Stream.concat(names, Stream.ofNullable(sameAs))
+                .distinct()
+                .map(name -> client.stream(source.name(), name)))) {
+            known.put(stream.stream(), stream);
+            FileState.of(stream).ifPresent(state -> surveys.add(new Survey(stream.stream(), state)));
         }
+        Survey.take(surveys, input, source);
+    }
 
-        // A run leaves its marks after it has its place, so the list, read later, has every file whose marks are seen.
-        boolean edited = Futures.await(askedMarks).edited()
-                || anySet(lengths.subList(starts.headMap(TELLING_START_BYTES).size(), lengths.size()));
-        List<Long> places = places();
-        Optional<String> hash = listedHash(places);
-        if (hash.isEmpty() && edited && !applyWhole)
-            throw new IOException("much of this file is in one that was sent earlier, but it has not only grown."
-                    + " Nothing was applied, since the lines that they share would count twice. Send mended or new"
-                    + " lines from a file of their own, or apply all of this one with --apply-whole.");
-        for (int free = places.size(); hash.isEmpty(); free++) {
-            long winner = Futures.await(registers.set(placeName(free), place(print.bytes(), print.whole())));
-            hash = listedHash(List.of(winner));
+    Found find(@Nullable String sameAs, boolean applyWhole, Resumption.Trust trust) throws IOException {
+        if (opening.hashes().isEmpty()) return new Found(Start.ofNew(ownPrefix() + 0), false, "");
+        for (Survey survey : surveys)
+            if (hadPath(survey) && survey.isSameFile())
+                return new Found(Start.of(survey.stream, survey.state), false, "");
+        // Another run has found that this file is new, and has committed nothing so far.
+        for (String stream : withFirstEvent())
+            if (stream.startsWith(ownPrefix()) && offsetOf(stream) == 0)
+                return new Found(Start.ofNew(stream), false, "");
+        if (sameAs != null) return sameAs(sameAs, trust);
+
+        ReleasedFiles.Match released = new ReleasedFiles(client, source).find(opening.firstLine(), input::hashes);
+        Optional<Reply.StreamOffset> old =
+                released.stream().filter(stream -> FileState.of(stream).isEmpty());
+        if (old.isPresent()) {
+            boolean certain = released.sameContent() && trust == Resumption.Trust.NONE;
+            return new Found(
+                    compared(
+                            old.get().stream(),
+                            old.get().nextOffset(),
+                            certain ? Resumption.Trust.SAME_CONTENT : trust),
+                    true,
+                    released.sameContent()
+                            ? ""
+                            : "this file begins with the whole of one that an earlier release sent, so it goes on with"
+                                    + " that stream. To apply all of it, give --stream a new name");
         }
-        content.likeness().leaveMarks(registers, Futures.await(askedMarks));
-        if (!hash.get().equals(print.whole())) return streamOf(hash.get());
-        leaveLengthOfLoneRow(events);
-        return own;
-    }
-
-    /** The stream that {@link #find} would give, as things stand. It registers nothing. */
-    Found peek() throws IOException {
-        Fingerprint print = content.fingerprint();
-        Found own = streamOf(print.whole());
-        if (own.committed() > 0) return own;
-        Optional<Found> earlier = byLengths(
-                Futures.await(registers.get(named(START, print.starts().values()))));
-        return earlier.isPresent()
-                ? earlier.get()
-                : listedHash(places()).map(this::streamOf).orElse(own);
-    }
-
-    /** A lone row may be half written, and the file's opening then changes as it grows. */
-    private void leaveLengthOfLoneRow(long events) {
-        Fingerprint print = content.fingerprint();
-        if (events == 1
-                && print.bytes() < TELLING_START_BYTES
-                && !print.starts().isEmpty())
-            Futures.await(registers.set(START + print.starts().lastEntry().getValue(), print.bytes()));
-    }
-
-    /** Other files may have left those lengths, so only a stream named by that much of this file counts. */
-    private Optional<Found> byLengths(List<Long> lengths) throws IOException {
-        List<Long> shorter = lengths.stream()
-                .filter(length -> length > 0 && length < content.fingerprint().bytes())
-                .toList();
-        return hashesAt(shorter).reversed().values().stream()
-                .map(this::streamOf)
-                .filter(found -> found.committed() > 0)
-                .findFirst();
-    }
-
-    /**
-     * The hash of the first listed file with which this one begins. That may be longer than what this run has read: the
-     * file has then grown since, and a later run was quicker.
-     */
-    private Optional<String> listedHash(List<Long> places) throws IOException {
-        Map<Long, String> hashes =
-                hashesAt(places.stream().map(place -> place >>> HASH_BITS).toList());
-        for (long place : places) {
-            String hash = hashes.get(place >>> HASH_BITS);
-            if (hash != null && place(place >>> HASH_BITS, hash) == place) return Optional.of(hash);
-        }
-        return Optional.empty();
-    }
-
-    /** The hashes of the file's starts of those lengths, as far as it has them. */
-    private NavigableMap<Long, String> hashesAt(List<Long> lengths) throws IOException {
-        Fingerprint print = content.fingerprint();
-        if (lengths.isEmpty()) return new TreeMap<>();
-        NavigableSet<Long> wanted = new TreeSet<>(lengths);
-        if (wanted.equals(Set.of(print.bytes()))) return new TreeMap<>(Map.of(print.bytes(), print.whole()));
-        wanted.add(print.bytes());
-        try (var raw = new BufferedInputStream(Files.newInputStream(file));
-                var again = new Fingerprint.Taker(Unzipped.ifZipped(raw), wanted)) {
-            IOUtils.copyLarge(again, OutputStream.nullOutputStream(), 0, wanted.last());
-            NavigableMap<Long, String> hashes = again.result().starts();
-            if (!print.whole().equals(hashes.get(print.bytes())))
-                throw new IOException("the file was rewritten while it was being read. Nothing was applied.");
-            return hashes;
-        }
-    }
-
-    /** The list has no gaps, so it ends at the first place that is free. */
-    private List<Long> places() {
-        List<Long> places = new ArrayList<>();
-        while (true) {
-            int from = places.size();
-            List<String> names = IntStream.range(from, from + Math.clamp(from, 4, 1024))
-                    .mapToObj(this::placeName)
-                    .toList();
-            for (long place : Futures.await(registers.get(names))) {
-                if (place == 0) return places;
-                places.add(place);
-            }
-        }
-    }
-
-    private String placeName(int number) {
-        return LIST + content.opening() + "-" + number;
-    }
-
-    private static long place(long length, String hash) {
-        return length << HASH_BITS | HexFormat.fromHexDigitsToLong(hash, 0, 16) >>> (Long.SIZE - HASH_BITS);
-    }
-
-    private Found streamOf(String hash) {
-        long committed = Futures.await(registers.get(List.of(FILE + hash))).getFirst();
+        if (!applyWhole) refuseIfKnown(released);
+        boolean pathIsKnown = surveys.stream().anyMatch(this::hadPath);
         return new Found(
-                FILE + hash, committed, !hash.equals(content.fingerprint().whole()));
+                Start.ofNew(ownPrefix() + byFirstEvent.getLast().changes()),
+                false,
+                pathIsKnown ? "another file had this path before, so all events of this one are new" : "");
     }
 
-    private static List<String> named(String prefix, Collection<String> hashes) {
-        return hashes.stream().map(hash -> prefix + hash).toList();
+    /**
+     * Lists the stream under the file's first event and path. Call it before anything is sent.
+     *
+     * @throws Overtaken if the stream is new, and a file with the same first event has meanwhile got another stream
+     */
+    void record(Start start, long firstEvent) throws Overtaken {
+        if (opening.hashes().isEmpty()) throw new Overtaken();
+        String stream = start.stream();
+        if (start.offset() == 0) {
+            if (firstEvent != opening.firstEvent()
+                    || !byFirstEvent.getLast().tryToAdd(stream).streams().contains(stream)) throw new Overtaken();
+        } else if (firstEvent == opening.firstEvent()) byFirstEvent.getLast().add(stream);
+        else Futures.await(FileIndex.ofFirstEvent(client, source, firstEvent)).add(stream);
+        byPath.add(stream);
     }
 
-    private static boolean anySet(List<Long> values) {
-        return values.stream().anyMatch(value -> value > 0);
+    private Found sameAs(String stream, Resumption.Trust trust) throws IOException {
+        long offset = offsetOf(stream);
+        if (offset == 0 && withFirstEvent().contains(stream)) return new Found(Start.ofNew(stream), false, "");
+        if (offset == 0 || !stream.startsWith(FileIndex.PREFIX))
+            throw new IOException(
+                    DataCommand.printable("--same-as: source '" + source.name() + "' has no file's stream '" + stream
+                            + "'. A stream with a name of your own goes on with --stream."));
+        Survey survey = surveys.stream()
+                .filter(each -> each.stream.equals(stream))
+                .findFirst()
+                .orElse(null);
+        if (survey == null) return new Found(compared(stream, offset, trust), true, "");
+        Start start = Start.of(stream, survey.state);
+        if (survey.isSameFile()) return new Found(start, true, "");
+        boolean sameFirstEvent = survey.hasSameBytes() || opening.hashes().contains(survey.state.firstEvent());
+        if (sameFirstEvent && survey.endsEarlier())
+            return new Found(
+                    start.pastAll(survey.records()),
+                    false,
+                    "this file ends before line " + survey.state.last().line()
+                            + ", where the stream stands, so it is taken for an older copy");
+        LinePlace place = survey.endOfTakenEvents(sameFirstEvent);
+        return new Found(
+                start.inCopy(opening.firstEvent(), place),
+                true,
+                "going on after line " + place.line() + ". Changes in that line or above it are not applied");
+    }
+
+    private void refuseIfKnown(ReleasedFiles.Match released) throws IOException {
+        for (Survey survey : surveys) {
+            boolean likely = survey.hasSameBytes() || (hadPath(survey) && survey.holdsLastEvent());
+            if (likely) throw refusal(survey);
+        }
+        for (Survey survey : surveys) if (withFirstEvent().contains(survey.stream)) throw refusal(survey);
+        if (!withFirstEvent().isEmpty())
+            throw refusal(
+                    "has the first event of another file", withFirstEvent().getFirst());
+        if (released.stream().isPresent())
+            throw refusal("begins with the whole of another file", released.stream().get().stream());
+        if (released.knownStart() && opening.hashes().size() == 1)
+            throw new IOException("this file begins as one that an earlier release sent, but is not that file."
+                    + " Nothing was applied, since the events that they share would count twice. To send only what"
+                    + " follows that file's events, give --same-as the stream that the earlier run printed. If all"
+                    + " events of this file are new, use --apply-whole.");
+    }
+
+    private IOException refusal(Survey survey) {
+        if (survey.hasSameBytes() && !survey.isSameFile())
+            return refusal(
+                    "has more text in line " + survey.state.last().line() + " than "
+                            + survey.state.path().text() + " had",
+                    survey.stream);
+        String shared = survey.isSameFile()
+                ? "begins with the whole of"
+                : withFirstEvent().contains(survey.stream) ? "has the first event of" : "holds the last event of";
+        String earlier = hadPath(survey)
+                ? "the file that had this path before"
+                : survey.state.path().text();
+        return refusal(shared + " " + earlier, survey.stream);
+    }
+
+    private static IOException refusal(String finding, String stream) {
+        return new IOException(DataCommand.printable("this file " + finding + ", which has been sent. Nothing was"
+                + " applied, since the events that they share would count twice. If this is that file, moved or"
+                + " edited, send only what follows its events with --same-as " + stream + " or, if all events of this"
+                + " file are new, use --apply-whole."));
+    }
+
+    private Start compared(String stream, long committed, Resumption.Trust trust) throws IOException {
+        return new Resumption(client, source, input, stream, committed).find(trust);
+    }
+
+    private boolean hadPath(Survey survey) {
+        return byPath.streams().contains(survey.stream) || survey.state.path().hash() == path.hash();
+    }
+
+    private List<String> withFirstEvent() {
+        return byFirstEvent.reversed().stream()
+                .flatMap(index -> index.streams().stream())
+                .toList();
+    }
+
+    private long offsetOf(String stream) {
+        return Objects.requireNonNull(known.get(stream)).nextOffset();
+    }
+
+    /** Starts the names of the streams that are made for files with this path and first event. */
+    private String ownPrefix() {
+        return "%s%016x%016x-"
+                .formatted(FileIndex.PREFIX, path.hash(), opening.hashes().isEmpty() ? 0 : opening.firstEvent());
+    }
+
+    private static <T> List<T> awaitAll(Stream<CompletableFuture<T>> questions) {
+        return questions.toList().stream().map(Futures::await).toList();
     }
 }

@@ -8,7 +8,7 @@ import java.util.HexFormat;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The SHA-256 of a file's unzipped content, and of some of its starts.
@@ -16,23 +16,16 @@ import java.util.TreeSet;
  * @param starts by their length in bytes
  */
 record Fingerprint(long bytes, String whole, NavigableMap<Long, String> starts) {
-    /** Four lengths for each doubling, so that the longest within any content takes in four fifths of it. */
-    static NavigableSet<Long> standardLengths() {
-        NavigableSet<Long> lengths = new TreeSet<>();
-        for (long length = 4; length > 0; length += Long.highestOneBit(length) / 4) lengths.add(length);
-        return lengths;
-    }
-
     /** Hashes what is read through it. */
     static final class Taker extends InputStream {
         private final InputStream content;
-        private final NavigableSet<Long> lengths;
+        private final @Nullable NavigableSet<Long> lengths;
         private final MessageDigest digest;
         private final NavigableMap<Long, String> starts = new TreeMap<>();
         private long bytes;
 
-        /** @param lengths those of the starts to hash. With none, it hashes nothing at all. */
-        Taker(InputStream content, NavigableSet<Long> lengths) {
+        /** @param lengths those of the starts to hash, or null to hash nothing at all */
+        Taker(InputStream content, @Nullable NavigableSet<Long> lengths) {
             this.content = content;
             this.lengths = lengths;
             try {
@@ -51,7 +44,7 @@ record Fingerprint(long bytes, String whole, NavigableMap<Long, String> starts) 
         @Override
         public int read(byte[] into, int offset, int most) throws IOException {
             int count = content.read(into, offset, most);
-            if (count <= 0 || lengths.isEmpty()) return count;
+            if (count <= 0 || lengths == null) return count;
             int hashed = 0;
             for (long length : lengths.subSet(bytes, false, bytes + count, true)) {
                 int end = (int) (length - bytes);

@@ -1,6 +1,5 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
 import io.tidetable.wire.Catalog;
 import java.util.List;
@@ -32,16 +31,13 @@ final class HeaderSearch {
                 .toList();
     }
 
-    /** @throws RefusedException if it lacks a required field, or names one twice */
     Optional<CsvHeader> find() {
-        Optional<CsvHeader> header = naming.stream()
+        return naming.stream()
                 .filter(line ->
                         line.known() > 1 || line.missing(source).stream().noneMatch(Catalog.Field::required))
                 .findFirst()
                 .map(this::pastTitles)
                 .or(() -> naming.stream().findFirst());
-        header.ifPresent(found -> found.check(source));
-        return header;
     }
 
     private CsvHeader pastTitles(CsvHeader first) {

@@ -5,6 +5,7 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.ExportJson;
 import io.tidetable.wire.Catalog;
 import java.io.IOException;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -22,6 +23,9 @@ public final class ImportCommand extends DataCommand {
     @Mixin
     private InputOptions options = new InputOptions();
 
+    @Mixin
+    private MissingFields missing = new MissingFields();
+
     @Override
     void run(Tidetable client) throws IOException {
         Remarks remarks = options.remarks(this::remark);
@@ -31,7 +35,8 @@ public final class ImportCommand extends DataCommand {
                     ? new ImportedRecords(table, client.map().catalog(), lines::add, remarks)
                     : lines::add;
             options.read(file, input -> new JsonLinesReader(format, spool, remarks).read(input));
-            remarks.absentFields(spool.absentFields());
+            if (spool.records() > 0)
+                missing.check(spool.source(), spool.namedFields(), Set.of(), remarks, "rename it in the file");
             if (lines.expired() > 0)
                 remark("leaving out " + lines.expired() + " rows that had expired before the backup was taken");
             // Fresh streams, since importing a file again must put its rows back.

@@ -9,11 +9,12 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.TreeSet;
+import java.util.NavigableSet;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** A file or standard input, unzipped, as UTF-8 without a byte-order mark. */
 final class Input implements AutoCloseable {
@@ -32,18 +33,17 @@ final class Input implements AutoCloseable {
 
     /**
      * @param encoding that of a file without a byte-order mark
-     * @param hashed whether {@link #fingerprint} is wanted; it takes much of the reading thread's time
+     * @param hashed the lengths of the starts that {@link #fingerprint} is to have, or null if no fingerprint is wanted
      * @param growing whether its last line may still be being written
      */
-    Input(String file, Charset encoding, boolean hashed, boolean growing) throws IOException {
+    Input(String file, Charset encoding, @Nullable NavigableSet<Long> hashed, boolean growing) throws IOException {
         this.growing = growing;
         Path path = Path.of(file);
         if (Files.isDirectory(path)) throw new IOException(file + " is a folder, not a file");
         InputStream raw = file.equals(STANDARD) ? System.in : Files.newInputStream(path);
         progress = Progress.ofBytes("Checking", Files.isRegularFile(path) ? Files.size(path) : Progress.UNKNOWN);
         content = new Fingerprint.Taker(
-                Unzipped.ifZipped(new BufferedInputStream(new Counted(raw, progress), BUFFER_BYTES)),
-                hashed ? Fingerprint.standardLengths() : new TreeSet<>());
+                Unzipped.ifZipped(new BufferedInputStream(new Counted(raw, progress), BUFFER_BYTES)), hashed);
         BOMInputStream marked = BOMInputStream.builder()
                 .setInputStream(content)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)

@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.NavigableSet;
 import java.util.function.Consumer;
 import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** How a file's text is read, and what may be left out of it. */
@@ -41,15 +43,14 @@ final class InputOptions {
 
     /** A failure names the file. */
     void read(String file, Reading reading) throws IOException {
-        read(file, file, false, false, reading);
+        read(file, file, null, false, reading);
     }
 
-    /** @param name what the user calls the file, which may be a copy */
-    Fingerprint readAndHash(String name, String file, boolean growing, Reading reading) throws IOException {
-        return read(name, file, true, growing, reading);
-    }
-
-    private Fingerprint read(String name, String file, boolean hashed, boolean growing, Reading reading)
+    /**
+     * @param name what the user calls the file, which may be a copy
+     * @param hashed as in {@link Input}
+     */
+    Fingerprint read(String name, String file, @Nullable NavigableSet<Long> hashed, boolean growing, Reading reading)
             throws IOException {
         try (Input input = new Input(file, encoding, hashed, growing)) {
             reading.read(input);

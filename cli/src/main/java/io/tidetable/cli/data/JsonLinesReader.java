@@ -22,14 +22,17 @@ final class JsonLinesReader {
         void add(byte[] text, int from, int to, EventBatch batch);
     }
 
-    private record BadLine(int line, RefusedException cause) {}
+    /**
+     * @param number counted from 0 in its chunk
+     * @param cause why it is bad, if it is
+     */
+    private record Line(int number, long hash, @Nullable RefusedException cause) {}
 
-    /** @param badBefore how many bad lines its chunk has above it */
-    private record GoodLine(long hash, int badBefore) {}
+    /** Some lines of a chunk, and the events that they gave. */
+    private record Part(List<Line> lines, EventBatch batch) {}
 
     /** @param unended whether its last line may still be being written */
-    private record Packed(
-            int lines, List<EventBatch> batches, List<GoodLine> goodLines, List<BadLine> badLines, boolean unended) {}
+    private record Packed(int lines, List<Part> parts, boolean unended) {}
 
     private static final int CHUNK_BYTES = 1 << 20;
     private static final int THREADS = Math.min(Runtime.getRuntime().availableProcessors(), 16);
@@ -37,15 +40,15 @@ final class JsonLinesReader {
     private final LineFormat format;
     private final Spool spool;
     private final Remarks remarks;
-    private final @Nullable LineHashes hashes;
+    private final LineListener listener;
     private long nextLine = 1;
 
     JsonLinesReader(LineFormat format, Spool spool, Remarks remarks) {
-        this(format, spool, remarks, null);
+        this(format, spool, remarks, LineListener.NONE);
     }
 
-    JsonLinesReader(LineFormat format, Spool spool, Remarks remarks, @Nullable LineHashes hashes) {
-        this.hashes = hashes;
+    JsonLinesReader(LineFormat format, Spool spool, Remarks remarks, LineListener listener) {
+        this.listener = listener;
         this.format = format;
         this.spool = spool;
         this.remarks = remarks;
@@ -53,24 +56,31 @@ final class JsonLinesReader {
 
     void read(Input input) throws IOException {
         ArrayDeque<CompletableFuture<Packed>> underWay = new ArrayDeque<>();
-        try (ExecutorService pool = Executors.newFixedThreadPool(spool.rules().excused() > 0 ? 1 : THREADS)) {
+        try (ExecutorService pool = Executors.newFixedThreadPool(THREADS)) {
             byte[] rest = new byte[0];
+            long linesToPass = remarks.takenLines();
+            // It starts with one chunk at a time, since the listener may want only the first lines.
+            int chunksAhead = 0;
 
-            for (boolean more = true; more; ) {
+            for (boolean more = true; more && !listener.hasEnough(); ) {
                 byte[] chunk = Arrays.copyOf(rest, rest.length + CHUNK_BYTES);
                 int filled = rest.length + input.text().readNBytes(chunk, rest.length, CHUNK_BYTES);
                 more = filled == chunk.length;
                 int end = more ? afterLastLine(chunk) : filled;
                 boolean unended = !more && input.growing() && end > 0 && chunk[end - 1] != '\n';
 
-                underWay.add(CompletableFuture.supplyAsync(() -> pack(chunk, end, unended), pool));
+                long taken = linesToPass;
+                underWay.add(CompletableFuture.supplyAsync(() -> pack(chunk, end, taken, unended), pool));
+                if (linesToPass > 0) linesToPass -= lineFeeds(chunk, 0, end);
 
                 rest = Arrays.copyOfRange(chunk, end, filled);
                 boolean tooLong = rest.length > Input.LINE_BYTES;
-                while (underWay.size() > (more && !tooLong ? 2 * THREADS : 0))
+                while (underWay.size() > (more && !tooLong ? chunksAhead : 0))
                     store(Futures.await(underWay.removeFirst()));
+                chunksAhead = Math.min(2 * chunksAhead + 1, 2 * THREADS);
                 if (tooLong) {
                     skipLongLine(input.text());
+                    linesToPass--;
                     rest = new byte[0];
                 }
             }
@@ -78,35 +88,69 @@ final class JsonLinesReader {
     }
 
     private void skipLongLine(InputStream in) throws IOException {
-        remarks.badLine(Lines.atLine(nextLine++, RefusedException.invalid(Input.TOO_LONG)));
+        remarks.badLine(nextLine++, RefusedException.invalid(Input.TOO_LONG));
         int next = in.read();
         while (next >= 0 && next != '\n') next = in.read();
     }
 
-    private Packed pack(byte[] chunk, int end, boolean unended) {
-        List<EventBatch> batches = new ArrayList<>(List.of(new EventBatch(spool.source())));
-        List<GoodLine> goodLines = new ArrayList<>();
-        List<BadLine> badLines = new ArrayList<>();
-        Lines.Visitor add = (from, to) -> {
-            if (batches.getLast().sizeBytes() >= Spool.BATCH_BYTES) batches.add(new EventBatch(spool.source()));
-            spool.rules().pack(batch -> format.add(chunk, from, to, batch), batches.getLast());
-            if (hashes != null) goodLines.add(new GoodLine(LineHashes.ofJson(chunk, from, to), badLines.size()));
+    /** @param taken how many of the chunk's first lines are neither checked nor packed */
+    private Packed pack(byte[] chunk, int end, long taken, boolean unended) {
+        List<Part> parts = new ArrayList<>(List.of(newPart()));
+        var visitor = new Lines.Visitor() {
+            private int number;
+            private int countedTo;
+
+            @Override
+            public void line(int from, int to) {
+                number += lineFeeds(chunk, countedTo, from);
+                countedTo = to;
+                if (parts.getLast().batch.sizeBytes() >= Spool.BATCH_BYTES) parts.add(newPart());
+                Part part = parts.getLast();
+                RefusedException cause = null;
+                try {
+                    if (number >= taken) format.add(chunk, from, to, part.batch);
+                } catch (RefusedException e) {
+                    cause = e;
+                }
+                if (listener != LineListener.NONE)
+                    part.lines.add(new Line(number, LineHashes.ofJson(chunk, from, to), cause));
+                else if (cause != null) part.lines.add(new Line(number, 0, cause));
+            }
         };
-        Lines.Refusals refuse = (line, cause) -> badLines.add(new BadLine(line, cause));
-        return new Packed(Lines.forEach(chunk, 0, end, add, refuse), batches, goodLines, badLines, unended);
+        return new Packed(
+                Lines.forEach(chunk, 0, end, visitor, (_, cause) -> {
+                    throw cause;
+                }),
+                parts,
+                unended);
+    }
+
+    private Part newPart() {
+        return new Part(new ArrayList<>(), new EventBatch(spool.source()));
     }
 
     /** A last line that is a whole object needs no line feed, since nothing could be added to it. */
     private void store(Packed packed) throws IOException {
-        if (hashes != null)
-            for (GoodLine good : packed.goodLines) hashes.add(good.hash, remarks.skipped() + good.badBefore);
-        for (BadLine bad : packed.badLines) {
-            long line = nextLine + bad.line;
-            if (packed.unended && bad.line == packed.lines - 1) remarks.heldBack(line);
-            else remarks.badLine(Lines.atLine(line, bad.cause));
+        for (Part part : packed.parts) {
+            for (Line line : part.lines) {
+                long number = nextLine + line.number;
+                if (line.cause == null && number > remarks.takenLines())
+                    listener.event(number, line.hash, remarks.skipped());
+                else listener.passedOver(number, line.hash);
+                if (line.cause == null) continue;
+                if (packed.unended && line.number == packed.lines - 1) remarks.heldBack(number);
+                else remarks.badLine(number, line.cause);
+            }
+            spool.add(part.batch);
+            listener.batchEnded();
         }
         nextLine += packed.lines;
-        for (EventBatch batch : packed.batches) spool.add(batch);
+    }
+
+    private static int lineFeeds(byte[] chunk, int from, int to) {
+        int count = 0;
+        for (int i = from; i < to; i++) if (chunk[i] == '\n') count++;
+        return count;
     }
 
     private static int afterLastLine(byte[] chunk) {

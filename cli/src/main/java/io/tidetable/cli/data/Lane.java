@@ -5,6 +5,7 @@ import io.tidetable.client.OverlapException;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
+import io.tidetable.wire.StreamState;
 import java.util.concurrent.CompletableFuture;
 
 /** One stream that takes records one at a time, and passes over those that an earlier run committed. */
@@ -16,10 +17,15 @@ final class Lane implements AutoCloseable {
     private CompletableFuture<Long> lastSent = CompletableFuture.completedFuture(0L);
 
     Lane(Tidetable client, ProducerOptions options, int batchBytes) {
+        this(client, options, batchBytes, options.firstOffset());
+    }
+
+    /** @param toSkip how many of the first records are committed already */
+    Lane(Tidetable client, ProducerOptions options, int batchBytes, long toSkip) {
         this.batchBytes = batchBytes;
         producer = client.producer(options.asBulk());
         batch = producer.newBatch();
-        toSkip = options.firstOffset();
+        this.toSkip = toSkip;
     }
 
     void add(byte[] bytes, int from, int length) {
@@ -30,8 +36,13 @@ final class Lane implements AutoCloseable {
 
     /** Sends what it holds, without waiting for the commit. */
     void send() {
+        send(StreamState.NONE);
+    }
+
+    /** The same, and sets the stream's state in that commit. */
+    void send(StreamState state) {
         CompletableFuture<Long> before = lastSent;
-        if (batch.count() > 0) lastSent = producer.send(batch);
+        if (batch.count() > 0) lastSent = producer.send(batch, producer.nextOffset() + batch.count(), state);
         batch.clear();
         // A producer fails a batch only after its send has returned, so the batch before shows whether it has failed.
         if (failedForGood(before)) producer.flush();

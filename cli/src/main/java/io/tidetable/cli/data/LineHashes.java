@@ -2,10 +2,9 @@ package io.tidetable.cli.data;
 
 import java.util.List;
 
-/** Takes a hash of each line that became an event, in the file's order. Saving a file another way keeps the hashes. */
-interface LineHashes {
-    /** @param skippedBefore how many bad lines the file has above this one */
-    void add(long hash, long skippedBefore);
+/** The hash of a record's text. Saving a file another way keeps the hashes. Streams remember them, so they never change. */
+final class LineHashes {
+    private LineHashes() {}
 
     /** Leaves out spaces, which JSON writers put where they like. */
     static long ofJson(byte[] text, int from, int to) {

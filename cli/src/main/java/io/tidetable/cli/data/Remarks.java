@@ -1,7 +1,7 @@
 package io.tidetable.cli.data;
 
 import io.tidetable.client.RefusedException;
-import java.util.List;
+import io.tidetable.client.json.Lines;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -17,12 +17,39 @@ final class Remarks {
     private final boolean skipBadLines;
     private final Set<String> unknownNames = ConcurrentHashMap.newKeySet();
     private final Set<String> topics = ConcurrentHashMap.newKeySet();
+    private final long takenLines;
+    private final boolean silent;
     private long skipped;
     private long heldBackFrom;
 
     Remarks(Consumer<String> say, boolean skipBadLines) {
+        this(say, skipBadLines, 0, false);
+    }
+
+    private Remarks(Consumer<String> say, boolean skipBadLines, long takenLines, boolean silent) {
+        this.silent = silent;
         this.say = say;
         this.skipBadLines = skipBadLines;
+        this.takenLines = takenLines;
+    }
+
+    /** For a reading that says nothing, and skips every bad line. */
+    static Remarks silent(long takenLines) {
+        return new Remarks(_ -> {}, true, takenLines, true);
+    }
+
+    /** For a reading that neither checks nor packs that many lines, because an earlier run has dealt with them. */
+    Remarks after(long lines) {
+        return new Remarks(say, skipBadLines, lines, silent);
+    }
+
+    /** Whether this reading is the one that checks the input, and checks it from its first line. */
+    boolean judgesAll() {
+        return !silent && takenLines == 0;
+    }
+
+    long takenLines() {
+        return takenLines;
     }
 
     void say(String remark) {
@@ -39,20 +66,27 @@ final class Remarks {
         if (unknownNames.size() == MOST_NAMES) say("further unknown fields are ignored without being named");
     }
 
-    /** Beside an unknown field, one that never came is how a misnamed field looks. */
-    void absentFields(List<String> names) {
-        if (!unknownNames.isEmpty())
-            for (String name : names) say("no line has the field '" + name + "', so it has its default");
+    void unknownColumn(int number, String name) {
+        if (!name.isBlank()) unknownNames.add(name.strip());
+        say("ignoring column " + number + ", '" + name + "', which is not a field");
     }
 
-    /** Throws it, unless bad lines are to be skipped. */
-    void badLine(RefusedException refusal) {
+    /** The names in the input that are no fields. */
+    Set<String> unknownNames() {
+        return Set.copyOf(unknownNames);
+    }
+
+    /** Throws, unless bad lines are to be skipped. */
+    void badLine(long line, RefusedException cause) {
+        if (line <= takenLines) return;
+        RefusedException refusal = Lines.atLine(line, cause);
         if (!skipBadLines) throw refusal;
         skipped++;
         say("skipping " + refusal.getMessage());
     }
 
     void heldBack(long line) {
+        if (line <= takenLines) return;
         heldBackFrom = line;
         say("holding back line " + line + ", which has no end yet. A later run sends it; if the input is complete,"
                 + " run this again with --finished.");

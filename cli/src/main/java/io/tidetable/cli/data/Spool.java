@@ -5,13 +5,11 @@ import io.tidetable.client.Futures;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
-import io.tidetable.client.TidetableException;
 import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Partitioning;
-import io.tidetable.wire.RefusalDetail;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -24,7 +22,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /**
@@ -45,7 +42,7 @@ final class Spool implements AutoCloseable {
     private static final int ROW_STREAM_BYTES = 32 << 20;
 
     interface Visitor {
-        void record(byte[] bytes, int from, int length);
+        void record(byte[] bytes, int from, int length) throws IOException;
     }
 
     /** Says whether a row keeps its deadline. Its packed fields lie between those positions. */
@@ -53,21 +50,15 @@ final class Spool implements AutoCloseable {
         boolean keeps(long deadline, byte[] bytes, int from, int to);
     }
 
-    private final SourceRules rules;
     private final Schema source;
     private final FileChannel file;
     private final DataOutputStream out;
-    private final BitSet given = new BitSet();
+    private final BitSet named = new BitSet();
     private long records;
     private DeadlineRule rule = (_, _, _, _) -> true;
 
     Spool(Schema source) throws IOException {
-        this(new SourceRules(source));
-    }
-
-    Spool(SourceRules rules) throws IOException {
-        this.rules = rules;
-        source = rules.schema();
+        this.source = source;
         file = FileChannel.open(
                 Files.createTempFile("tidetable-", ".spool"),
                 StandardOpenOption.READ,
@@ -78,10 +69,6 @@ final class Spool implements AutoCloseable {
 
     Schema source() {
         return source;
-    }
-
-    SourceRules rules() {
-        return rules;
     }
 
     long records() {
@@ -112,15 +99,17 @@ final class Spool implements AutoCloseable {
                     e);
         }
         records += batch.count();
-        batch.moveGivenTo(given);
+        batch.moveNamedTo(named);
     }
 
-    /** The fields to which no record gives a value. */
-    List<String> absentFields() {
-        return IntStream.range(0, source.fields().size())
-                .filter(field -> records > 0 && !given.get(field))
-                .mapToObj(field -> source.fields().get(field).name())
-                .toList();
+    /** The input has a column for that field, although its cells may all be empty. */
+    void noteNamed(int field) {
+        named.set(field);
+    }
+
+    /** The numbers of the fields that the input has. */
+    BitSet namedFields() {
+        return (BitSet) named.clone();
     }
 
     /** Visits the first records. */
@@ -138,29 +127,12 @@ final class Spool implements AutoCloseable {
         }
     }
 
-    /**
-     * Sends the records from that one on, as one stream with the same offsets, and returns once all are committed. It
-     * outlasts the producer's timeout while it waits for slower streams, since event time would go on without it.
-     */
-    void sendEvents(Tidetable client, String stream, long from) throws IOException {
-        AtomicLong committed = new AtomicLong(from);
-        while (committed.get() < records) {
-            ProducerOptions rest = eventStream(stream, committed.get()).withOnCommit(mark -> committed.set(mark.to()));
-            try {
-                send(client, List.of(rest), "Sending", records, BATCH_BYTES);
-                return;
-            } catch (TidetableException e) {
-                if (e.detail() != RefusalDetail.RUNS_AHEAD) throw e;
-            }
-        }
-    }
-
     /** Sends the records at offsets that are taken, so that the cluster compares them and applies none. */
     void compareEvents(Tidetable client, String stream, long committed) throws IOException {
         send(client, List.of(eventStream(stream, 0)), "Comparing", Math.min(committed, records), COMPARED_BATCH_BYTES);
     }
 
-    private ProducerOptions eventStream(String stream, long from) {
+    ProducerOptions eventStream(String stream, long from) {
         return ProducerOptions.of(source.name()).withStream(stream, from).withPendingBytes(EVENT_STREAM_BYTES);
     }
 

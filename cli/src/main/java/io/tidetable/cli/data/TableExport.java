@@ -12,6 +12,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -33,7 +34,7 @@ final class TableExport {
     /** @param expiry with one, the lines say when their rows expire and whether they have, as in a backup */
     static long toFile(Snapshot snapshot, String table, ExportJson.@Nullable Expiry expiry, Path file)
             throws IOException {
-        boolean zip = file.toString().endsWith(".gz");
+        boolean zip = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
         if (Files.exists(file) && !Files.isRegularFile(file)) throw new IOException(file + " is not a regular file");
         // Only its owner can read a temporary file, and the rows may be personal.
         Path partial =

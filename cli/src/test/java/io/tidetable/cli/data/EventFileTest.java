@@ -282,14 +282,6 @@ class EventFileTest {
     }
 
     @Test
-    void aMisnamedFieldIsNamedBesideTheOneThatNeverCame() throws IOException {
-        read("{\"user\":\"a\",\"Cents\":1,\"note\":\"\"}", "--ignore-unknown");
-        assertThat(said)
-                .containsExactly(
-                        "ignoring the unknown field 'Cents'", "no line has the field 'cents', so it has its default");
-    }
-
-    @Test
     void aFieldIsReadFromAColumnOfAnotherName() throws IOException {
         String[] mapping = {"--column", "user=Buyer ID", "--column", "note=user"};
         assertThat(read("user,Buyer ID\nx,a\n", mapping)).containsExactly("[a, 0, x]");
@@ -307,12 +299,8 @@ class EventFileTest {
         new CommandLine(file).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(options);
         List<String> events = new ArrayList<>();
         try (Spool spool = new Spool(source)) {
-            file.read(
-                    "input",
-                    Files.write(folder.resolve("input"), content).toString(),
-                    growing,
-                    spool,
-                    file.remarks(said::add));
+            String path = Files.write(folder.resolve("input"), content).toString();
+            new EventInput(file, "input", path, growing).read(spool, file.remarks(said::add), LineListener.NONE);
             spool.forEach(
                     spool.records(),
                     (bytes, from, length) -> events.add(new Row(source, Arrays.copyOfRange(bytes, from, from + length))

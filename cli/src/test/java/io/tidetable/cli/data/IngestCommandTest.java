@@ -3,169 +3,95 @@ package io.tidetable.cli.data;
 import static java.nio.charset.StandardCharsets.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.client.Schema;
-import io.tidetable.client.Tidetable;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import java.util.concurrent.Callable;
+import java.util.List;
 import java.util.concurrent.FutureTask;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Files that are sent again, have grown, are damaged, or are saved as people save them. */
+@Tag(LedgerCluster.SHORT_EPOCHS)
 class IngestCommandTest extends LedgerCluster {
     @Test
-    void aFileIsAppliedOnceAndAChangedOneIsNotSkipped() throws IOException {
-        String lines = payment("once", 1).repeat(60_000);
-        assertThat(run("ingest", file(lines.getBytes(UTF_8)))
-                        .json()
-                        .get("applied")
-                        .asInt())
-                .isEqualTo(60_000);
-        assertThat(run("ingest", file(zipped(lines))).json().get("applied").asInt())
-                .isZero();
-        assertThat(run("ingest", file(lines.substring(payment("once", 1).length()) + payment("once", 5)))
-                        .json()
-                        .get("applied")
-                        .asInt())
-                .isEqualTo(60_000);
-        assertThat(row("once").get("sum").asInt()).isEqualTo(120_004);
-    }
-
-    @Test
-    void aFileThatHasGrownGoesOnWithItsStreamThoughNoneIsNamed() throws IOException {
-        String first = "user,amount_cents\ngrown,1\n";
-        String second = first + "grown,10\n".repeat(20_000);
-        run("ingest", file(first)).json();
-        assertThat(run("ingest", file(zipped(second))).err()).contains("goes on with that stream");
-        run("ingest", file(second + "grown,1000000\n")).json();
-        run("ingest", file(first)).json();
-        assertThat(run("ingest", file(first + "grown,7\n".repeat(30_000))).error())
-                .contains("holds other events");
-        assertThat(row("grown").get("sum").asInt()).isEqualTo(1_200_001);
-    }
-
-    @Test
-    void anEditedFileIsRefusedWhereverTheEditIs() throws IOException {
-        String lines = payments("edited", 1, 101);
-        run("ingest", file(lines)).json();
-        for (int cents : new int[] {1, 30, 60, 100}) {
-            String line = payment("edited", cents);
-            for (String edit : new String[] {payment("edited", 0), "", payment("edited", 0) + line})
-                assertThat(run("ingest", file(lines.replace(line, edit) + payments("edited", 200, 200 + 9 * cents)))
-                                .error())
-                        .contains("Nothing was applied", "--apply-whole");
-        }
-        assertThat(row("edited").get("sum").asInt()).isEqualTo(5050);
-    }
-
-    @Test
-    void aFileWhoseSkippedLinesAreMendedIsRefused() throws IOException {
-        String lines = (payment("mended", 7) + payment("mended", 1)).repeat(3);
-        run("ingest", file(lines.replace("7", "?")), "--skip-bad-lines").json();
-        assertThat(run("ingest", file(lines)).error()).contains("a file of their own");
-        run("ingest", file(payment("mended", 7).repeat(3))).json();
-        assertThat(row("mended").get("sum").asInt()).isEqualTo(24);
-    }
-
-    @Test
-    void growthIsRecognisedBesideALongerFileWithTheSameStart() throws IOException {
-        String shared = payments("beside", 1, 101);
-        run("ingest", file(shared + payments("other", 1, 9))).json();
-        run("ingest", file(shared + payment("beside", 0)), "--apply-whole").json();
-        run("ingest", file(shared + payment("beside", 0) + payment("beside", 7)))
-                .json();
-        assertThat(row("beside").get("sum").asInt()).isEqualTo(2 * 5050 + 7);
-    }
-
-    @Test
-    void aFileThatTheFifthReleaseSentIsKnownWhenItHasGrownOrBeenEdited() throws IOException {
-        byte[] old = payments("old", 1, 201).getBytes(UTF_8);
-        Fingerprint print = fingerprint(old);
-        run("ingest", file(old), "--stream", "file-" + print.whole()).json();
-        try (Tidetable client = cluster.connect()) {
-            new Registers(client, source(client))
-                    .set("file-start-" + print.starts().lastEntry().getValue(), old.length)
-                    .join();
-        }
-        run("ingest", file(old)).json();
-        run("ingest", file(payments("old", 1, 202))).json();
-        assertThat(run("ingest", file(payments("old", 1, 200) + payment("old", 0)))
-                        .error())
-                .contains("--apply-whole");
-        assertThat(row("old").get("sum").asInt()).isEqualTo(201 * 202 / 2);
-    }
-
-    @Test
-    void runsThatOverlapOnAGrowingFileAgreeOnItsStreamBeforeEitherHasSentAnything() throws Exception {
-        try (Tidetable client = cluster.connect()) {
-            for (boolean shorterFirst : new boolean[] {true, false}) {
-                Path log = file(payments("race" + shorterFirst, 1, 3));
-                Callable<String> shorter = unfinishedRun(client, log);
-                Files.writeString(log, payments("race" + shorterFirst, 1, 300));
-                Callable<String> longer = unfinishedRun(client, log);
-                assertThat((shorterFirst ? shorter : longer).call())
-                        .isEqualTo((shorterFirst ? longer : shorter).call());
-            }
-        }
-    }
-
-    /** Reads the file now, and finds its stream when it is called. */
-    private static Callable<String> unfinishedRun(Tidetable client, Path log) throws IOException {
-        try (Spool spool = new Spool(source(client))) {
-            EventFile events = new EventFile();
-            var content = events.read("log", log.toString(), false, spool, events.remarks(_ -> {}));
-            var streams = new FileStreams(new Registers(client, spool.source()), log, content);
-            return () -> streams.find(spool.records(), false).stream();
-        }
-    }
-
-    private static Schema source(Tidetable client) {
-        return client.source("payments");
-    }
-
-    private static Fingerprint fingerprint(byte[] content) throws IOException {
-        try (var taker = new Fingerprint.Taker(new ByteArrayInputStream(content), Fingerprint.standardLengths())) {
-            taker.readAllBytes();
-            return taker.result();
-        }
-    }
-
-    private static String payments(String user, int fromCents, int toCents) {
-        return IntStream.range(fromCents, toCents)
-                .mapToObj(cents -> payment(user, cents))
-                .collect(Collectors.joining());
-    }
-
-    @Test
-    void aRowThatWasSentHalfWrittenIsNotSentAgain() throws IOException {
-        run("ingest", file("user,amount_cents\nhalf,1")).json();
-        assertThat(run("ingest", file("user,amount_cents\nhalf,12\n")).error()).contains("holds other events");
+    void aFileOfManyBatchesIsAppliedOnceAlsoWhenItHasGrownOrIsZipped() throws IOException {
+        String lines = (payment("once", 1) + "\n").repeat(60_000);
+        Path file = file(lines);
+        assertThat(run("ingest", file).json().get("applied").asInt()).isEqualTo(60_000);
+        Files.write(file, zipped(lines));
+        assertThat(run("ingest", file).json().get("applied").asInt()).isZero();
+        Files.write(file, zipped(lines + payment("once", 2).repeat(40_000)));
+        assertThat(run("ingest", file).json().get("applied").asInt()).isEqualTo(40_000);
+        assertThat(row("once").get("sum").asInt()).isEqualTo(140_000);
     }
 
     @Test
     void aPipeThatHasGrownGoesOnWithItsStream() throws Exception {
-        String first = payment("piped", 1) + payment("piped", 2);
-        run("ingest", file(first)).json();
         Path pipe = folder.resolve("pipe");
         assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
                 .isZero();
-        var writing = new FutureTask<>(() -> Files.writeString(pipe, first + payment("piped", 4)));
-        Thread.ofPlatform().daemon().start(writing);
-
-        assertThat(run("ingest", pipe).err()).contains("goes on with that stream");
-        writing.get();
+        String first = payment("piped", 1) + payment("piped", 2);
+        for (String text : List.of(first, first + payment("piped", 4))) {
+            var writing = new FutureTask<>(() -> Files.writeString(pipe, text));
+            Thread.ofPlatform().daemon().start(writing);
+            run("ingest", pipe).json();
+            writing.get();
+        }
         assertThat(row("piped").get("sum").asInt()).isEqualTo(7);
+    }
+
+    @Test
+    void aMisnamedFieldIsRefusedBeforeAnythingIsSent() throws IOException {
+        Path csv = file("user,amount,note\nmisnamed,1,\n");
+        Path json = file("{\"user\": \"misnamed\", \"amount\": 20, \"note\": null}");
+        Path rows = file("{\"key\": \"misnamed\", \"row\": {\"total\": 7, \"note\": \"\", \"vector\": [0, 0]}}");
+        assertThat(run("ingest", csv).error()).contains("'amount_cents'", "'amount'", "--missing amount_cents");
+        assertThat(run("ingest", json, "--ignore-unknown").error()).contains("--missing amount_cents");
+        assertThat(run("import", "totals", rows, "--ignore-unknown").error()).contains("'total'", "--missing sum");
+        assertThat(run("ingest", csv, "--missing", "note").error()).contains("--missing amount_cents");
+        assertThat(row("misnamed").isNull()).isTrue();
+
+        Files.writeString(csv, "user,amount_cents,note\nmisnamed,1,\n");
+        run("ingest", csv).json();
+        run("ingest", json, "--ignore-unknown", "--missing", "amount_cents").json();
+        assertThat(row("misnamed").get("sum").asInt()).isOne();
+    }
+
+    @Test
+    void aFieldThatAGrownFileHadEarlierIsNotMissing() throws IOException {
+        Path file = file("{\"user\": \"rare\", \"amount_cents\": 1, \"note\": \"x\", \"id\": 1}\n");
+        run("ingest", file, "--ignore-unknown").json();
+        Files.writeString(file, "{\"user\": \"rare\", \"id\": 2}\n", StandardOpenOption.APPEND);
+        assertThat(run("ingest", file, "--ignore-unknown").json().get("applied").asInt())
+                .isOne();
+    }
+
+    @Test
+    void aUrlOrTheEndingOfAnotherFormatIsRefusedAndNothingIsMade() throws IOException {
+        for (Run refused : List.of(
+                run("backup", "s3://bucket/x"),
+                run("restore", "s3://bucket/x"),
+                run("export", "totals", "-o", "gs://bucket/x.jsonl"))) {
+            assertThat(refused.exitCode()).isNotZero();
+            assertThat(refused.err()).contains("is a URL");
+        }
+        assertThat(Path.of("s3:")).doesNotExist();
+        Path out = Files.createDirectory(folder.resolve("out"));
+        for (String name : List.of("x.parquet", "x.CSV", "x.csv.gz", "x.jsonl.zst"))
+            assertThat(run("export", "totals", "-o", out.resolve(name)).error()).contains("only JSON Lines");
+        assertThat(run("backup", out.resolve("x.tar.gz")).error()).contains("a backup is a folder");
+        assertThat(run("restore", file("")).error()).contains("a backup is a folder");
+        assertThat(out).isEmptyDirectory();
+        run("export", "totals", "-o", out.resolve("totals.2027-01-31")).json();
     }
 
     @Test
@@ -209,16 +135,26 @@ class IngestCommandTest extends LedgerCluster {
     }
 
     @Test
-    void aSecondRunThatSkipsOtherLinesIsRefused() throws IOException {
-        // Among lines that are all alike, only a comparison of the whole stream shows a shift.
-        String same = payment("shifted", 1).repeat(300_000);
+    void aSecondRunThatWouldSkipOtherLinesAppliesNothingAndSaysSo() throws IOException {
+        String same = payment("shifted", 1).repeat(30_000);
         Path file = file(same + "{\"user\": \"shifted\", \"amount_cents\": 100, \"x\": 1}\n" + same);
         run("ingest", file, "--skip-bad-lines").json();
-        assertThat(run("ingest", file, "--ignore-unknown").error())
+        assertThat(run("ingest", file, "--ignore-unknown").err()).contains("an earlier run skipped 1 bad lines");
+        assertThat(row("shifted").get("sum").asInt()).isEqualTo(60_000);
+    }
+
+    @Test
+    void aResavedCopyThatSkipsOtherLinesOfANamedStreamIsRefused() throws IOException {
+        // Among lines that are all alike, only a comparison of the whole stream shows a shift.
+        String same = payment("alike", 1).repeat(300_000);
+        String text = same + "{\"user\": \"alike\", \"amount_cents\": 100, \"x\": 1}\n" + same;
+        run("ingest", file(text), "--stream", "alike", "--skip-bad-lines").json();
+        Path resaved = file(text.replace("\n", "\r\n"));
+        assertThat(run("ingest", resaved, "--stream", "alike", "--ignore-unknown")
+                        .error())
                 .contains("holds other events", "Nothing was applied");
-        assertThat(run("ingest", file, "--skip-bad-lines").json().get("applied").asInt())
-                .isZero();
-        assertThat(row("shifted").get("sum").asInt()).isEqualTo(600_000);
+        run("ingest", resaved, "--stream", "alike", "--skip-bad-lines").json();
+        assertThat(row("alike").get("sum").asInt()).isEqualTo(600_000);
     }
 
     @Test
@@ -238,7 +174,7 @@ class IngestCommandTest extends LedgerCluster {
     void linesThatWereSkippedAfterTheLastEventAreTakenByALaterRun() throws IOException {
         Path file = file(payment("late", 1) + "{\"user\": \"late\", \"amount_cents\": 10, \"x\": 1}\n");
         run("ingest", file, "--skip-bad-lines").json();
-        run("ingest", file, "--ignore-unknown").json();
+        run("ingest", file, "--ignore-unknown", "--missing", "note").json();
         assertThat(row("late").get("sum").asInt()).isEqualTo(11);
     }
 

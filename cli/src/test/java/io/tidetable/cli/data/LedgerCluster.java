@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -15,6 +16,9 @@ import tools.jackson.databind.JsonNode;
 /** Five node processes that run {@link LedgerJob}, for all tests of one class. Each test has users of its own. */
 @Timeout(180)
 abstract class LedgerCluster {
+    /** Tags a class whose cluster is to commit five times as often, since its commands wait for many epochs. */
+    static final String SHORT_EPOCHS = "short-epochs";
+
     @TempDir
     static Path folder;
 
@@ -22,11 +26,11 @@ abstract class LedgerCluster {
     static Path jar;
 
     @BeforeAll
-    static void start() throws IOException {
+    static void start(TestInfo test) throws IOException {
         jar = LedgerJob.writeJar(folder.resolve("ledger.jar"));
-        cluster = LocalCluster.start(
-                folder.resolve("first"),
-                LocalCluster.Options.DEFAULTS.with("partitions", 16).with("job", jar));
+        var options = LocalCluster.Options.DEFAULTS.with("partitions", 16).with("job", jar);
+        if (test.getTags().contains(SHORT_EPOCHS)) options = options.with("interval", "100ms");
+        cluster = LocalCluster.start(folder.resolve("first"), options);
     }
 
     @AfterAll

@@ -1,15 +1,18 @@
 package io.tidetable.cli.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Files that were sent before a deploy raised a lower bound and added a key. */
+@Tag(LedgerCluster.SHORT_EPOCHS)
 class NewerRulesTest extends LedgerCluster {
     private static final String CSV = "user,size\ncsv,1\ncsv,2\n";
     private static final String MIXED = line("mixed", -5) + line("mixed", 1);
@@ -32,11 +35,11 @@ class NewerRulesTest extends LedgerCluster {
     static void sendAndTighten() throws IOException {
         run("job", "deploy", LedgerJob.writeJar(Sizes.class, folder.resolve("sizes.jar")))
                 .json();
-        run("ingest", file(CSV)).json();
-        run("ingest", file(old("json"))).json();
+        run("ingest", at("csv", CSV)).json();
+        run("ingest", at("json", old("json"))).json();
         run("ingest", file(old("named")), "--stream", "named").json();
-        run("ingest", file("?\n" + old("skips")), "--skip-bad-lines").json();
-        run("ingest", file(MIXED), "--skip-bad-lines").json();
+        run("ingest", at("skips", "?\n" + old("skips")), "--skip-bad-lines").json();
+        run("ingest", at("mixed", MIXED), "--skip-bad-lines").json();
         run("ingest", file(old("vouched")), "--stream", "vouched").json();
         run("ingest", file(line("unclear", -5) + line("unclear", 1)), "--stream", "unclear", "--skip-bad-lines")
                 .json();
@@ -45,19 +48,19 @@ class NewerRulesTest extends LedgerCluster {
 
     @Test
     void aCommittedFileIsKnownAndANewOneMustMeetTheRules() throws IOException {
-        assertThat(run("ingest", file(CSV)).json().get("already_committed").asInt())
+        assertThat(run("ingest", at("csv", CSV)).json().get("already_committed").asInt())
                 .isEqualTo(2);
-        assertThat(run("ingest", file(CSV + "csv,30\n")).error()).contains("line 4: field 'land' is missing");
+        assertThat(run("ingest", at("csv", CSV + "csv,30\n")).error()).contains("line 4: field 'land' is missing");
         assertThat(run("ingest", file("user,size\ncsv,40\n")).error()).contains("no column for field 'land'");
         assertThat(sum("csv")).isEqualTo(3);
     }
 
     @Test
     void aGrownFileGoesOnAndOnlyItsNewLinesMustMeetThem() throws IOException {
-        assertThat(run("ingest", file(old("json") + fuller("json", 3))).error())
+        assertThat(run("ingest", at("json", old("json") + fuller("json", 3))).error())
                 .contains("line 3: field 'size' is 10 or more");
-        run("ingest", file(old("json") + fuller("json", 30))).json();
-        run("ingest", file(old("json") + fuller("json", 30) + fuller("json", 400)))
+        run("ingest", at("json", old("json") + fuller("json", 30))).json();
+        run("ingest", at("json", old("json") + fuller("json", 30) + fuller("json", 400)))
                 .json();
         assertThat(sum("json")).isEqualTo(433);
     }
@@ -66,7 +69,7 @@ class NewerRulesTest extends LedgerCluster {
     void theExcusedLinesOfANamedStreamAreStillCompared() throws IOException {
         String other = line("named", 7) + line("named", 2) + fuller("named", 30);
         assertThat(run("ingest", file(other), "--stream", "named").error()).contains("holds other events");
-        run("ingest", file(old("named") + fuller("named", 30)), "--stream", "named")
+        run("ingest", resaved(old("named") + fuller("named", 30)), "--stream", "named")
                 .json();
         assertThat(sum("named")).isEqualTo(33);
     }
@@ -75,7 +78,7 @@ class NewerRulesTest extends LedgerCluster {
     void committedLinesAreNotCountedAsSkipped() throws IOException {
         String grown = "?\n" + old("skips") + fuller("skips", 3) + fuller("skips", 30);
         for (int times = 0; times < 2; times++)
-            assertThat(run("ingest", file(grown), "--skip-bad-lines")
+            assertThat(run("ingest", at("skips", grown), "--skip-bad-lines")
                             .json()
                             .get("skipped_lines")
                             .asInt())
@@ -86,7 +89,7 @@ class NewerRulesTest extends LedgerCluster {
     @Test
     void vouchingForLinesThatANewerRuleSkipsLosesNoNewOnes() throws IOException {
         String grown = old("vouched") + fuller("vouched", 10) + fuller("vouched", 200) + fuller("vouched", 3000);
-        run("ingest", file(grown), "--stream", "vouched", "--skip-bad-lines", "--assume-same")
+        run("ingest", resaved(grown), "--stream", "vouched", "--skip-bad-lines", "--assume-same")
                 .json();
         assertThat(sum("vouched")).isEqualTo(3213);
     }
@@ -94,18 +97,33 @@ class NewerRulesTest extends LedgerCluster {
     @Test
     void vouchingIsRefusedWhereNoReadingShowsWhichLinesWereTaken() throws IOException {
         String grown = line("unclear", -5) + line("unclear", 1) + fuller("unclear", 10) + fuller("unclear", 200);
-        assertThat(run("ingest", file(grown), "--stream", "unclear", "--skip-bad-lines", "--assume-same")
+        assertThat(run("ingest", resaved(grown), "--stream", "unclear", "--skip-bad-lines", "--assume-same")
                         .error())
                 .contains("cannot tell where to go on");
         assertThat(sum("unclear")).isOne();
     }
 
-    /** The cluster does not keep the bound that the first run met, so nothing says which of the two lines it took. */
     @Test
-    void expectedToFailAFileWithALineThatAnEarlierBoundSkippedGoesOn() throws IOException {
-        Run grown = run("ingest", file(MIXED + fuller("mixed", 30)), "--skip-bad-lines");
-        assertThat(sum("mixed")).isIn(1, 31);
-        assertThatThrownBy(grown::json).isInstanceOf(AssertionError.class);
+    void aFileWithALineThatAnEarlierBoundSkippedGoesOn() throws IOException {
+        run("ingest", at("mixed", MIXED + fuller("mixed", 30)), "--skip-bad-lines")
+                .json();
+        assertThat(sum("mixed")).isEqualTo(31);
+    }
+
+    @Test
+    void aCopyWhoseFirstEventIsNowABadLineIsStillKnown() throws IOException {
+        assertThat(run("ingest", file(old("json") + fuller("json", 70)), "--skip-bad-lines")
+                        .error())
+                .contains("--same-as");
+    }
+
+    private static Path at(String name, String text) throws IOException {
+        return Files.writeString(folder.resolve(name), text);
+    }
+
+    /** A stream does not know these bytes, so the cluster must compare the events. */
+    private static Path resaved(String text) throws IOException {
+        return file(text.replace("\n", "\r\n"));
     }
 
     private static int sum(String user) {

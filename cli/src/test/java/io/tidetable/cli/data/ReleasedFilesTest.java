@@ -56,6 +56,11 @@ class ReleasedFilesTest {
         assertThat(export(cluster, folder, "totals"))
                 .isEqualTo(rows(Files.newInputStream(folder.resolve("rows/totals.jsonl"))));
 
+        // Its first event gives an edited copy away, although no run of this version has seen the file.
+        Files.writeString(
+                input("edited.jsonl"), Files.readString(input("plain.jsonl")).replace(":100}", ":0}"));
+        assertThat(Run.on(cluster, "ingest", input("edited.jsonl")).error()).contains("--apply-whole");
+
         Files.writeString(input("plain.jsonl"), "{\"user\": \"plain\", \"cents\": 1}\n", APPEND);
         Files.writeString(input("grown.jsonl"), "{\"user\": \"grown\", \"cents\": 1}\n", APPEND);
         Files.writeString(input("named.jsonl"), "{\"user\": \"named\", \"cents\": 1}\n", APPEND);

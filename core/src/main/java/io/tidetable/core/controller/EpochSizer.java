@@ -67,7 +67,7 @@ final class EpochSizer {
         List<Demand> bulkStreams = demands.stream().filter(Demand::bulk).toList();
         boolean limited = anyMore(liveStreams);
         calmTicks = limited || nanos > intervalNanos ? 0 : Math.min(calmTicks + 1, Shares.MOST_CALM_TICKS);
-        // A batch with no events, such as the note of its length that each ingested file leaves, is no live load.
+        // A batch with no events, such as one that only sets a stream's state, is no live load.
         ticksUntilIdle = updates || limited || total(liveStreams) > 0 ? IDLE_TICKS : Math.max(0, ticksUntilIdle - 1);
         long liveBytes = total(liveStreams);
         if (calmTicks > 1) carriedBytes = liveBytes * commitsPerInterval;

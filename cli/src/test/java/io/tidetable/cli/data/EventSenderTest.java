@@ -3,6 +3,7 @@ package io.tidetable.cli.data;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidetable.cli.files.LinePlace;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
@@ -16,13 +17,16 @@ import io.tidetable.wire.StreamState;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Each record fills a batch. Each producer commits its first batch, and then times out if it has been given a cause. */
-class SpoolTest {
+class EventSenderTest {
     private static final Schema SOURCE = new Schema("events", 0, List.of());
     private static final String RUNS_AHEAD = "runs ahead";
     private static final int RECORDS = 20;
@@ -64,7 +68,13 @@ class SpoolTest {
                 batch.addPacked(record, 0, record.length);
                 spool.add(batch);
             }
-            spool.sendEvents(client, "file", 0);
+            var ends = LongStream.rangeClosed(1, RECORDS)
+                    .mapToObj(n -> new LinePlace(n, n, n, 0))
+                    .toList();
+            var input = new EventInput(new EventFile(), "file", "file", false);
+            var print = new Fingerprint(0, "", new TreeMap<>());
+            new EventSender(client, new NewEvents(input, Start.ofNew("file"), spool, 1, ends, print, new BitSet()))
+                    .send();
         }
     }
 

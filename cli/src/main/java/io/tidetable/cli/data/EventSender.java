@@ -1,0 +1,75 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.cli.files.LinePlace;
+import io.tidetable.client.ConflictException;
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Futures;
+import io.tidetable.client.OverlapException;
+import io.tidetable.client.ProducerOptions;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.TidetableException;
+import io.tidetable.wire.RefusalDetail;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Sends an input's new events, each batch with the state that holds after it. */
+record EventSender(Tidetable client, NewEvents events) {
+    /**
+     * Returns once all are committed. It outlasts the producer's timeout while it waits for slower streams, since event
+     * time would go on without it.
+     */
+    void send() throws IOException {
+        if (events.batchEnds().isEmpty()) return;
+        AtomicLong committed = new AtomicLong(events.start().offset());
+        while (committed.get() < events.offsetAfter(events.batchEnds().getLast())) {
+            try {
+                sendFrom(committed);
+                return;
+            } catch (TidetableException e) {
+                if (e.detail() != RefusalDetail.RUNS_AHEAD) throw e;
+            }
+        }
+    }
+
+    /** Has the stream remember this input, although the input has no new event. That takes one offset. */
+    void sendStateAlone() throws Overtaken {
+        Start start = events.start();
+        long to = start.offset() + 1;
+        var state = events.stateAt(to, start.after());
+        try {
+            var none = new EventBatch(events.spool().source());
+            if (Futures.await(client.send(start.stream(), start.offset(), to, none, state))
+                    .state()
+                    .equals(state)) return;
+        } catch (ConflictException | OverlapException _) {
+            // Another run took the offset.
+        }
+        throw new Overtaken();
+    }
+
+    private void sendFrom(AtomicLong committed) throws IOException {
+        Spool spool = events.spool();
+        long first = events.start().offset();
+        long from = committed.get();
+        Deque<LinePlace> ends = new ArrayDeque<>(events.batchEnds());
+        ends.removeIf(end -> events.offsetAfter(end) <= from);
+        try (Progress progress = Progress.ofRecords("Sending", first + spool.records() - from)) {
+            ProducerOptions options = spool.eventStream(events.start().stream(), from)
+                    .withOnCommit(mark -> {
+                        committed.set(mark.to());
+                        progress.add(mark.to() - mark.from());
+                    });
+            try (Lane lane = new Lane(client, options, Integer.MAX_VALUE, from - first)) {
+                AtomicLong offset = new AtomicLong(first);
+                spool.forEach(spool.records(), (bytes, at, length) -> {
+                    lane.add(bytes, at, length);
+                    if (offset.incrementAndGet() == events.offsetAfter(ends.getFirst()))
+                        lane.send(events.stateAt(offset.get(), ends.removeFirst()));
+                });
+                lane.awaitCommitted();
+            }
+        }
+    }
+}
