@@ -51,8 +51,8 @@ public interface Admin {
     /** Starts a stream where a backup has it, with its checksums. */
     CompletableFuture<Reply.Committed> restoreStream(Reply.StreamChecksums stream);
 
-    /** Some of the idempotency keys that a partition took after one epoch and up to another, for a backup. */
-    CompletableFuture<Reply.Keys> usedKeys(int partition, long after, long epoch);
+    /** For a backup: some of the idempotency keys that a partition took after one epoch and up to another, and its fingerprints from that position on. */
+    CompletableFuture<Reply.Keys> usedKeys(int partition, long after, long epoch, long position);
 
     /** Has a partition remember a backup's keys, and completes once that is committed. */
     CompletableFuture<?> restoreKeys(UsedKeys used);

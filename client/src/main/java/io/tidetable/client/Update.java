@@ -21,8 +21,13 @@ public final class Update {
      * What makes two sendings one update (R7).
      *
      * @param doubtful whether an earlier try may have taken effect
+     * @param keyMillis when the caller's key was made, if it is a {@link TimedKey}; else 0
      */
-    public record Identity(long high, long low, long born, boolean doubtful) {}
+    public record Identity(long high, long low, long born, boolean doubtful, long keyMillis) {
+        public Identity(long high, long low, long born, boolean doubtful) {
+            this(high, low, born, doubtful, 0);
+        }
+    }
 
     private enum Verb {
         IF,
@@ -103,8 +108,8 @@ public final class Update {
     }
 
     /**
-     * Sendings of one account to this row with this key are one update, for {@link Saved#keyLifetime}. After that a key of
-     * your own makes a new update, and one from {@link Tidetable#newKey} is refused.
+     * Sendings of one account to this row with this key are one update, for {@link Saved#keyLifetime}. After that a repeat is
+     * refused, for as long as the cluster {@link Saved#keysKnownSince knows the key}. A {@link TimedKey} is refused for good.
      */
     public Update withKey(String idempotencyKey) {
         return withKey(PackedWriter.utf8("an idempotency key", idempotencyKey));
@@ -124,7 +129,12 @@ public final class Update {
                 row,
                 delete,
                 edits,
-                new Identity(hash.getMostSignificantBits(), hash.getLeastSignificantBits(), born, false),
+                new Identity(
+                        hash.getMostSignificantBits(),
+                        hash.getLeastSignificantBits(),
+                        born,
+                        false,
+                        TimedKey.millisOf(idempotencyKey).orElse(0L)),
                 madeUp);
     }
 

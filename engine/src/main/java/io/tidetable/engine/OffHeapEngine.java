@@ -3,6 +3,7 @@ package io.tidetable.engine;
 import io.tidetable.api.Job;
 import io.tidetable.core.port.Engine;
 import io.tidetable.core.port.Lookups;
+import io.tidetable.core.port.OffHeap;
 import io.tidetable.core.port.OutputClock;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Rows;
@@ -13,6 +14,7 @@ import io.tidetable.engine.job.Duties;
 import io.tidetable.engine.job.JarLoader;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Planner;
+import io.tidetable.engine.memory.NativeBlocks;
 import io.tidetable.engine.run.CompiledProgram;
 import io.tidetable.engine.run.LoadedVersions;
 import io.tidetable.engine.run.TimerCounts;
@@ -34,6 +36,7 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     private static final int CHECK_EVERY = 4096;
 
     private final Store store = new Store();
+    private final OffHeap keyMemory = new NativeBlocks();
     private final Function<JobSpec, Job> jobs;
     private final Watchdog watchdog;
     private final Set<CompiledProgram> programs =
@@ -129,6 +132,11 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     @Override
     public long memoryBytes() {
         return store.memoryBytes();
+    }
+
+    @Override
+    public OffHeap keyMemory() {
+        return keyMemory;
     }
 
     /** Any thread. */

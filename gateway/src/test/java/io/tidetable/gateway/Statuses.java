@@ -13,7 +13,7 @@ public final class Statuses {
     }
 
     public static Status of(String address, List<String> problems, String hotKey) {
-        Status.NodeLoad load = new Status.NodeLoad(10, 2048, 4096, 0, 1500, 3, 999, 60_000);
+        Status.NodeLoad load = new Status.NodeLoad(10, 2048, 4096, 0, 1500, 3, 999, 60_000, 0);
         return new Status(
                 "2a",
                 problems.isEmpty(),
@@ -33,6 +33,7 @@ public final class Statuses {
                 List.of(new Status.EpochTiming(7, System.currentTimeMillis(), 100, 5, 10, 200, 30)),
                 List.of(new Status.HotKey("viewers", hotKey, 30, 0.3)),
                 new Status.Counters(7, 1, 100, 5, 0, 0, 0, 0, 0, 0),
-                Release.CURRENT);
+                Release.CURRENT,
+                0);
     }
 }

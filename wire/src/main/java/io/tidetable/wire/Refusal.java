@@ -20,7 +20,7 @@ public enum Refusal {
     BUSY,
     /** That epoch is not readable here: start again at a newer one. */
     EPOCH_GONE,
-    /** The key was made up so long ago that nobody knows whether its update was applied. It is never applied again. */
+    /** The key is so old that its answer is gone, or that nobody knows whether it was used. It is not applied now. */
     KEY_EXPIRED,
     /** A conditional update was judged, and did not apply. Nodes say so by {@link Reply.Judged}. */
     UNMET_CONDITION,

@@ -60,10 +60,20 @@ public sealed interface Reply {
     /**
      * On three disks. It takes effect in the first committed epoch at or after the stamp, in order of position.
      *
-     * @param epochs for how long after the stamp a repeat of the update is recognised
+     * @param epochs for how long after the stamp a repeat of the update gets this answer again
+     * @param keysKnownSinceMillis how far back the row's partition knows callers' keys, or 0 if it has forgotten none
      */
     @Tag(0xa8e2)
-    record Saved(long id, long stamp, long position, long epochs) implements Reply {}
+    record Saved(
+            long id,
+            long stamp,
+            long position,
+            long epochs,
+            @Since(Format.V6) long keysKnownSinceMillis) implements Reply {
+        public Saved(long id, long stamp, long position, long epochs) {
+            this(id, stamp, position, epochs, 0);
+        }
+    }
 
     /**
      * The answer to a conditional update, or to one whose sum did not fit, once its epoch has committed.
@@ -72,7 +82,15 @@ public sealed interface Reply {
      * @param remembered for how many epochs after the stamp a repeat gets this verdict again
      */
     @Tag(0x604d)
-    record Judged(long id, boolean applied, long epoch, long stamp, long position, long remembered) implements Reply {}
+    record Judged(
+            long id,
+            boolean applied,
+            long epoch,
+            long stamp,
+            long position,
+            long remembered,
+            @Since(Format.V6) long keysKnownSinceMillis)
+            implements Reply {}
 
     /**
      * The whole batch is committed.
@@ -189,9 +207,16 @@ public sealed interface Reply {
     /** Where a stream stands, with all that resends are compared with. */
     record StreamChecksums(StreamOffset position, List<Checksum> checksums) {}
 
-    /** @param through the last epoch whose keys are among these */
+    /**
+     * @param through the last epoch whose keys are among these
+     * @param next the position of the next page of fingerprints, or {@link FingerprintPage#END}
+     */
     @Tag(0xa214)
-    record Keys(long id, UsedKeys used, long through) implements Reply {}
+    record Keys(
+            long id,
+            UsedKeys used,
+            long through,
+            @Since(Format.V6) long next) implements Reply {}
 
     @Tag(0x27e6)
     record StatusReport(long id, Status status) implements Reply {}

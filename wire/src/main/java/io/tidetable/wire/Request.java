@@ -79,6 +79,7 @@ public sealed interface Request {
      * @param body an encoded {@link RowUpdate}
      * @param timed whether the node logs it only before {@code beforeNanos} of its own clock. So a try that its sender has given
      *     up cannot turn up later, and overwrite the sender's next update. One that comes too late is answered by {@link Reply.Clock}.
+     * @param keyMillis when the caller's key was made, if the key says so; else 0
      */
     @Tag(0x24e9)
     record Update(
@@ -89,17 +90,22 @@ public sealed interface Request {
             long born,
             byte[] body,
             @Since(Format.V6) boolean timed,
-            @Since(Format.V6) long beforeNanos)
+            @Since(Format.V6) long beforeNanos,
+            @Since(Format.V6) long keyMillis)
             implements Request {
         /** The request id is a hash of the table, the row's key and a key that the caller chose. */
         public static final long CALLER_KEY = -1;
 
         public Update(long id, long cluster, long requestHigh, long requestLow, long born, byte[] body) {
-            this(id, cluster, requestHigh, requestLow, born, body, false, 0);
+            this(id, cluster, requestHigh, requestLow, born, body, false, 0, 0);
         }
 
         public Update before(long nanos) {
-            return new Update(id, cluster, requestHigh, requestLow, born, body, true, nanos);
+            return new Update(id, cluster, requestHigh, requestLow, born, body, true, nanos, keyMillis);
+        }
+
+        public Update withKeyMadeAt(long millis) {
+            return new Update(id, cluster, requestHigh, requestLow, born, body, timed, beforeNanos, millis);
         }
 
         /** The {@code born} of a request id that stands for a key which was made up in that epoch, and names it. */
@@ -321,9 +327,23 @@ public sealed interface Request {
         }
     }
 
-    /** Asks a partition's owner for keys that were used after one epoch and up to another. It needs the admin right. Answered by {@link Reply.Keys}. */
+    /**
+     * Asks a partition's owner for keys that were used after one epoch and up to another, and for a page of the fingerprints of all
+     * keys up to that epoch. It needs the admin right. Answered by {@link Reply.Keys}.
+     *
+     * @param position where that page starts: 0, or the last reply's {@code next}
+     */
     @Tag(0x4631)
-    record ScanKeys(long id, int partition, long after, long epoch) implements Request {}
+    record ScanKeys(
+            long id,
+            int partition,
+            long after,
+            long epoch,
+            @Since(Format.V6) long position) implements Request {
+        public ScanKeys(long id, int partition, long after, long epoch) {
+            this(id, partition, after, epoch, 0);
+        }
+    }
 
     /** Has a partition's owner remember a backup's keys. It needs the admin right. Answered by {@link Reply.Judged}, whose verdict means nothing. */
     @Tag(0x2582)

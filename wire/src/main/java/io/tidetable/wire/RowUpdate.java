@@ -69,10 +69,14 @@ public record RowUpdate(int table, byte[] key, boolean delete, List<Edit> edits)
 
     /** A hash of the row that an encoded update names, which equals {@link #rowHash(int, byte[])} of its table and key. */
     public static long rowHash(byte[] encoded) {
+        return keyHash(encoded) + ByteBuffer.wrap(encoded).getInt();
+    }
+
+    /** The {@link Partitioning#hash} of an encoded update's key. */
+    public static long keyHash(byte[] encoded) {
         PackedReader in = new PackedReader(encoded, Integer.BYTES, encoded.length);
         int length = in.length();
-        return Partitioning.hash(encoded, in.position(), length)
-                + ByteBuffer.wrap(encoded).getInt();
+        return Partitioning.hash(encoded, in.position(), length);
     }
 
     /** Whether an encoded update deletes its row on no condition, so that only a flag and an empty list follow its key. */

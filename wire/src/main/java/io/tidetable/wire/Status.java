@@ -11,6 +11,7 @@ import java.util.List;
  * @param barrier the nodes that the open epoch is waiting for
  * @param owners for each partition an index into {@code nodes}, or -1
  * @param release that of the nodes, which all run the same one
+ * @param keysKnownSinceMillis the time since which every partition knows callers' idempotency keys, or 0 if none has forgotten any
  */
 public record Status(
         String cluster,
@@ -29,7 +30,8 @@ public record Status(
         List<EpochTiming> recentEpochs,
         List<HotKey> hotKeys,
         Counters counters,
-        @Since(Format.V6) String release) {
+        @Since(Format.V6) String release,
+        @Since(Format.V6) long keysKnownSinceMillis) {
 
     /** Starts a line that may show a mistake, or may be as intended. It does not count against health. */
     public static final String NOTE = "note: ";
@@ -66,7 +68,8 @@ public record Status(
             long replayDebtMillis,
             long checkpointsWritten,
             long checkpointBytes,
-            long oldestCheckpointMillis) {}
+            long oldestCheckpointMillis,
+            @Since(Format.V6) long keysKnownSinceMillis) {}
 
     /** The phases: gathering reports, running and saving lineage, and writing the control log. */
     public record EpochTiming(

@@ -2,12 +2,22 @@ package io.tidetable.wire;
 
 import java.util.List;
 
-/** Idempotency keys that one partition remembers (R7), on their way into a backup or out of it. Backups store this form. */
-public record UsedKeys(int partition, List<Key> keys) {
+/**
+ * Idempotency keys that one partition remembers (R7), on their way into a backup or out of it. Backups store this form.
+ *
+ * @param keys those within their lifetime
+ * @param fingerprints a {@link FingerprintPage}, or nothing
+ */
+public record UsedKeys(
+        int partition, List<Key> keys, @Since(Format.V6) byte[] fingerprints) {
     public static final StoredCodec<UsedKeys> CODEC = StoredCodec.of(UsedKeys.class);
 
     /** In one request to restore them. */
     public static final int MOST = 10_000;
+
+    public UsedKeys(int partition, List<Key> keys) {
+        this(partition, keys, new byte[0]);
+    }
 
     /**
      * A request id and its answer.

@@ -3,6 +3,7 @@ package io.tidetable.cli.data;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Tidetable;
 import io.tidetable.storage.Durably;
+import io.tidetable.wire.FingerprintPage;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
@@ -19,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
@@ -50,11 +52,10 @@ final class BackupKeys {
             Queue<CompletableFuture<Reply.Keys>> asked = new ArrayDeque<>();
             for (int next = 0; next < partitions || !asked.isEmpty(); ) {
                 while (next < partitions && asked.size() < REQUESTS_AT_ONCE)
-                    asked.add(client.admin().usedKeys(next++, 0, epoch));
+                    asked.add(client.admin().usedKeys(next++, 0, epoch, 0));
                 Reply.Keys page = Futures.await(asked.remove());
-                if (page.through() < epoch)
-                    asked.add(client.admin().usedKeys(page.used().partition(), page.through(), epoch));
-                if (page.used().keys().isEmpty()) continue;
+                if (page.through() < epoch || page.next() < FingerprintPage.END)
+                    asked.add(client.admin().usedKeys(page.used().partition(), page.through(), epoch, page.next()));
                 out.writeInt(UsedKeys.CODEC.size(page.used()));
                 out.write(UsedKeys.CODEC.encode(page.used()));
             }
@@ -71,16 +72,26 @@ final class BackupKeys {
     static void restore(Tidetable client, Path dir) throws IOException {
         int now = client.map().owners().size();
         Queue<CompletableFuture<?>> sent = new ArrayDeque<>();
-        read(dir, (page, takenMillis, before) -> {
+        Consumer<UsedKeys> send = some -> {
+            if (sent.size() == REQUESTS_AT_ONCE) Futures.await(sent.remove());
+            sent.add(client.admin().restoreKeys(some));
+        };
+        boolean[] hasFingerprints = {false};
+        long taken = read(dir, (page, takenMillis, before) -> {
             List<UsedKeys.Key> keys = stillKept(page, Math.max(0, System.currentTimeMillis() - takenMillis));
+            byte[] fingerprints = page.fingerprints();
+            hasFingerprints[0] |= fingerprints.length > 0;
             for (int partition : Partitioning.overlapping(page.partition(), before, now)) {
-                for (int from = 0; from < keys.size(); from += UsedKeys.MOST) {
-                    if (sent.size() == REQUESTS_AT_ONCE) Futures.await(sent.remove());
-                    var some = new UsedKeys(partition, keys.subList(from, Math.min(keys.size(), from + UsedKeys.MOST)));
-                    sent.add(client.admin().restoreKeys(some));
-                }
+                for (int from = 0; from < keys.size(); from += UsedKeys.MOST)
+                    send.accept(new UsedKeys(
+                            partition, keys.subList(from, Math.min(keys.size(), from + UsedKeys.MOST))));
+                if (fingerprints.length > 0 && !FingerprintPage.isBlank(fingerprints))
+                    send.accept(new UsedKeys(partition, List.of(), fingerprints));
             }
         });
+        // A backup of 0.6.0 or an earlier release knows no key beyond its lifetime.
+        for (int partition = 0; partition < now && !hasFingerprints[0]; partition++)
+            send.accept(new UsedKeys(partition, List.of(), FingerprintPage.forgottenUpTo(taken)));
         sent.forEach(Futures::await);
     }
 
@@ -92,7 +103,8 @@ final class BackupKeys {
                 .toList();
     }
 
-    private static void read(Path dir, Visitor visitor) throws IOException {
+    /** Returns when the backup was taken. */
+    private static long read(Path dir, Visitor visitor) throws IOException {
         Path file = dir.resolve(FILE);
         try (var raw = Files.newInputStream(file);
                 var in = new DataInputStream(new BufferedInputStream(new GZIPInputStream(raw)))) {
@@ -102,6 +114,7 @@ final class BackupKeys {
                 visitor.page(UsedKeys.CODEC.decode(in.readNBytes(size)), takenMillis, partitions);
             // Reading to the end is what compares the checksum.
             if (in.read() >= 0) throw new ZipException("bytes follow its end");
+            return takenMillis;
         } catch (ZipException | EOFException | MalformedException e) {
             throw new IOException(file + " is damaged or cut short", e);
         }

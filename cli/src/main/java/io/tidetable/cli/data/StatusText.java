@@ -1,6 +1,8 @@
 package io.tidetable.cli.data;
 
 import io.tidetable.wire.Status;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -49,6 +51,7 @@ final class StatusText {
                 "Partitions  %d: %d recovering, %d short of copies, %d moving",
                 partitions.total(), partitions.recovering(), partitions.shortOfCopies(), partitions.moving());
         add("Recovery    losing a node would take about %.1f s of replay", partitions.recoveryMillis() / 1000.0);
+        if (!status.controller().isEmpty()) add("Retries     %s", knownKeys(status.keysKnownSinceMillis()));
         status.recentEpochs().stream()
                 .max(Comparator.comparingLong(Status.EpochTiming::epoch))
                 .ifPresent(last -> add(
@@ -61,6 +64,13 @@ final class StatusText {
         add(
                 "Stragglers  %,d attempts discarded, %,d takeovers, %,d partitions moved, %,d nodes set aside",
                 totals.discardedAttempts(), totals.shadowTakeovers(), totals.partitionsMoved(), totals.nodesSetAside());
+    }
+
+    private static String knownKeys(long sinceMillis) {
+        return sinceMillis == 0
+                ? "no idempotency key has been forgotten"
+                : "idempotency keys are known since "
+                        + Instant.ofEpochMilli(sinceMillis).truncatedTo(ChronoUnit.SECONDS);
     }
 
     private void problems(Status status) {

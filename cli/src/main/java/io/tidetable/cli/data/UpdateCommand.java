@@ -73,12 +73,15 @@ public final class UpdateCommand extends DataCommand {
         report(
                 (conditions.isEmpty() ? "saved" : "applied") + " with stamp " + saved.stamp() + ", at position "
                         + saved.position() + "; a repeat with --id "
-                        + printable(identity) + " is recognised for "
+                        + printable(identity) + " gets this answer for "
                         + saved.keyLifetime().toSeconds() + " s",
                 object().put("stamp", saved.stamp())
                         .put("position", saved.position())
                         .put("id", identity)
                         .put("key_lifetime_s", saved.keyLifetime().toSeconds())
+                        .put(
+                                "keys_known_since",
+                                saved.keysKnownSince().map(Object::toString).orElse(null))
                         .put("session", session.token()));
     }
 

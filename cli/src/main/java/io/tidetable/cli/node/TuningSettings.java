@@ -69,7 +69,8 @@ final class TuningSettings {
             names = "--key-lifetime",
             paramLabel = "TIME",
             converter = Units.Time.class,
-            description = "For how long a repeat of an update with a caller's key is recognised.")
+            description =
+                    "For how long a repeat of an update with a caller's key gets the first answer. A later one is refused.")
     Duration keyLifetime = DEFAULTS.keyLifetime();
 
     @Option(

@@ -71,8 +71,8 @@ final class ClientAdmin implements Admin {
     }
 
     @Override
-    public CompletableFuture<Reply.Keys> usedKeys(int partition, long after, long epoch) {
-        return askOwner(partition, Reply.Keys.class, id -> new Request.ScanKeys(id, partition, after, epoch));
+    public CompletableFuture<Reply.Keys> usedKeys(int partition, long after, long epoch, long position) {
+        return askOwner(partition, Reply.Keys.class, id -> new Request.ScanKeys(id, partition, after, epoch, position));
     }
 
     @Override

@@ -14,7 +14,9 @@ import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +99,8 @@ abstract class UpdateCall extends RowCall<Saved> {
         Update.Identity same = Objects.requireNonNull(identity);
         byte[] body = RowUpdate.CODEC.encode(Objects.requireNonNull(resolved));
         return new Request.Update(
-                id, dispatcher.view().topology().cluster(), same.high(), same.low(), same.born(), body);
+                        id, dispatcher.view().topology().cluster(), same.high(), same.low(), same.born(), body)
+                .withKeyMadeAt(same.keyMillis());
     }
 
     @Override
@@ -109,12 +112,13 @@ abstract class UpdateCall extends RowCall<Saved> {
         }
         if (reply instanceof Reply.Judged judged) {
             onJudged(judged.epoch());
-            if (judged.applied()) succeed(saved(judged.stamp(), judged.position(), judged.remembered()));
+            if (judged.applied())
+                succeed(saved(judged.stamp(), judged.position(), judged.remembered(), judged.keysKnownSinceMillis()));
             else finish(new UnmetConditionException(judged.epoch()));
             return;
         }
         Reply.Saved answer = (Reply.Saved) reply;
-        Saved saved = saved(answer.stamp(), answer.position(), answer.epochs());
+        Saved saved = saved(answer.stamp(), answer.position(), answer.epochs(), answer.keysKnownSinceMillis());
         onSaved(Objects.requireNonNull(resolved), saved);
         succeed(saved);
     }
@@ -123,12 +127,17 @@ abstract class UpdateCall extends RowCall<Saved> {
     final OutcomeUnknownException unknown(String cause) {
         Update.Identity same = Objects.requireNonNull(identity);
         return new OutcomeUnknownException(
-                cause, update.withIdentity(new Update.Identity(same.high(), same.low(), same.born(), true)));
+                cause,
+                update.withIdentity(new Update.Identity(same.high(), same.low(), same.born(), true, same.keyMillis())));
     }
 
-    private Saved saved(long stamp, long position, long rememberedEpochs) {
+    private Saved saved(long stamp, long position, long rememberedEpochs, long knownSinceMillis) {
         Duration interval = Duration.ofNanos(dispatcher.view().topology().intervalNanos());
-        return new Saved(stamp, position, interval.multipliedBy(rememberedEpochs));
+        return new Saved(
+                stamp,
+                position,
+                interval.multipliedBy(rememberedEpochs),
+                knownSinceMillis == 0 ? Optional.empty() : Optional.of(Instant.ofEpochMilli(knownSinceMillis)));
     }
 
     private static RowUpdate checked(RowUpdate body, Topology topology) {

@@ -50,7 +50,9 @@ public final class UpdateJson {
     public static JsonText describe(Saved saved, JsonText out) {
         out.name("stamp").number(saved.stamp());
         out.name("position").number(saved.position());
-        return out.name("key_lifetime_s").number(saved.keyLifetime().toSeconds());
+        out.name("key_lifetime_s").number(saved.keyLifetime().toSeconds());
+        saved.keysKnownSince().ifPresent(since -> out.name("keys_known_since").string(since.toString()));
+        return out;
     }
 
     private static Update edits(JsonParser in, Update start, String part) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts together the cluster's status. */
 public final class StatusBoard {
-    private static final Status.NodeLoad NO_LOAD = new Status.NodeLoad(0, 0, 0, 0, 0, 0, 0, 0);
+    private static final Status.NodeLoad NO_LOAD = new Status.NodeLoad(0, 0, 0, 0, 0, 0, 0, 0, 0);
     private static final int MOST_PROBLEMS = 32;
 
     private final LeaderContext context;
@@ -110,7 +110,11 @@ public final class StatusBoard {
                 List.copyOf(tally.timings),
                 tally.hotKeys,
                 tally.counters(),
-                Release.CURRENT);
+                Release.CURRENT,
+                nodes.stream()
+                        .mapToLong(node -> node.load().keysKnownSinceMillis())
+                        .max()
+                        .orElse(0));
     }
 
     /** What a node can say when it reaches no controller. */
@@ -135,7 +139,8 @@ public final class StatusBoard {
                 List.of(),
                 List.of(),
                 new Tally().counters(),
-                Release.CURRENT);
+                Release.CURRENT,
+                0);
     }
 
     /** The members, and then the nodes that have left. */

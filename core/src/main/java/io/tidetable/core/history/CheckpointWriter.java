@@ -1,21 +1,29 @@
 package io.tidetable.core.history;
 
+import io.tidetable.core.keys.Fingerprints;
 import io.tidetable.core.port.Piece;
 import io.tidetable.core.port.PieceId;
 import io.tidetable.core.port.Rows;
 import io.tidetable.core.state.Decision;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FingerprintPage;
 import java.io.ByteArrayOutputStream;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
-/** Cuts one checkpoint into pieces, each with two sections: request ids, and rows. It runs on workers, one call at a time. */
+/**
+ * Cuts one checkpoint into pieces, each with three sections: request ids, rows, and in a base a {@link FingerprintPage}. The pieces
+ * of 0.6.0 and earlier releases have only the first two.
+ */
 final class CheckpointWriter {
     private final Decision.Checkpoint checkpoint;
     private final long since;
     private final Rows.Cursor rows;
     private final Iterator<RequestLedger.Slice> requests;
+    private final Fingerprints fingerprints;
+    private long position;
     private int part;
 
     /** Call once the replica has pinned an epoch at which it is as of its head. */
@@ -24,10 +32,23 @@ final class CheckpointWriter {
         this.since = since;
         rows = replica.rows.checkpoint(since, replica.pinned);
         requests = replica.ledger().slices().iterator();
+        fingerprints = replica.ledger.fingerprints();
+        position = checkpoint.base() ? 0 : FingerprintPage.END;
+        if (checkpoint.base()) replica.ledger.baseBegins();
     }
 
-    /** Empty if the replica has been closed. */
-    Optional<Piece> next(int bytes) {
+    /**
+     * Call on the protocol thread, which is the only one to read fingerprints. The task is for a worker, and must end before the next
+     * call. It gives nothing if the replica has been closed.
+     */
+    Supplier<Optional<Piece>> next(int bytes) {
+        if (position == FingerprintPage.END) return () -> piece(bytes, new byte[0]);
+        FingerprintPage page = fingerprints.page(position);
+        position = page.next();
+        return () -> piece(bytes, page.bytes());
+    }
+
+    private Optional<Piece> piece(int bytes, byte[] page) {
         try {
             var ids = new ByteArrayOutputStream();
             while (requests.hasNext() && ids.size() < bytes)
@@ -40,15 +61,21 @@ final class CheckpointWriter {
                     since,
                     checkpoint.epoch(),
                     part++,
-                    rows.done() && !requests.hasNext());
-            return Optional.of(new Piece(id, List.of(ids.toByteArray(), chunk)));
+                    rows.done() && !requests.hasNext() && position == FingerprintPage.END);
+            return Optional.of(new Piece(id, List.of(ids.toByteArray(), chunk, page)));
         } catch (Rows.GoneException closed) {
             return Optional.empty();
         }
     }
 
-    static void restoreRequestIds(Piece piece, Replica replica) {
-        replica.ledger.restore(piece.sections().get(0));
+    static void restoreRequestIds(Piece piece, Replica replica, long nowMillis) {
+        List<byte[]> sections = piece.sections();
+        if (sections.size() == 2) {
+            replica.ledger.restoreReleased(sections.get(0), nowMillis);
+            return;
+        }
+        if (sections.get(2).length > 0) replica.ledger.fingerprints().restore(sections.get(2));
+        replica.ledger.restore(sections.get(0));
     }
 
     static void restoreRows(Piece piece, Replica replica, Catalog catalog) {

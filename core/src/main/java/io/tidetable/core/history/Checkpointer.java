@@ -184,6 +184,7 @@ public final class Checkpointer {
                 || replica.diverged
                 || state.needsRepair(partition)
                 || state.purgeAwaits(partition)
+                || replica.ledger().needsBase(replica.deltaFrom)
                 || replica.debt.wantsBase();
         long epoch = replica.diverged ? state.acceptedEpoch() : replica.head;
         boolean partial = replica.head > state.wholeEpoch();
@@ -203,7 +204,7 @@ public final class Checkpointer {
     private void writeNext(Job job) {
         if (!current(job)) return;
         CheckpointPace.Pace speed = job.replica.diverged ? pace.full() : pace.next();
-        context.workers().run(Workers.Urgency.BACKGROUND, () -> job.writer.next(speed.chunkBytes()), next -> {
+        context.workers().run(Workers.Urgency.BACKGROUND, job.writer.next(speed.chunkBytes()), next -> {
             if (!current(job)) return;
             Piece piece = next.orElseThrow(() -> new IllegalStateException("a pinned epoch was freed"));
             job.bytes += piece.bytes();
@@ -263,6 +264,7 @@ public final class Checkpointer {
                 TimeUnit.NANOSECONDS.toMillis(debtNanos),
                 written,
                 writtenBytes,
-                TimeUnit.NANOSECONDS.toMillis(oldestNanos));
+                TimeUnit.NANOSECONDS.toMillis(oldestNanos),
+                replicas.keysKnownSinceMillis());
     }
 }

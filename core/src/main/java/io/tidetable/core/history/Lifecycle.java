@@ -98,6 +98,7 @@ final class Lifecycle {
     private @Nullable Replica replace(Replica spoiled, Duty duty) {
         folds.forget(spoiled);
         departs.accept(spoiled.rows);
+        spoiled.ledger.fingerprints().close();
         rolesChanged |= spoiled.readable;
         if (duty == Duty.NONE) return null;
         Replica empty = new Replica(context, spoiled.partition());

@@ -75,7 +75,8 @@ final class LoadTasks {
 
     private Outcome apply(List<Piece> pieces, List<Piece> withIds) {
         for (Piece piece : withIds) {
-            if (piece.id().kind() == PieceId.Kind.CHECKPOINT) CheckpointWriter.restoreRequestIds(piece, replica);
+            if (piece.id().kind() == PieceId.Kind.CHECKPOINT)
+                CheckpointWriter.restoreRequestIds(piece, replica, replay.host().wallMillis());
         }
         Load.Cost spent = Load.Cost.NONE;
         Optional<Replay.Folded> differing = Optional.empty();

@@ -82,7 +82,9 @@ public final class Replica {
     Replica(Context context, int partition) {
         this.partition = partition;
         rows = context.ports().engine().create(partition);
-        ledger = new RequestLedger(context.tuning().beatNanos(context.state().intervalNanos()));
+        ledger = new RequestLedger(
+                context.tuning().beatNanos(context.state().intervalNanos()),
+                context.ports().engine().keyMemory());
     }
 
     public int partition() {

@@ -1,5 +1,6 @@
 package io.tidetable.core.history;
 
+import io.tidetable.core.keys.FingerprintBudget;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
@@ -146,6 +147,7 @@ public final class Replicas {
 
     /** Call several times a second. It builds standbys when there is room again, and drops some when memory is short. */
     public void tend() {
+        dropOldFingerprints();
         loads.makeRoom();
         loads.start();
         if (!room.isShort()) return;
@@ -157,6 +159,27 @@ public final class Replicas {
         if (dropped.isEmpty()) return;
         LOG.info("memory is short, so {} standbys are dropped", dropped.size());
         changed.run();
+    }
+
+    /** Fingerprints have a share of memory of their own, which does not count against input. */
+    private void dropOldFingerprints() {
+        long used = context.ports().engine().keyMemory().usedBytes();
+        long most = context.host().keyMemoryBytes();
+        if (!FingerprintBudget.isExceeded(used, most)) return;
+        FingerprintBudget.enforce(
+                all().filter(replica -> !replica.loading && !replica.folding)
+                        .map(replica -> replica.ledger.fingerprints())
+                        .toList(),
+                used,
+                most);
+    }
+
+    /** How far back all the partitions that it serves know callers' keys, or 0 if they have forgotten none. */
+    long keysKnownSinceMillis() {
+        return serving.stream()
+                .mapToLong(replica -> replica.ledger.knownSinceMillis(context))
+                .max()
+                .orElse(0);
     }
 
     public RowRoom rowRoom() {

@@ -1,7 +1,12 @@
 package io.tidetable.core.history;
 
+import io.tidetable.core.keys.Fingerprints;
+import io.tidetable.core.keys.RowTag;
+import io.tidetable.core.member.Context;
 import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.port.OffHeap;
 import io.tidetable.core.state.UncountedEpochs;
+import io.tidetable.wire.FingerprintPage;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Restoring;
@@ -21,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An id's life is a number of epochs, without the {@link UncountedEpochs}. Only the latest of those are known, so an id
  * also stays until batch time has gone on by as many beats.
+ *
+ * <p>An id that stands for a caller's key also goes into the {@link Fingerprints}, where it outlasts its answer.
  */
 public final class RequestLedger {
     /** @param storedPosition as in {@link LogEntry#unapplied} */
@@ -93,7 +100,10 @@ public final class RequestLedger {
     private static final int BODY = 2;
     private static final int STAMP = 3;
     private static final int POSITION = 4;
+    /** | its {@link RowTag}: 16 | the epoch in which it expires: 48 | */
     private static final int EXPIRES = 5;
+
+    private static final int TAG_SHIFT = 48;
     private static final int WIDTH = 6;
     /**
      * In a checkpoint, an entry with this stamp is no id. Its first word is the batch time until which the ids behind it
@@ -109,6 +119,7 @@ public final class RequestLedger {
     private static final int SHORT_LIFE_EPOCHS = 2 * Limits.REQUEST_ID_EPOCHS;
 
     private final double beatMillis;
+    private final Fingerprints fingerprints;
     private final List<Page> pages = new ArrayList<>(0);
 
     // Long-lived keys have pages of their own, or one of them would keep a page of short-lived ids from expiring.
@@ -120,9 +131,32 @@ public final class RequestLedger {
     private long expiresBeforeNewest = -1;
     private long earliestExpiry = Long.MAX_VALUE;
 
+    /** The newest stamp of a caller's key whose page has expired. */
+    private long keysExpiredThrough;
+
+    /** Whether the fingerprints have changed in another way than by an id, since the last base checkpoint began. */
+    private boolean baseDue;
+
     /** @param beatNanos the time between two epochs that are on time */
-    public RequestLedger(long beatNanos) {
+    public RequestLedger(long beatNanos, OffHeap memory) {
         beatMillis = beatNanos / 1e6 * BATCH_TIME_PACE;
+        fingerprints = new Fingerprints(memory);
+    }
+
+    public Fingerprints fingerprints() {
+        return fingerprints;
+    }
+
+    /** Every ledger has the answers to all callers' keys that were used after this batch time. */
+    public static long answersSinceMillis(Context context) {
+        return context.state().committedMillis()
+                - context.tuning().keyLifetime().toMillis();
+    }
+
+    /** A caller's key that was made after this time is recognised if it was used. It is 0 if no key has been forgotten. */
+    public long knownSinceMillis(Context context) {
+        long since = fingerprints.knownSinceMillis();
+        return since == 0 ? 0 : Math.min(since, answersSinceMillis(context));
     }
 
     /**
@@ -134,32 +168,97 @@ public final class RequestLedger {
         return Partitioning.hash(body, from, body.length - from);
     }
 
-    /** An epoch's updates in the ledger's own form, with its batch time. Any thread may make it, and adding it is quick. */
-    public record Applied(long[] entries, long timeMillis) {
+    /**
+     * An epoch's updates in the ledger's own form, with its batch time. Any thread may make it, and adding it is quick.
+     *
+     * @param restored the {@link FingerprintPage}s that it has brought from a backup
+     */
+    public record Applied(long[] entries, long timeMillis, List<byte[]> restored) {
         public static Applied of(List<LogEntry> updates, long timeMillis) {
             int most = updates.size();
             for (LogEntry entry : updates) most += RestoredKeys.most(entry);
             LongBuffer out = LongBuffer.allocate(most * WIDTH);
+            List<byte[]> restored = new ArrayList<>(0);
             for (LogEntry entry : updates) {
+                int tag = isCallersKey(entry) ? RowTag.ofUpdate(entry.body()) : RowTag.NONE;
                 out.put(entry.requestHigh()).put(entry.requestLow()).put(bodyHash(entry.body()));
-                out.put(entry.stamp()).put(entry.position()).put(entry.expires());
-                if (entry.requestHigh() == RestoredKeys.CARRIER) RestoredKeys.unpack(entry, out);
+                out.put(entry.stamp()).put(entry.position()).put(tagged(entry.expires(), tag));
+                if (entry.requestHigh() == RestoredKeys.CARRIER) RestoredKeys.unpack(entry, out, restored::add);
             }
             return new Applied(
-                    out.hasRemaining() ? Arrays.copyOf(out.array(), out.position()) : out.array(), timeMillis);
+                    out.hasRemaining() ? Arrays.copyOf(out.array(), out.position()) : out.array(),
+                    timeMillis,
+                    restored);
         }
+
+        private static boolean isCallersKey(LogEntry entry) {
+            return switch (entry.idKind()) {
+                case CALLERS_KEY -> true;
+                case MADE_UP -> false;
+                case UNRECORDED -> mayBeCallersKey(entry.stamp(), entry.expires());
+            };
+        }
+    }
+
+    /** For an id that 0.6.0 or an earlier release logged. Only its life tells it from one that a client made. */
+    private static boolean mayBeCallersKey(long stamp, long expires) {
+        return expires - stamp != Limits.REQUEST_ID_EPOCHS;
+    }
+
+    static long tagged(long expires, int tag) {
+        return (long) tag << TAG_SHIFT | expires;
+    }
+
+    private static long expiresAt(long[] entries, int at) {
+        return entries[at + EXPIRES] & ((1L << TAG_SHIFT) - 1);
+    }
+
+    private static int tagAt(long[] entries, int at) {
+        return (int) (entries[at + EXPIRES] >>> TAG_SHIFT);
     }
 
     public void add(Applied applied) {
         for (int at = 0; at < applied.entries.length; at += WIDTH) {
-            long life = applied.entries[at + EXPIRES] - applied.entries[at + STAMP];
+            long life = expiresAt(applied.entries, at) - applied.entries[at + STAMP];
             add(applied.entries, at, applied.timeMillis + (long) Math.ceil(life * beatMillis));
+            addFingerprint(applied.entries, at, applied.timeMillis);
         }
+        for (byte[] page : applied.restored) {
+            fingerprints.restore(page);
+            baseDue = true;
+        }
+    }
+
+    private void addFingerprint(long[] source, int at, long timeMillis) {
+        int tag = tagAt(source, at);
+        if (tag != RowTag.NONE) fingerprints.add(Fingerprints.of(source[at + HIGH], source[at + LOW]), timeMillis, tag);
+    }
+
+    /** The batch time until which it holds a caller's key that may be of a row with that {@link RowTag}, or 0 if it holds none. */
+    public long keyedUntil(int tag) {
+        long until = 0;
+        for (Page page : pages) if (page.hasKeyOf(tag)) until = Math.max(until, Math.max(1, page.untilMillis));
+        return until;
+    }
+
+    /** As {@link Fingerprints#forget}. Call once {@link #keyedUntil} is 0, since a load makes fingerprints of the ids again. */
+    public void forget(int tag) {
+        fingerprints.forget(tag);
+        baseDue = true;
+    }
+
+    /** A delta has no fingerprints, since a load makes them from its ids. So it will do only while it lacks no id. */
+    boolean needsBase(long deltaFrom) {
+        return baseDue || keysExpiredThrough > deltaFrom;
+    }
+
+    void baseBegins() {
+        baseDue = false;
     }
 
     @SuppressWarnings("ReferenceEquality")
     private void add(long[] source, int at, long untilMillis) {
-        long life = source[at + EXPIRES] - source[at + STAMP];
+        long life = expiresAt(source, at) - source[at + STAMP];
         Page page = life <= SHORT_LIFE_EPOCHS ? openForShort : openForLong;
         // A page spans a third of its ids' life, so a look-up meets few pages however long keys live.
         if (page == null || page.count == PAGE_ENTRIES || source[at + STAMP] > page.firstStamp + life / 3) {
@@ -167,7 +266,7 @@ public final class RequestLedger {
             if (life <= SHORT_LIFE_EPOCHS) openForShort = page;
             else openForLong = page;
             pages.add(page);
-            earliestExpiry = Math.min(earliestExpiry, source[at + EXPIRES]);
+            earliestExpiry = Math.min(earliestExpiry, expiresAt(source, at));
         }
         if (newest != null && newest != page) expiresBeforeNewest = Math.max(expiresBeforeNewest, newest.expires);
         newest = page;
@@ -194,6 +293,8 @@ public final class RequestLedger {
         if (earliestExpiry >= committed) return;
         Predicate<Page> over =
                 page -> page.untilMillis < timeMillis && uncounted.lapsed(page.firstStamp, page.expires, committed);
+        for (Page page : pages)
+            if (page.lastKeyStamp > keysExpiredThrough && over.test(page)) keysExpiredThrough = page.lastKeyStamp;
         pages.removeIf(over);
         earliestExpiry = Long.MAX_VALUE;
         for (Page page : pages) earliestExpiry = Math.min(earliestExpiry, page.expires);
@@ -203,7 +304,7 @@ public final class RequestLedger {
     }
 
     private static Answer answerAt(long[] entries, int at) {
-        return new Answer(entries[at + BODY], entries[at + STAMP], entries[at + POSITION], entries[at + EXPIRES]);
+        return new Answer(entries[at + BODY], entries[at + STAMP], entries[at + POSITION], expiresAt(entries, at));
     }
 
     public List<Slice> slices() {
@@ -212,13 +313,30 @@ public final class RequestLedger {
                 .toList();
     }
 
+    /** Adds the ids of a checkpoint, after its fingerprints. Their exact dates are not known, so they get later ones. */
     void restore(byte[] encoded) {
+        restore(encoded, false, 0);
+    }
+
+    /** The same for a checkpoint of 0.6.0 or an earlier release, which has no tags, and had forgotten all older keys. */
+    void restoreReleased(byte[] encoded, long nowMillis) {
+        fingerprints.restore(FingerprintPage.forgottenUpTo(nowMillis));
+        restore(encoded, true, nowMillis);
+    }
+
+    private void restore(byte[] encoded, boolean untagged, long leastMillis) {
         long[] entries = new long[encoded.length / Long.BYTES];
         ByteBuffer.wrap(encoded).asLongBuffer().get(entries);
         long untilMillis = 0;
         for (int at = 0; at < entries.length; at += WIDTH) {
-            if (entries[at + STAMP] == DATE) untilMillis = entries[at];
-            else add(entries, at, untilMillis);
+            if (entries[at + STAMP] == DATE) {
+                untilMillis = entries[at];
+                continue;
+            }
+            if (untagged && mayBeCallersKey(entries[at + STAMP], entries[at + EXPIRES]))
+                entries[at + EXPIRES] = tagged(entries[at + EXPIRES], RowTag.UNKNOWN);
+            add(entries, at, untilMillis);
+            addFingerprint(entries, at, Math.max(untilMillis, leastMillis));
         }
     }
 
@@ -230,6 +348,9 @@ public final class RequestLedger {
         int count;
         long expires;
         long untilMillis;
+        /** The newest stamp of a caller's key, or 0. */
+        long lastKeyStamp;
+
         final long firstStamp;
 
         Page(long firstStamp) {
@@ -244,7 +365,14 @@ public final class RequestLedger {
             }
             System.arraycopy(source, at, entries, count * WIDTH, WIDTH);
             link(count++);
-            expires = Math.max(expires, source[at + EXPIRES]);
+            expires = Math.max(expires, expiresAt(source, at));
+            if (tagAt(source, at) != RowTag.NONE) lastKeyStamp = Math.max(lastKeyStamp, source[at + STAMP]);
+        }
+
+        boolean hasKeyOf(int tag) {
+            for (int at = 0; lastKeyStamp > 0 && at < count * WIDTH; at += WIDTH)
+                if (tagAt(entries, at) == tag || tagAt(entries, at) == RowTag.UNKNOWN) return true;
+            return false;
         }
 
         private void link(int number) {

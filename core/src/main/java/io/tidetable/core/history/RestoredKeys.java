@@ -1,6 +1,8 @@
 package io.tidetable.core.history;
 
+import io.tidetable.core.keys.RowTag;
 import io.tidetable.core.message.LogEntry;
+import io.tidetable.wire.FingerprintPage;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
@@ -11,12 +13,14 @@ import io.tidetable.wire.UsedKeys;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Brings a backup's idempotency keys into a partition's ledger. They travel in an update that changes nothing, so the log,
  * lineage and checkpoints keep them as they keep any request id. That update deletes a dead letter which does not exist, on
- * the condition that its record is the list of keys.
+ * the condition that its record is the list of keys. A second such condition has a {@link FingerprintPage}, if there is one.
  *
  * <pre>
  * each key:  high | low | body hash | epochs left, or their complement if it was not applied
@@ -34,8 +38,7 @@ public final class RestoredKeys {
     /** @param beatMillis the time between two epochs */
     public static Request.Update carrier(long id, UsedKeys used, long epoch, double beatMillis) {
         int bytes = used.keys().size() * KEY_BYTES;
-        byte[] value = new byte[Packed.varintSize(bytes) + bytes];
-        ByteBuffer out = ByteBuffer.wrap(value).position(Packed.putVarint(value, 0, bytes));
+        ByteBuffer out = ByteBuffer.allocate(bytes);
         for (UsedKeys.Key key : used.keys()) {
             long epochs = (long) Math.ceil(key.millisLeft() / beatMillis);
             // The next backup would take an id with just that life for one that a client made for itself.
@@ -46,9 +49,23 @@ public final class RestoredKeys {
                     .putLong(key.applied() ? epochs : ~epochs);
         }
         byte[] name = (used.partition() + "-restored-keys").getBytes(StandardCharsets.UTF_8);
-        byte[] body = RowUpdate.CODEC.encode(
-                new RowUpdate(0, name, true, List.of(RowUpdate.Edit.condition(RECORD_FIELD, value))));
+        List<RowUpdate.Edit> conditions = used.fingerprints().length == 0
+                ? List.of(condition(out.array()))
+                : List.of(condition(out.array()), condition(used.fingerprints()));
+        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(0, name, true, conditions));
         return new Request.Update(id, 0, CARRIER, Partitioning.hash(body, 0, body.length), epoch, body);
+    }
+
+    private static RowUpdate.Edit condition(byte[] content) {
+        byte[] value = new byte[Packed.varintSize(content.length) + content.length];
+        System.arraycopy(content, 0, value, Packed.putVarint(value, 0, content.length), content.length);
+        return RowUpdate.Edit.condition(RECORD_FIELD, value);
+    }
+
+    private static byte[] content(RowUpdate.Edit condition) {
+        byte[] value = condition.value();
+        return Arrays.copyOfRange(
+                value, value.length - new PackedReader(value, 0, value.length).length(), value.length);
     }
 
     /** How many keys a logged update carries at most. */
@@ -57,15 +74,15 @@ public final class RestoredKeys {
     }
 
     /** Adds a carrier's keys in the ledger's form. Their answers name its epoch, since the backup's epochs mean nothing here. */
-    static void unpack(LogEntry carrier, LongBuffer out) {
-        byte[] value = RowUpdate.CODEC.decode(carrier.body()).edits().getFirst().value();
-        PackedReader sized = new PackedReader(value, 0, value.length);
-        int bytes = sized.length();
+    static void unpack(LogEntry carrier, LongBuffer out, Consumer<byte[]> fingerprints) {
+        List<RowUpdate.Edit> conditions = RowUpdate.CODEC.decode(carrier.body()).edits();
+        if (conditions.size() > 1) fingerprints.accept(content(conditions.getLast()));
         long position = Math.max(carrier.position(), ~carrier.position());
-        for (ByteBuffer in = ByteBuffer.wrap(value, sized.position(), bytes); in.hasRemaining(); ) {
+        for (ByteBuffer in = ByteBuffer.wrap(content(conditions.getFirst())); in.hasRemaining(); ) {
             out.put(in.getLong()).put(in.getLong()).put(in.getLong());
             long left = in.getLong();
-            out.put(carrier.stamp()).put(left >= 0 ? position : ~position).put(carrier.stamp() + Math.max(left, ~left));
+            out.put(carrier.stamp()).put(left >= 0 ? position : ~position);
+            out.put(RequestLedger.tagged(carrier.stamp() + Math.max(left, ~left), RowTag.UNKNOWN));
         }
     }
 }

@@ -7,7 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A logged update whose epoch has not committed, and the callers that wait for it to be saved. */
 final class PendingUpdate {
-    private record Waiter(Caller caller, long id, @Nullable Waiter next) {}
+    private record Waiter(
+            Caller caller,
+            long id,
+            long keysKnownSinceMillis,
+            @Nullable Waiter next) {}
 
     final LogEntry entry;
     /** Copied from the entry, so that a pass over all updates touches one object for each. */
@@ -41,17 +45,21 @@ final class PendingUpdate {
     }
 
     /** Answers once the update is on three disks. */
-    void await(Caller caller, long id) {
+    void await(Caller caller, long id, long keysKnownSinceMillis) {
         promised = true;
-        waiters = new Waiter(caller, id, waiters);
+        waiters = new Waiter(caller, id, keysKnownSinceMillis, waiters);
         if (saved) save();
     }
 
     void save() {
         saved = true;
         for (; waiters != null; waiters = waiters.next)
-            waiters.caller.reply(
-                    new Reply.Saved(waiters.id, entry.stamp(), entry.position(), entry.expires() - entry.stamp()));
+            waiters.caller.reply(new Reply.Saved(
+                    waiters.id,
+                    entry.stamp(),
+                    entry.position(),
+                    entry.expires() - entry.stamp(),
+                    waiters.keysKnownSinceMillis));
     }
 
     /** R7: once logged, it is never refused. */

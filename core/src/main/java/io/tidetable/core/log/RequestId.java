@@ -1,5 +1,6 @@
 package io.tidetable.core.log;
 
+import io.tidetable.core.keys.Fingerprints;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Request;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +15,10 @@ public record RequestId(long high, long low) {
         if (update.born() != Request.Update.CALLER_KEY) return asSent(update);
         byte[] name = account.getBytes(StandardCharsets.UTF_8);
         return new RequestId(update.requestHigh(), update.requestLow() ^ Partitioning.hash(name, 0, name.length));
+    }
+
+    public long fingerprint() {
+        return Fingerprints.of(high, low);
     }
 
     /** Earlier releases logged callers' keys in this form too, and a retry may cross the upgrade. */

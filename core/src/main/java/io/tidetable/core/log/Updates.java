@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,7 @@ public final class Updates {
     private final GroupCommit groupCommit;
     private final UpdateInbox inbox;
     private final Verdicts verdicts;
+    private final KnownKeys keys;
     private final ChangeRoom changes;
     private List<Parked> parked = new ArrayList<>();
     private long parkedBytes;
@@ -92,7 +94,8 @@ public final class Updates {
         this.logs = logs;
         this.groupCommit = groupCommit;
         context.every(MEMORY_PERIOD, this::followMemory);
-        verdicts = new Verdicts(replicas);
+        keys = new KnownKeys(context);
+        verdicts = new Verdicts(replicas, keys);
         inbox = new UpdateInbox(context, groupCommit, this::takeRound);
     }
 
@@ -117,7 +120,11 @@ public final class Updates {
         }
         for (Checked update : round) {
             Replica replica = replicas.serving(update.partition);
-            if (replica != null) sum += replica.ledger().load(update.id.high(), update.id.low());
+            if (replica == null) continue;
+            RequestLedger ledger = replica.ledger();
+            sum += ledger.load(update.id.high(), update.id.low());
+            if (update.request.born() == Request.Update.CALLER_KEY)
+                sum += ledger.fingerprints().load(update.id.fingerprint());
         }
         sink += sum;
     }
@@ -161,7 +168,7 @@ public final class Updates {
         if (!lease.held()) refuse(update, Refusal.UNAVAILABLE, "this node is cut off from the control majority");
         else if (log == null) refuse(update, Refusal.NOT_OWNER, "another node owns partition " + update.partition);
         else if (!log.takesUpdates() || replica == null) return false;
-        else if (!answerRetry(update, replica)) append(update, log, replica.rows());
+        else if (!answerRetry(update, replica)) append(update, log, replica);
         return true;
     }
 
@@ -169,7 +176,8 @@ public final class Updates {
         Request.Update request = update.request;
         if (request.born() == Request.Update.CALLER_KEY)
             return answerAsBefore(update, update.id, 0, replica)
-                    || answerAsBefore(update, RequestId.asSent(request), 0, replica);
+                    || answerAsBefore(update, RequestId.asSent(request), 0, replica)
+                    || refuseLateRetry(update, replica);
         long leastExpiry = request.birth() + lifetime(request);
         if (answerAsBefore(update, update.id, leastExpiry, replica)) return true;
         if (!lapsed(request.birth(), leastExpiry)) return false;
@@ -183,11 +191,17 @@ public final class Updates {
         return true;
     }
 
+    private boolean refuseLateRetry(Checked update, Replica replica) {
+        Optional<String> why = keys.whyExpired(update, replica.ledger());
+        why.ifPresent(message -> refuse(update, Refusal.KEY_EXPIRED, message));
+        return why.isPresent();
+    }
+
     private boolean answerAsBefore(Checked update, RequestId id, long leastExpiry, Replica replica) {
         Request.Update request = update.request;
         PendingUpdate pending = logs.pending().find(update.partition, id);
         if (pending != null) {
-            if (Arrays.equals(pending.entry.body(), request.body())) await(update, pending, replica.rows());
+            if (Arrays.equals(pending.entry.body(), request.body())) await(update, pending, replica);
             else refuseReuse(update);
             return true;
         }
@@ -198,7 +212,7 @@ public final class Updates {
         if (!first.isFor(request.body(), state.job().catalog().tables().size())) refuseReuse(update);
         // Only a partial epoch's lineage has it, so no read would know to wait for it.
         else if (first.stamp() > state.wholeEpoch()) verdicts.await(update, first.stamp());
-        else Verdicts.tell(update, first, state.wholeEpoch());
+        else verdicts.tell(update, first, replica.ledger(), state.wholeEpoch());
         return true;
     }
 
@@ -206,10 +220,10 @@ public final class Updates {
         return state.uncounted().lapsed(from, expires, state.wholeEpoch());
     }
 
-    private void await(Checked update, PendingUpdate pending, Rows rows) {
-        if (update.conditional || logs.sums().mayOverflow(update.change, rows))
+    private void await(Checked update, PendingUpdate pending, Replica replica) {
+        if (update.conditional || logs.sums().mayOverflow(update.change, replica.rows()))
             verdicts.await(update, pending.entry.stamp());
-        else pending.await(update.caller, update.request.id());
+        else pending.await(update.caller, update.request.id(), keys.sinceMillis(replica.ledger()));
     }
 
     /** For how many epochs the request id is remembered. */
@@ -236,7 +250,8 @@ public final class Updates {
         return room.takesSlowStreams() && !context.host().heapExhausted();
     }
 
-    private void append(Checked update, OwnedLog log, Rows rows) {
+    private void append(Checked update, OwnedLog log, Replica replica) {
+        Rows rows = replica.rows();
         Request.Update request = update.request;
         long stamp = Math.max(lastCut + 1, state.nextEpoch());
         if (request.timed() && context.now() >= request.beforeNanos()) {
@@ -268,7 +283,7 @@ public final class Updates {
             refuse(update, Refusal.BUSY, "the changes of earlier updates fill the next epoch");
         } else {
             long expires = Math.max(stamp, request.birth()) + lifetime(request);
-            var pending = new PendingUpdate(new LogEntry(
+            var entry = new LogEntry(
                     log.partition,
                     log.nextPosition++,
                     stamp,
@@ -276,10 +291,14 @@ public final class Updates {
                     update.id.low(),
                     expires,
                     update.caller.account(),
-                    request.body()));
+                    request.body(),
+                    request.born() == Request.Update.CALLER_KEY
+                            ? LogEntry.IdKind.CALLERS_KEY
+                            : LogEntry.IdKind.MADE_UP);
+            var pending = new PendingUpdate(entry);
             if (log.phase != OwnedLog.Phase.ACTIVE) pending.appendEarly(log.term);
             logs.add(pending, update.change, update.rowKey);
-            await(update, pending, rows);
+            await(update, pending, replica);
             groupCommit.add(log, pending);
         }
     }

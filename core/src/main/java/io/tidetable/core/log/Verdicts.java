@@ -16,9 +16,11 @@ final class Verdicts {
     private record Waiter(Updates.Checked update, long stamp) {}
 
     private final Replicas replicas;
+    private final KnownKeys keys;
     private final List<Waiter> waiters = new ArrayList<>();
 
-    Verdicts(Replicas replicas) {
+    Verdicts(Replicas replicas, KnownKeys keys) {
+        this.keys = keys;
         this.replicas = replicas;
     }
 
@@ -39,8 +41,8 @@ final class Verdicts {
             Request.Update request = waiter.update.request();
             // R7: once logged, it is never refused. If this node's log lost it, the id may since stand for another
             // update.
-            if (answer != null && answer.bodyHash() == RequestLedger.bodyHash(request.body()))
-                tell(waiter.update, answer, committed);
+            if (replica != null && answer != null && answer.bodyHash() == RequestLedger.bodyHash(request.body()))
+                tell(waiter.update, answer, replica.ledger(), committed);
             else
                 waiter.update
                         .caller()
@@ -50,13 +52,14 @@ final class Verdicts {
     }
 
     /** Answers an update whose epoch has committed. */
-    static void tell(Updates.Checked update, RequestLedger.Answer answer, long committed) {
+    void tell(Updates.Checked update, RequestLedger.Answer answer, RequestLedger ledger, long committed) {
+        long since = keys.sinceMillis(ledger);
         long id = update.request().id();
         long remembered = answer.expires() - answer.stamp();
         if (update.conditional() || !answer.applied())
             update.caller()
                     .reply(new Reply.Judged(
-                            id, answer.applied(), committed, answer.stamp(), answer.position(), remembered));
-        else update.caller().reply(new Reply.Saved(id, answer.stamp(), answer.position(), remembered));
+                            id, answer.applied(), committed, answer.stamp(), answer.position(), remembered, since));
+        else update.caller().reply(new Reply.Saved(id, answer.stamp(), answer.position(), remembered, since));
     }
 }

@@ -1,5 +1,8 @@
 package io.tidetable.core.message;
 
+import io.tidetable.wire.Format;
+import io.tidetable.wire.Since;
+
 /**
  * A logged update.
  *
@@ -14,10 +17,21 @@ public record LogEntry(
         long requestLow,
         long expires,
         String account,
-        byte[] body) {
+        byte[] body,
+        @Since(Format.V6) IdKind idKind) {
+    /** Who made the request id. */
+    public enum IdKind {
+        /** 0.6.0 and earlier releases did not record it. */
+        UNRECORDED,
+        /** A client or a node, so it names the epoch of its birth. */
+        MADE_UP,
+        /** It stands for a key that the caller chose. */
+        CALLERS_KEY
+    }
+
     /** As lineage and the ledger keep an update that did not apply: with the complement of its position. */
     public LogEntry unapplied() {
-        return new LogEntry(partition, ~position, stamp, requestHigh, requestLow, expires, account, body);
+        return new LogEntry(partition, ~position, stamp, requestHigh, requestLow, expires, account, body, idKind);
     }
 
     /** About what it takes in memory. */

@@ -47,6 +47,9 @@ public interface Engine {
     /** Off-heap bytes in use. Any thread. */
     long memoryBytes();
 
+    /** For the fingerprints of idempotency keys, which {@link #memoryBytes} leaves out. Any thread. */
+    OffHeap keyMemory();
+
     /** Where user code has been stuck on one record for a second or more (stage and key), or was seen not to be deterministic. */
     List<String> problems();
 }

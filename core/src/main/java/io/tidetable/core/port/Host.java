@@ -49,6 +49,9 @@ public interface Host {
      */
     long memoryLeftBytes();
 
+    /** How much the fingerprints of idempotency keys may take. They do not count in {@link #memoryPressure}. */
+    long keyMemoryBytes();
+
     /** The sum of the times for which this thread stood still with its process or machine. Waiting for a core is no pause. */
     default long pausedNanos() {
         return 0;

@@ -2,32 +2,40 @@ package io.tidetable.core.serve;
 
 import io.tidetable.core.history.RequestLedger;
 import io.tidetable.core.history.RestoredKeys;
+import io.tidetable.core.keys.Fingerprints;
 import io.tidetable.core.log.Updates;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.UncountedEpochs;
+import io.tidetable.wire.FingerprintPage;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.MalformedException;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.UsedKeys;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Hands a partition's idempotency keys to a backup, and takes them from a restore, so that a retry may cross both (R7). */
 record KeyTransfers(Context context, Reads reads, Updates updates) {
     private static final int WAIT_MILLIS = 1000;
-    private static final long MOST_MILLIS_LEFT = 1L << 48;
+    private static final long MOST_MILLIS_LEFT = 1L << 46;
 
     private record Stamped(long stamp, UsedKeys.Key key) {}
 
     /** Any thread. */
     static void check(UsedKeys used) {
-        if (used.keys().isEmpty() || used.keys().size() > UsedKeys.MOST)
-            throw new MalformedException("a request restores 1 to " + UsedKeys.MOST + " keys");
+        byte[] page = used.fingerprints();
+        if ((used.keys().isEmpty() && page.length == 0) || used.keys().size() > UsedKeys.MOST)
+            throw new MalformedException("a request restores 1 to " + UsedKeys.MOST + " keys, or fingerprints");
+        if (page.length > 0 && (page.length > Limits.UPDATE_BYTES / 2 || !FingerprintPage.isWellFormed(page)))
+            throw new MalformedException("a page of fingerprints is malformed");
         if (used.keys().stream().anyMatch(key -> key.millisLeft() <= 0 || key.millisLeft() > MOST_MILLIS_LEFT))
             throw new MalformedException("a key has an impossible lifetime");
     }
@@ -40,6 +48,10 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
     }
 
     void list(Request.ScanKeys request, Caller caller) {
+        if (request.position() < 0 || request.position() > FingerprintPage.END) {
+            caller.reply(new Reply.Refused(request.id(), Refusal.INVALID, "a position has 32 bits"));
+            return;
+        }
         reads.whenAt(request.epoch(), WAIT_MILLIS, request, caller, () -> {
             RequestLedger ledger = updates.ledger(request.partition());
             if (ledger == null) {
@@ -47,6 +59,9 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
                 return;
             }
             List<RequestLedger.Slice> slices = ledger.slices();
+            FingerprintPage fingerprints = request.position() == FingerprintPage.END
+                    ? new FingerprintPage(new byte[0], FingerprintPage.END)
+                    : ledger.fingerprints().page(request.position());
             double beatMillis = beatMillis();
             long keyEpochs = context.tuning().keyEpochs(context.state().intervalNanos());
             long timeMillis = context.state().recent(1).getFirst().timeMillis();
@@ -54,7 +69,7 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
             context.workers()
                     .run(
                             Workers.Urgency.SCAN,
-                            () -> page(request, slices, keyEpochs, beatMillis, timeMillis, uncounted),
+                            () -> page(request, slices, fingerprints, keyEpochs, beatMillis, timeMillis, uncounted),
                             caller::reply);
         });
     }
@@ -68,14 +83,18 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
     private static Reply.Keys page(
             Request.ScanKeys request,
             List<RequestLedger.Slice> slices,
+            FingerprintPage fingerprints,
             long keyEpochs,
             double beatMillis,
             long timeMillis,
             UncountedEpochs uncounted) {
         List<Stamped> found = new ArrayList<>();
+        // The backup lacks their updates, so a restored cluster must take these keys as new.
+        Set<Long> later = new HashSet<>();
         for (RequestLedger.Slice slice : slices)
             slice.forEach(entry -> {
                 RequestLedger.Answer answer = entry.answer();
+                if (answer.stamp() > request.epoch()) later.add(Fingerprints.of(entry.high(), entry.low()));
                 long life = answer.expires() - answer.stamp();
                 long epochsLeft = uncounted.left(answer.stamp(), answer.expires(), request.epoch());
                 long millisLeft = Math.max((long) Math.ceil(epochsLeft * beatMillis), slice.millisLeft(timeMillis));
@@ -97,6 +116,9 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
                 .takeWhile(one -> one.stamp <= through)
                 .map(Stamped::key)
                 .toList();
-        return new Reply.Keys(request.id(), new UsedKeys(request.partition(), keys), through);
+        byte[] page = fingerprints.bytes();
+        if (page.length > 0) page = FingerprintPage.without(page, later::contains);
+        return new Reply.Keys(
+                request.id(), new UsedKeys(request.partition(), keys, page), through, fingerprints.next());
     }
 }

@@ -16,10 +16,17 @@ record LifetimeInIntervals(Caller caller, int commitsPerInterval) implements Cal
     public void reply(Reply reply) {
         caller.reply(
                 switch (reply) {
-                    case Reply.Saved(long id, long stamp, long at, long remembered) ->
-                        new Reply.Saved(id, stamp, at, remembered / commitsPerInterval);
-                    case Reply.Judged(long id, boolean applied, long epoch, long stamp, long at, long remembered) ->
-                        new Reply.Judged(id, applied, epoch, stamp, at, remembered / commitsPerInterval);
+                    case Reply.Saved(long id, long stamp, long at, long remembered, long since) ->
+                        new Reply.Saved(id, stamp, at, remembered / commitsPerInterval, since);
+                    case Reply.Judged(
+                            long id,
+                            boolean applied,
+                            long epoch,
+                            long stamp,
+                            long at,
+                            long remembered,
+                            long since) ->
+                        new Reply.Judged(id, applied, epoch, stamp, at, remembered / commitsPerInterval, since);
                     default -> reply;
                 });
     }

@@ -3,6 +3,9 @@ package io.tidetable.core.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.keys.CheckedBlocks;
+import io.tidetable.core.keys.Fingerprints;
+import io.tidetable.core.keys.RowTag;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.state.UncountedEpochs;
 import io.tidetable.wire.Limits;
@@ -18,6 +21,18 @@ import org.junit.jupiter.api.Test;
 class RequestLedgerTest {
     private static final Duration BEAT = Duration.ofMillis(500);
 
+    private static RequestLedger ledger() {
+        return new RequestLedger(BEAT.toNanos(), new CheckedBlocks());
+    }
+
+    private static LogEntry madeUp(long position, long stamp, long high, long low, long expires, byte[] body) {
+        return new LogEntry(0, position, stamp, high, low, expires, "", body, LogEntry.IdKind.MADE_UP);
+    }
+
+    private static LogEntry keyed(long id, long stamp, LogEntry.IdKind kind) {
+        return new LogEntry(0, id, stamp, 7, id, stamp + 1400, "", body("alice", id), kind);
+    }
+
     private static RequestLedger.Applied applied(List<LogEntry> entries) {
         return RequestLedger.Applied.of(entries, 0);
     }
@@ -28,7 +43,7 @@ class RequestLedgerTest {
     }
 
     private static LogEntry entry(long id, long stamp) {
-        return new LogEntry(0, id * 7, stamp, id % 3, id, stamp + Limits.REQUEST_ID_EPOCHS, "", body("k", id));
+        return madeUp(id * 7, stamp, id % 3, id, stamp + Limits.REQUEST_ID_EPOCHS, body("k", id));
     }
 
     private static byte[] body(String key, long value) {
@@ -47,8 +62,8 @@ class RequestLedgerTest {
     }
 
     private static byte[] stored(byte[] body) {
-        RequestLedger ledger = new RequestLedger(BEAT.toNanos());
-        ledger.add(applied(List.of(new LogEntry(0, 0, 1, 7, 7, 100, "", body))));
+        RequestLedger ledger = ledger();
+        ledger.add(applied(List.of(madeUp(0, 1, 7, 7, 100, body))));
         return ledger.slices().getFirst().encode(0);
     }
 
@@ -69,7 +84,7 @@ class RequestLedgerTest {
 
     @Test
     void remembersEveryIdUntilItExpiresAndThenForgets() {
-        RequestLedger ledger = new RequestLedger(BEAT.toNanos());
+        RequestLedger ledger = ledger();
         List<LogEntry> entries = LongStream.range(0, 200_000)
                 .mapToObj(id -> entry(id, 1 + id / 500))
                 .toList();
@@ -87,13 +102,13 @@ class RequestLedgerTest {
 
     @Test
     void idsWithLongAndShortLivesAreAllFoundAsEpochsPass() {
-        RequestLedger ledger = new RequestLedger(BEAT.toNanos());
+        RequestLedger ledger = ledger();
         List<LogEntry> alive = new ArrayList<>();
         SplittableRandom random = new SplittableRandom(1);
         for (long epoch = 1; epoch < 8_000; epoch += 1 + random.nextInt(epoch % 500 < 20 ? 300 : 3)) {
             long now = epoch;
             long life = random.nextInt(200) == 0 ? Limits.DATED_KEY_EPOCHS : Limits.REQUEST_ID_EPOCHS;
-            alive.add(new LogEntry(0, epoch, epoch, 7, epoch, epoch + life, "", body("k", 1)));
+            alive.add(madeUp(epoch, epoch, 7, epoch, epoch + life, body("k", 1)));
             ledger.add(applied(List.of(alive.getLast())));
             expire(ledger, now);
             alive.removeIf(entry -> entry.expires() < now);
@@ -106,13 +121,13 @@ class RequestLedgerTest {
 
     @Test
     void aDeltaHoldsJustTheIdsAppliedSinceAndASliceIgnoresLaterOnes() {
-        RequestLedger ledger = new RequestLedger(BEAT.toNanos());
+        RequestLedger ledger = ledger();
         ledger.add(applied(List.of(entry(1, 5))));
         ledger.add(applied(List.of(entry(2, 6))));
         List<RequestLedger.Slice> slices = ledger.slices();
         ledger.add(applied(List.of(entry(3, 7))));
 
-        RequestLedger restored = new RequestLedger(BEAT.toNanos());
+        RequestLedger restored = ledger();
         slices.forEach(slice -> restored.restore(slice.encode(5)));
 
         assertThat(restored.find(1, 1, 0)).isNull();
@@ -122,8 +137,8 @@ class RequestLedgerTest {
 
     @Test
     void oneLongLivedKeyKeepsNoOtherIdAlive() {
-        RequestLedger ledger = new RequestLedger(BEAT.toNanos());
-        ledger.add(applied(List.of(new LogEntry(0, 0, 1, 7, 7, 100_000, "", body("k", 1)))));
+        RequestLedger ledger = ledger();
+        ledger.add(applied(List.of(madeUp(0, 1, 7, 7, 100_000, body("k", 1)))));
         ledger.add(
                 applied(LongStream.range(0, 10_000).mapToObj(id -> entry(id, 1)).toList()));
         assertThat(ledger.slices()).extracting(RequestLedger.Slice::count).containsExactly(1, 10_000);
@@ -139,9 +154,9 @@ class RequestLedgerTest {
     void epochNumbersThatRunFastCutNoLifeShortAlsoAfterACheckpoint() {
         long began = 1_800_000_000_000L;
         long lifeMillis = Limits.REQUEST_ID_EPOCHS * BEAT.toMillis();
-        RequestLedger owner = new RequestLedger(BEAT.toNanos());
+        RequestLedger owner = ledger();
         owner.add(RequestLedger.Applied.of(List.of(entry(1, 5)), began));
-        RequestLedger heir = new RequestLedger(BEAT.toNanos());
+        RequestLedger heir = ledger();
         owner.slices().forEach(slice -> heir.restore(slice.encode(0)));
 
         for (RequestLedger ledger : List.of(owner, heir)) {
@@ -151,5 +166,41 @@ class RequestLedgerTest {
             ledger.expire(10_001, began + 2 * lifeMillis, UncountedEpochs.NONE);
             assertThat(ledger.slices()).isEmpty();
         }
+    }
+
+    @Test
+    void aCallersKeyOutlastsItsAnswerAndThenNeedsABase() {
+        RequestLedger ledger = ledger();
+        ledger.add(applied(List.of(keyed(1, 5, LogEntry.IdKind.CALLERS_KEY), keyed(2, 5, LogEntry.IdKind.MADE_UP))));
+        int tag = RowTag.of("alice".getBytes(UTF_8));
+        assertThat(ledger.keyedUntil(tag)).isPositive();
+        assertThat(ledger.keyedUntil(RowTag.of("bob".getBytes(UTF_8)))).isZero();
+        assertThat(ledger.needsBase(4)).isFalse();
+
+        expire(ledger, 2000);
+
+        assertThat(ledger.find(7, 1, 0)).isNull();
+        assertThat(ledger.keyedUntil(tag)).isZero();
+        assertThat(ledger.fingerprints().contains(Fingerprints.of(7, 1))).isTrue();
+        assertThat(ledger.fingerprints().contains(Fingerprints.of(7, 2))).isFalse();
+        assertThat(ledger.needsBase(4)).isTrue();
+        assertThat(ledger.needsBase(5)).isFalse();
+    }
+
+    @Test
+    void theKeysOfAReleasedCheckpointAndOfReleasedLineageGetFingerprints() {
+        long nowMillis = 1_800_000_000_000L;
+        RequestLedger released = ledger();
+        released.add(applied(List.of(keyed(1, 5, LogEntry.IdKind.MADE_UP), entry(3, 5))));
+        RequestLedger upgraded = ledger();
+
+        released.slices().forEach(slice -> upgraded.restoreReleased(slice.encode(0), nowMillis));
+        upgraded.add(applied(List.of(keyed(2, 6, LogEntry.IdKind.UNRECORDED))));
+
+        assertThat(upgraded.find(7, 1, 0)).isEqualTo(answerOf(keyed(1, 5, LogEntry.IdKind.MADE_UP)));
+        assertThat(upgraded.fingerprints().contains(Fingerprints.of(7, 1))).isTrue();
+        assertThat(upgraded.fingerprints().contains(Fingerprints.of(7, 2))).isTrue();
+        assertThat(upgraded.fingerprints().contains(Fingerprints.of(0, 3))).isFalse();
+        assertThat(upgraded.fingerprints().knownSinceMillis()).isGreaterThanOrEqualTo(nowMillis);
     }
 }

@@ -17,7 +17,8 @@ class EncodedEntriesTest {
             List<ToLog.Appended> entries = new ArrayList<>();
             gathered.clear();
             for (int i = 0; i < count; i++) {
-                entries.add(new ToLog.Appended(7, new LogEntry(i, i, 2, 3, 4, 5, "admin", new byte[i % 200])));
+                entries.add(new ToLog.Appended(
+                        7, new LogEntry(i, i, 2, 3, 4, 5, "admin", new byte[i % 200], LogEntry.IdKind.CALLERS_KEY)));
                 one.clear().add(entries.getLast());
                 gathered.addAll(one);
             }

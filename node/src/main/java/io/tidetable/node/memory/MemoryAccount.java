@@ -28,6 +28,9 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
     private volatile Optional<OffHeapEngine> engine = Optional.empty();
     private volatile MemoryLimits.Use use = jvm.use(0, 0);
 
+    /** The fingerprints of idempotency keys, which must never stop input. */
+    private volatile long usedKeyBytes;
+
     public MemoryAccount(MemoryLimits limits, MeterRegistry meters) {
         this.limits = limits;
         jvm.aimHeapAt(limits.usualHeapBytes(use.mostHeap()));
@@ -36,6 +39,7 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
         gauge(meters, "pressure.ratio", "How full memory is; input is pushed back on at 1", this::pressure);
         gauge(meters, "limit.bytes", "The limit for the whole process", limits::processBytes);
         gauge(meters, "counted.bytes", "What counts against that limit", () -> limits.countedBytes(use));
+        gauge(meters, "keys.bytes", "The fingerprints of idempotency keys", () -> usedKeyBytes);
         gauge(meters, "live.heap.bytes", "The heap that outlasts collections", () -> use.liveHeap());
     }
 
@@ -46,13 +50,13 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
 
     /** Any thread. */
     public double pressure() {
-        return limits.pressure(use);
+        return pressureWith(0);
     }
 
     /** What it would be with so many more bytes of rows. Any thread. */
     @Override
     public double pressureWith(long rowBytes) {
-        return limits.pressure(use.withRows(rowBytes));
+        return limits.pressure(use.withRows(rowBytes).without(usedKeyBytes));
     }
 
     @Override
@@ -68,7 +72,13 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
                 last.withRows(engine.map(OffHeapEngine::memoryBytes).orElse(0L) - last.rows()));
     }
 
+    @Override
+    public long keyBytes() {
+        return limits.keyBytes();
+    }
+
     private void measure() {
+        usedKeyBytes = engine.map(current -> current.keyMemory().usedBytes()).orElse(0L);
         use = engine.map(rows -> jvm.use(rows.memoryBytes(), rows.spareBytes())).orElseGet(() -> jvm.use(0, 0));
     }
 

@@ -15,6 +15,8 @@ public record MemoryLimits(long processBytes, long rowBytes) {
     /** The rest is left to the input that is under way, and to updates. */
     private static final double SHARE_FOR_INPUT = 0.85;
 
+    private static final int KEY_DIVISOR = 20;
+
     /** A collector that is left less than the rest stalls the threads that allocate. */
     private static final double LIVE_SHARE_OF_HEAP = 0.7;
 
@@ -28,6 +30,11 @@ public record MemoryLimits(long processBytes, long rowBytes) {
      * @param offHeap all that is resident outside the heap and not free for rows. It includes the rows.
      */
     public record Use(long rows, long offHeap, long heap, long liveHeap, long mostHeap) {
+        /** As if so many bytes outside the heap, other than rows, were free. */
+        Use without(long bytes) {
+            return new Use(rows, offHeap - bytes, heap, liveHeap, mostHeap);
+        }
+
         Use withRows(long more) {
             return new Use(rows + more, offHeap + more, heap, liveHeap, mostHeap);
         }
@@ -43,6 +50,11 @@ public record MemoryLimits(long processBytes, long rowBytes) {
     /** The default size of a queue on the heap. Full ones must fit the heap's part, which nothing else enforces. */
     public long scaled(long usualBytes) {
         return (long) (usualBytes * Math.min(1, (double) processBytes / ROOMY_PROCESS_BYTES));
+    }
+
+    /** What the fingerprints of idempotency keys may take. It comes out of the part that input leaves. */
+    long keyBytes() {
+        return processBytes / KEY_DIVISOR;
     }
 
     /** The heap's part of the limit. It counts as taken, since the collector fills it whenever that suits it. */

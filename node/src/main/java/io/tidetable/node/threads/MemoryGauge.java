@@ -11,6 +11,10 @@ public interface MemoryGauge {
         return false;
     }
 
+    default long keyBytes() {
+        return Long.MAX_VALUE;
+    }
+
     default long leftBytes() {
         return Long.MAX_VALUE;
     }

@@ -123,6 +123,11 @@ public final class ProtocolThread implements Host, AutoCloseable {
     }
 
     @Override
+    public long keyMemoryBytes() {
+        return memory.keyBytes();
+    }
+
+    @Override
     public long pausedNanos() {
         return pauses.sumNanos();
     }

@@ -71,6 +71,11 @@ final class ProtocolThread implements Host {
         return heapExhausted() ? 0 : server.handicaps.mostRowBytes - heldBytes();
     }
 
+    @Override
+    public long keyMemoryBytes() {
+        return server.handicaps.mostKeyBytes;
+    }
+
     private long heldBytes() {
         Incarnation running = server.incarnation();
         return running == null ? 0 : running.rowBytes();

@@ -73,6 +73,9 @@ public final class Server {
         /** The rows at which its process would pass its memory limit. */
         public long mostRowBytes = Long.MAX_VALUE;
 
+        /** What the fingerprints of idempotency keys may take. */
+        public long mostKeyBytes = Long.MAX_VALUE;
+
         /** What its host reports as its longest recent stall. */
         public long stalledNanos;
         /** Added to all that it sends in one lane, so that the other lanes overtake it. */

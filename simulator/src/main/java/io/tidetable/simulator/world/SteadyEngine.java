@@ -5,6 +5,7 @@ import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.Engine;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Lookups;
+import io.tidetable.core.port.OffHeap;
 import io.tidetable.core.port.OutputClock;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
@@ -79,6 +80,11 @@ final class SteadyEngine implements Engine {
     @Override
     public long memoryBytes() {
         return real.memoryBytes();
+    }
+
+    @Override
+    public OffHeap keyMemory() {
+        return real.keyMemory();
     }
 
     @Override

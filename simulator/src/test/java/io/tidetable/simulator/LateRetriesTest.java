@@ -1,0 +1,141 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.log.RequestId;
+import io.tidetable.simulator.job.Extra;
+import io.tidetable.simulator.job.Ledger;
+import io.tidetable.wire.FingerprintPage;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.UsedKeys;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** P2: a retry that comes after its key's lifetime is refused, and is not applied again. */
+class LateRetriesTest extends SmallEpochs {
+    private static final Duration LIFETIME = Duration.ofSeconds(2);
+    private static final long UNTIMED = 0;
+
+    private long events;
+
+    LateRetriesTest() {
+        super(Extra.NONE, LIFETIME);
+    }
+
+    @BeforeEach
+    void startServing() {
+        serve();
+        runEpochs(1);
+    }
+
+    @Test
+    void itIsRefusedAlsoAfterFailoversCheckpointsAndARestart() {
+        // Some keys reach a base, some only a delta, and the last only lineage.
+        for (int key = 0; key < 12; key++) {
+            assertThat(add(key, UNTIMED)).isInstanceOf(Reply.Saved.class);
+            runEpochs(key % 3 == 0 ? 12 : 3);
+        }
+        runEpochs(10);
+        assertAllExpired(12);
+
+        owner(partition(ACCOUNT)).kill();
+        world.timeline.runFor(5 * SECOND);
+        assertAllExpired(12);
+        runEpochs(20);
+        restartAll();
+        assertAllExpired(12);
+
+        assertThat(add(12, UNTIMED)).isInstanceOf(Reply.Saved.class);
+        runEpochs(2);
+        assertThat(countNow()).isEqualTo(13 + events);
+        assertThat(status().keysKnownSinceMillis()).isZero();
+    }
+
+    @Test
+    void withoutMemoryTheOldestKeysGoButOneThatCarriesItsTimeIsStillRefused() {
+        long madeMillis = state.committedMillis();
+        add(0, madeMillis);
+        assertThat(add(1, madeMillis - Duration.ofDays(30).toMillis()))
+                .as("an old key, while none has been forgotten")
+                .isInstanceOf(Reply.Saved.class);
+        runEpochs(10);
+        world.servers.forEach(server -> server.handicaps.mostKeyBytes = 0);
+        runEpochs(10);
+
+        assertThat(backedUp(state.committed())).hasSize(Long.BYTES);
+        assertExpired(add(0, madeMillis));
+        assertThat(status().keysKnownSinceMillis()).isBetween(madeMillis, state.committedMillis());
+        Reply.Saved fresh = (Reply.Saved) add(2, state.committedMillis());
+        assertThat(fresh.keysKnownSinceMillis()).isBetween(madeMillis, state.committedMillis());
+
+        runEpochs(20);
+        world.servers.forEach(server -> server.handicaps.mostKeyBytes = Long.MAX_VALUE);
+        restartAll();
+        assertExpired(add(0, madeMillis));
+        assertThat(countNow()).isEqualTo(3 + events);
+    }
+
+    @Test
+    void aBackupHasTheFingerprintsOfItsOwnEpochAndARestoreKeepsThem() {
+        add(0, UNTIMED);
+        runEpochs(10);
+        long epoch = state.committed();
+        add(1, UNTIMED);
+        runEpochs(2);
+        ByteBuffer copy = FingerprintPage.start(0, 1);
+        // As if another cluster had saved key 5 in place of key 0.
+        FingerprintPage.forEach(backedUp(epoch), (fingerprint, seconds, tag) -> {
+            assertThat(fingerprint)
+                    .isEqualTo(RequestId.of(update(0, UNTIMED), "").fingerprint());
+            FingerprintPage.put(copy, RequestId.of(update(5, UNTIMED), "").fingerprint(), seconds, tag);
+        });
+        assertThat(copy.hasRemaining()).isFalse();
+
+        var restore = new Request.RestoreKeys(0, new UsedKeys(partition(ACCOUNT), List.of(), copy.array()));
+        assertThat(answer(owner(partition(ACCOUNT)), restore)).isInstanceOf(Reply.Judged.class);
+
+        assertExpired(add(5, UNTIMED));
+        runEpochs(20);
+        restartAll();
+        assertExpired(add(5, UNTIMED));
+    }
+
+    private byte[] backedUp(long epoch) {
+        var scan = new Request.ScanKeys(0, partition(ACCOUNT), 0, epoch);
+        return ((Reply.Keys) answer(owner(partition(ACCOUNT)), scan)).used().fingerprints();
+    }
+
+    private void assertAllExpired(int keys) {
+        for (int key = 0; key < keys; key++) assertExpired(add(key, UNTIMED));
+    }
+
+    private static void assertExpired(Reply reply) {
+        assertThat(reply)
+                .isInstanceOfSatisfying(
+                        Reply.Refused.class,
+                        refused -> assertThat(refused.reason()).isEqualTo(Refusal.KEY_EXPIRED));
+    }
+
+    private Reply add(int key, long madeMillis) {
+        return answer(owner(partition(ACCOUNT)), update(key, madeMillis));
+    }
+
+    private static Request.Update update(int key, long madeMillis) {
+        var edit = new RowUpdate.Edit(Ledger.COUNT, true, Ledger.varint(2));
+        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(ACCOUNT.table(), ACCOUNT.bytes(), false, List.of(edit)));
+        return new Request.Update(0, 0, 7, key, Request.Update.CALLER_KEY, body).withKeyMadeAt(madeMillis);
+    }
+
+    /** An idle cluster runs no epochs. Each of these events counts in the row too. */
+    private void runEpochs(int count) {
+        for (int i = 0; i < count; i++)
+            assertThat(answer(leader(), move(events++))).isInstanceOf(Reply.Committed.class);
+    }
+}
