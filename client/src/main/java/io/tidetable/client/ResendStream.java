@@ -2,56 +2,69 @@ package io.tidetable.client;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.StoredCodec;
+import io.tidetable.wire.StreamState;
 
 /**
- * Where the stream stands that carries dead letters to be sent again. It is open at an odd offset, and a resend sends only
- * letters from a snapshot in which it was open. A batch keeps it open, and fits only at the offset that its sender expects.
- * So whoever closes the stream knows that no letter from an earlier snapshot can be applied any more.
+ * The stream that carries dead letters to be sent again, as a snapshot shows it. Its state says whether it is open. A resend
+ * sends only letters from a snapshot in which the stream was open, and each batch fits only at the offset that its sender
+ * expects. So whoever closes the stream knows that no letter from an earlier snapshot can be applied any more.
  */
-public record ResendStream(long offset) {
+public record ResendStream(long offset, Gate gate) {
     public static final String NAME = Catalog.RESEND_PREFIX + "again";
 
-    /** More than a batch has events. A node cuts a batch to fit its stream only if each offset has an event. */
-    private static final long OFFSETS_PER_BATCH = 1 << 24;
+    /** Before the first resend. A stream that 0.6.0 last used has no state, and counts as closed too. */
+    public static final ResendStream UNUSED = new ResendStream(0, new Gate(false, 0));
+
+    private static final StoredCodec<Gate> CODEC = StoredCodec.of(Gate.class);
+
+    /** @param since the offset at which the stream was last opened or closed */
+    public record Gate(boolean open, long since) {}
 
     public static ResendStream in(Snapshot snapshot) {
         int source = snapshot.catalog().sourceIndex(Catalog.LETTER_SOURCE);
-        return new ResendStream(snapshot.streams().stream()
+        return snapshot.streams().stream()
                 .filter(stream -> stream.source() == source && stream.stream().equals(NAME))
-                .mapToLong(Reply.StreamOffset::nextOffset)
+                .map(stream -> new ResendStream(stream.nextOffset(), gateOf(stream.state())))
                 .findFirst()
-                .orElse(0));
+                .orElse(UNUSED);
     }
 
     public boolean isOpen() {
-        return offset % 2 == 1;
+        return gate.open;
     }
 
     /** Whether it was open then, and has not been closed since. */
     public boolean isOpenSince(ResendStream earlier) {
-        return isOpen() && (offset - earlier.offset) % OFFSETS_PER_BATCH == 0;
+        return isOpen() && gate.equals(earlier.gate);
     }
 
     /** Opens it if it is closed, and closes it if it is open, unless it has moved on. Only a new snapshot shows which. */
     public void toggle(Tidetable client) {
-        var unused = send(client, 1, new EventBatch(client.source(Catalog.LETTER_SOURCE)));
+        var state = new StreamState(CODEC.encode(new Gate(!gate.open, offset)));
+        var unused = send(client, new EventBatch(client.source(Catalog.LETTER_SOURCE)), state);
     }
 
-    /** Returns false if the stream has moved on. Otherwise the next batch goes to {@link #next}. */
+    /** Returns false if the stream has moved on. Otherwise the next batch goes to {@link #after} these letters. */
     public boolean send(Tidetable client, EventBatch letters) {
-        return send(client, OFFSETS_PER_BATCH, letters);
+        return send(client, letters, StreamState.NONE);
     }
 
-    public ResendStream next() {
-        return new ResendStream(offset + OFFSETS_PER_BATCH);
+    /** A batch covers one offset more than it has letters, because a node never trims such a batch to fit its stream. */
+    public ResendStream after(EventBatch letters) {
+        return new ResendStream(offset + letters.count() + 1, gate);
     }
 
-    private boolean send(Tidetable client, long offsets, EventBatch batch) {
+    private boolean send(Tidetable client, EventBatch batch, StreamState state) {
         try {
-            Futures.await(client.send(NAME, offset, offset + offsets, batch));
-            return true;
+            Reply.Committed answer = Futures.await(client.send(NAME, offset, after(batch).offset, batch, state));
+            return gateOf(answer.state()).equals(gate);
         } catch (ConflictException | OverlapException moved) {
             return false;
         }
+    }
+
+    private static Gate gateOf(StreamState state) {
+        return state.isEmpty() ? UNUSED.gate : CODEC.decode(state.bytes());
     }
 }

@@ -114,7 +114,7 @@ final class ResendCommand extends DataCommand {
             boolean full = batch.sizeBytes() >= BATCH_BYTES || batch.count() == BATCH_LETTERS;
             if (batch.count() == 0 || (!full && letters.hasNext())) continue;
             if (!stream.send(client, batch)) return false;
-            stream = stream.next();
+            stream = stream.after(batch);
             batch.clear();
         }
         return true;

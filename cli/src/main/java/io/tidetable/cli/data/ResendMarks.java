@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.cli.upgrade.ReleasedResendMarks;
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
@@ -8,59 +9,68 @@ import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.StoredCodec;
+import io.tidetable.wire.StreamState;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
  * For each stage and source, the batch time up to which its letters have been sent again. A letter from before then has
- * been imported since, and so may be a copy of one that was applied. Each mark is the position of a stream with no events.
+ * been imported since, and so may be a copy of one that was applied. Each mark is the state of a stream with no events.
  */
 final class ResendMarks {
-    private static final int OFFSET_BITS_PER_MILLI = 20;
+    private static final StoredCodec<Mark> CODEC = StoredCodec.of(Mark.class);
+
+    record Mark(long sentThroughMillis) {}
 
     private record StreamId(String source, String name) {}
 
     private final String name;
-    private final Map<StreamId, Long> positions = new HashMap<>();
+    private final Map<StreamId, Reply.StreamOffset> streams = new HashMap<>();
 
     /** @param name under another name, nothing has been sent */
     ResendMarks(Snapshot snapshot, String name) {
         this.name = name;
         for (Reply.StreamOffset stream : snapshot.streams())
-            positions.put(
+            streams.put(
                     new StreamId(
                             snapshot.catalog().sources().get(stream.source()).name(), stream.stream()),
-                    stream.nextOffset());
-    }
-
-    /** Where the stream stood that carries the letters themselves. */
-    long position(String stream) {
-        return positions.getOrDefault(new StreamId(Catalog.LETTER_SOURCE, stream), 0L);
+                    stream);
     }
 
     /**
-     * Earlier releases sent letters through their own source, at offsets made from their times, and removed them only
-     * afterwards. A letter that such a run has passed and left is in the same doubt as an imported one.
+     * Two more streams may hold a mark. Early releases sent letters through the letters' own source, at offsets made from
+     * their times, and removed them only afterwards. A letter that such a run has passed and left is in the same doubt as
+     * an imported one. Later, marks had names that could be closed.
      */
     boolean mayHaveBeenSent(DeadLetter letter) {
-        long earlier = positions.getOrDefault(new StreamId(letter.taker(), name + "-" + letter.stage()), 0L);
-        // Marks once had names that could be closed.
-        long marked = Math.max(position(streamOf(letter)), position(Catalog.RESEND_STREAM + "-" + origin(letter)));
-        long passed = Math.max(earlier, marked);
-        return passed > 0 && letter.timeMillis() <= (passed - 1) >> OFFSET_BITS_PER_MILLI;
+        return passes(stream(Catalog.LETTER_SOURCE, streamOf(letter)), letter)
+                || passes(stream(letter.taker(), name + "-" + letter.stage()), letter)
+                || passes(stream(Catalog.LETTER_SOURCE, Catalog.RESEND_STREAM + "-" + origin(letter)), letter);
     }
 
     /** Notes that all letters of this one's stage and source have been sent, up to and including its time. */
     void advanceTo(Tidetable client, DeadLetter letter) {
-        String stream = streamOf(letter);
-        long to = (letter.timeMillis() + 1) << OFFSET_BITS_PER_MILLI;
-        if (to <= position(stream)) return;
+        Reply.StreamOffset mark = stream(Catalog.LETTER_SOURCE, streamOf(letter));
+        if (passes(mark, letter)) return;
+        var state = new StreamState(CODEC.encode(new Mark(letter.timeMillis())));
+        var none = new EventBatch(client.source(Catalog.LETTER_SOURCE));
         try {
-            Futures.await(
-                    client.send(stream, position(stream), to, new EventBatch(client.source(Catalog.LETTER_SOURCE))));
+            Futures.await(client.send(mark.stream(), mark.nextOffset(), mark.nextOffset() + 1, none, state));
         } catch (ConflictException | OverlapException _) {
             // Another run has moved the mark meanwhile.
         }
+    }
+
+    private static boolean passes(Reply.StreamOffset mark, DeadLetter letter) {
+        long sentThroughMillis = mark.state().isEmpty()
+                ? ReleasedResendMarks.sentThroughMillis(mark).orElse(Long.MIN_VALUE)
+                : CODEC.decode(mark.state().bytes()).sentThroughMillis();
+        return letter.timeMillis() <= sentThroughMillis;
+    }
+
+    private Reply.StreamOffset stream(String source, String stream) {
+        return streams.getOrDefault(new StreamId(source, stream), new Reply.StreamOffset(0, stream, 0));
     }
 
     private String streamOf(DeadLetter letter) {

@@ -51,7 +51,7 @@ class EraseDuringResendTest extends LedgerCluster {
             resend.run((Tidetable) Proxy.newProxyInstance(
                     Tidetable.class.getClassLoader(), new Class<?>[] {Tidetable.class}, (_, method, arguments) -> {
                         boolean sendsLetters = method.getName().equals("send")
-                                && arguments[arguments.length - 1] instanceof EventBatch batch
+                                && arguments[3] instanceof EventBatch batch
                                 && batch.count() > 0;
                         if (sendsLetters && !held.getAndSet(true)) meanwhile.run();
                         return method.invoke(client, arguments);

@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
  * @param resends shows whether a resend may hold letters in its memory
  */
 record Traces(List<RowKey> ownLetters, List<String> namedLetters, Set<String> tables, ResendStream resends) {
-    static final Traces NONE = new Traces(List.of(), List.of(), Set.of(), new ResendStream(0));
+    static final Traces NONE = new Traces(List.of(), List.of(), Set.of(), ResendStream.UNUSED);
 
     private static final int SCAN_THREADS = 4;
 

@@ -64,7 +64,7 @@ public enum Right {
     public static Optional<Right> alsoNeededFor(String source, String stream) {
         if (stream.startsWith(Catalog.KAFKA_STREAM_PREFIX)) return Optional.of(ADMIN);
         boolean changesRows = source.startsWith(Catalog.IMPORT_PREFIX) || source.startsWith(Catalog.RETRY_PREFIX);
-        // Dead letters up to such a stream's position count as sent, and the next resend deletes them.
+        // Such a stream carries dead letters, or says which of them count as sent.
         boolean marksLetters = stream.startsWith(Catalog.RESEND_STREAM + "-");
         return changesRows || marksLetters ? Optional.of(UPDATE) : Optional.empty();
     }
