@@ -20,6 +20,6 @@ One quota for all work was simpler, but the simulator showed timers firing late 
 **Cost.** A burst that fans out meets about four aborted epochs before its size is found, and during them updates of watched tables are refused as busy.
 Each record that is sent costs a few comparisons more.
 
-**Left.** One update or timer whose records multiply over several stages still takes what it takes (`LimitsOfPiecesTest.expectedToFailOneUpdateThatOverflowsAloneStillHasALimit`).
-A limit alone would stop every epoch until a deploy, also on nodes that could hold it. It needs a way to make a dead letter of the change or the firing, which was not attempted.
-All senders' blocks for one round may be on their way to one owner before it can say that they are too many.
+**Later,** one update or timer [got the same limit](../permanent-stops.md#one-update-or-timer-that-makes-too-much) as one event.
+
+**Left.** All senders' blocks for one round may be on their way to one owner before it can say that they are too many.

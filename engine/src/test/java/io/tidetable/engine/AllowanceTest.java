@@ -133,6 +133,58 @@ class AllowanceTest {
     }
 
     @Test
+    void anUpdateThatIsGivenUpStandsAndItsChangeIsADeadLetterWhileOtherPartitionsWait() {
+        String other = keyOutsideThePartitionOf("cats");
+        rig.allowance = new Allowance(Work.UPDATES, 4 * MIB, 0, 1, givingUp("cats"));
+        rig.update("pages", other, addOneTo(VIEWS));
+        for (int i = 0; i < 2; i++) rig.update("pages", "cats", addOneTo(VIEWS));
+        rig.commit();
+
+        assertThat(rig.read("pages", "cats").get(VIEWS)).isEqualTo(1L);
+        assertThat(rig.read("pages", other)).isNull();
+        assertThat(rig.scan("counts", rig.committed)).isEmpty();
+        assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed).values())
+                .singleElement()
+                .asString()
+                .contains("the change of key 'cats'", "at most 256 MiB");
+    }
+
+    @Test
+    void aTimerThatIsGivenUpIsADeadLetterOnceAndOtherPartitionsTimersFireLater() {
+        String other = keyOutsideThePartitionOf("cats");
+        rig.send("visits", Packing.pack("cats", 0L), Packing.pack(other, 0L)).commit();
+        rig.allowance = new Allowance(Work.DUE, 4 * MIB, 1, ANY, givingUp("cats"));
+        rig.commit();
+        assertThat(rig.results.getLast().dueLeft()).isTrue();
+        assertThat(rig.scan("counts", rig.committed)).isEmpty();
+
+        rig.allowance = Allowance.UNLIMITED;
+        rig.commit();
+
+        assertThat(rig.scan("counts", rig.committed)).containsOnlyKeys(other);
+        assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed).values())
+                .singleElement()
+                .asString()
+                .contains("ring", "at most 256 MiB");
+    }
+
+    private Allowance.Scope givingUp(String key) {
+        return new Allowance.Scope(partitionOf(key), partitionOf(key) + 1, true);
+    }
+
+    private String keyOutsideThePartitionOf(String key) {
+        return LongStream.range(0, 100)
+                .mapToObj(i -> "p" + i)
+                .filter(other -> partitionOf(other) != partitionOf(key))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private int partitionOf(String key) {
+        return Partitioning.of(rig.catalog.tableIndex("pages"), Packing.utf8(key), rig.rows.length);
+    }
+
+    @Test
     void theSizeOfAnUpdatesChangeIsKnownBeforehand() {
         widen();
 

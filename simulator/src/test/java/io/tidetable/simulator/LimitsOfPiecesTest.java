@@ -57,7 +57,7 @@ class LimitsOfPiecesTest extends SmallEpochs {
     }
 
     @Test
-    void expectedToFailOneUpdateThatOverflowsAloneStillHasALimit() {
+    void oneUpdateThatOverflowsAloneStillHasALimit() {
         serve();
         List<Long> limits = new ArrayList<>();
         world.watch(new Watcher() {
@@ -70,8 +70,7 @@ class LimitsOfPiecesTest extends SmallEpochs {
         addOne(new Ledger.Key(Ledger.ACCOUNTS, "k".repeat(LONGEST_KEY_BYTES)), 0);
         world.timeline.runFor(10 * SECOND);
 
-        assertThatThrownBy(() -> assertThat(limits).doesNotContain(Allowance.ANY))
-                .isInstanceOf(AssertionError.class);
+        assertThat(limits).contains(Allowance.HIGHEST_BYTES).allMatch(bytes -> bytes <= Allowance.HIGHEST_BYTES);
     }
 
     private void storeABatch(int events) {

@@ -42,8 +42,8 @@ final class Allowances {
     private final ClusterState state;
     private final long mostBytes;
     private final InputAllowance input;
-    private final Quota due = new Quota(USUAL_DUE_RECORDS);
-    private final Quota changes;
+    private final SavedWorkLimit due;
+    private final SavedWorkLimit changes;
     private @Nullable Portions portions;
 
     /** The work of the epoch that opened last, and the first that the next may have. */
@@ -66,7 +66,8 @@ final class Allowances {
         this.state = state;
         this.mostBytes = mostBytes;
         input = new InputAllowance(state, mostBytes);
-        changes = new Quota(mostBytes / 2);
+        due = new SavedWorkLimit(USUAL_DUE_RECORDS, mostBytes, state::partitions);
+        changes = new SavedWorkLimit(mostBytes / 2, mostBytes, state::partitions);
     }
 
     /** For the nodes' read tasks. */
@@ -111,10 +112,10 @@ final class Allowances {
         if (state.arrears().any() && next == Work.ALL) next = Work.UPDATES;
         // Nothing may fall due ahead of an update that was acknowledged before its time.
         if (next == Work.UPDATES && reports.hasUpdates())
-            return plan(new Allowance(Work.UPDATES, limit(changes), 0, changes.amount()), _ -> false);
-        long dueRecords = due.isReduced() ? due.amount() : Allowance.ANY;
+            return plan(new Allowance(Work.UPDATES, changes.limitBytes(), 0, changes.quota().amount(), changes.scope()), _ -> false);
+        long dueRecords = due.quota().isReduced() ? due.quota().amount() : Allowance.ANY;
         if (next != Work.ALL && (needsTime || state.arrears().any()))
-            return plan(new Allowance(Work.DUE, limit(due), dueRecords, Allowance.ANY), _ -> false);
+            return plan(new Allowance(Work.DUE, due.limitBytes(), dueRecords, Allowance.ANY, due.scope()), _ -> false);
         Predicate<ToController.Range> hasRoom = takesInput ? _ -> true : pastTheLimit(reports);
         List<ToController.Range> offers = reports.byMember().values().stream()
                 .flatMap(report -> report.input().ranges().stream())
@@ -124,7 +125,7 @@ final class Allowances {
         if (toStore.isPresent()) return store(toStore.get());
         mayStore = true;
         return plan(
-                new Allowance(Work.ALL, mostBytes, due.isUnbounded() ? 0 : dueRecords, Allowance.ANY),
+                new Allowance(Work.ALL, mostBytes, due.quota().cannotBeParted() ? 0 : dueRecords, Allowance.ANY),
                 hasRoom.and(input.admissible(offers)));
     }
 
@@ -151,10 +152,6 @@ final class Allowances {
     private Plan plan(Allowance allowance, Predicate<ToController.Range> admissible) {
         opened = allowance.work();
         return new Plan(allowance, admissible, ToRunner.Portion.NONE);
-    }
-
-    private long limit(Quota quota) {
-        return quota.isUnbounded() ? Allowance.ANY : mostBytes;
     }
 
     void overflowed(List<ToController.Range> admitted) {
@@ -199,7 +196,7 @@ final class Allowances {
         }
         if (updatesLeft(reports)) input.wasNotAtFault();
         if (stored != null || updatesLeft(reports)) next = Work.UPDATES;
-        else next = opened == Work.UPDATES || state.arrears().any() ? Work.DUE : Work.ALL;
+        else next = opened == Work.UPDATES || state.arrears().any() || due.isNarrowed() ? Work.DUE : Work.ALL;
         duePieces = opened == Work.DUE && state.arrears().any() ? duePieces + 1 : 0;
     }
 
@@ -218,8 +215,8 @@ final class Allowances {
 
     private void grow(double fill) {
         input.committed(fill);
-        due.committed(fill);
-        changes.committed(fill);
+        due.caughtUp(fill);
+        changes.caughtUp(fill);
     }
 
     Optional<String> problem() {

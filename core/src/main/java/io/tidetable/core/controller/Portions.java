@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.core.port.Allowance;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.state.StoredBatch;
 
@@ -8,9 +9,6 @@ import io.tidetable.core.state.StoredBatch;
  * highest limit there is. If it overflows that too, it becomes a dead letter, where running it would end the nodes.
  */
 final class Portions {
-    /** The highest limit that any setting gives a round. */
-    private static final long HIGHEST_LIMIT_BYTES = 256 << 20;
-
     private final long mostBytes;
     private final Quota events;
     private boolean givenUp;
@@ -27,17 +25,17 @@ final class Portions {
     }
 
     long limitBytes() {
-        return events.isUnbounded() ? HIGHEST_LIMIT_BYTES : mostBytes;
+        return events.limitBytes(mostBytes);
     }
 
     void overflowed() {
-        givenUp = events.isUnbounded();
+        givenUp = events.cannotBeParted();
         events.overflowed();
     }
 
     /** @param peakBytes the piece's largest round */
     void committed(long peakBytes) {
-        madeBytes += givenUp ? HIGHEST_LIMIT_BYTES : peakBytes;
+        madeBytes += givenUp ? Allowance.HIGHEST_BYTES : peakBytes;
         givenUp = false;
         events.committed((double) peakBytes / (double) mostBytes);
     }

@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.core.port.Allowance;
 /** How much of one kind of work a node may start in an epoch. It shrinks when an epoch overflows, and grows while epochs have room. */
 final class Quota {
     private static final int SHRINK = 8;
@@ -12,7 +13,7 @@ final class Quota {
 
     private final long usual;
     private long amount;
-    private boolean unbounded;
+    private boolean leastOverflowed;
 
     /** The epochs between two growths. It doubles after one that was a mistake, since input that is slow to route may miss several epochs. */
     private int patience = LEAST_PATIENCE;
@@ -41,15 +42,20 @@ final class Quota {
         return amount < usual;
     }
 
-    /** Whether the least that an epoch can take has overflowed. That cannot be parted, so it needs a higher limit. */
-    boolean isUnbounded() {
-        return unbounded;
+    /** Whether the least that an epoch can take has overflowed. */
+    boolean cannotBeParted() {
+        return leastOverflowed;
+    }
+
+    /** What a round may make. Work that cannot be parted gets more than the usual limit. */
+    long limitBytes(long usualBytes) {
+        return leastOverflowed ? Math.max(usualBytes, Allowance.HIGHEST_BYTES) : usualBytes;
     }
 
     void overflowed() {
         if (grown) patience = Math.min(2 * patience, MOST_PATIENCE);
         grown = false;
-        unbounded = amount == 1;
+        leastOverflowed = amount == 1;
         amount = Math.ceilDiv(amount, SHRINK);
         epochs = 0;
         fullest = 0;
@@ -66,7 +72,7 @@ final class Quota {
         grown = isReduced();
         if (!grown) patience = Math.max(patience / 2, LEAST_PATIENCE);
         amount = Math.min(usual, (long) ((double) amount * Math.clamp(0.5 / fullest, 1, MOST_GROWTH)));
-        unbounded &= amount == 1;
+        leastOverflowed &= amount == 1;
         epochs = 0;
         fullest = 0;
     }

@@ -7,10 +7,33 @@ package io.tidetable.core.port;
  * @param mostBytes what the node may send or get in one round. Past that, the epoch overflows.
  * @param dueRecords how many timers, expiries and records in event time it may take, of each. The rest stays due.
  * @param changeBytes in an epoch of {@link Work#UPDATES}, the size of the changes at which it takes no more updates
+ * @param scope the partitions that may take those updates and due records
  */
-public record Allowance(Work work, long mostBytes, long dueRecords, long changeBytes) {
+public record Allowance(Work work, long mostBytes, long dueRecords, long changeBytes, Scope scope) {
     public static final long ANY = Long.MAX_VALUE;
+
+    /** The highest limit that any setting gives a round, and the most that one event, update or timer may make in one. */
+    public static final long HIGHEST_BYTES = 256 << 20;
+
     public static final Allowance UNLIMITED = new Allowance(Work.ALL, ANY, ANY, ANY);
+
+    public Allowance(Work work, long mostBytes, long dueRecords, long changeBytes) {
+        this(work, mostBytes, dueRecords, changeBytes, Scope.ALL);
+    }
+
+    /**
+     * A range of partitions, without {@code to}.
+     *
+     * @param givenUp whether no epoch can hold what their work makes. A change, timer or record there that makes anything
+     *     becomes a dead letter.
+     */
+    public record Scope(int from, int to, boolean givenUp) {
+        public static final Scope ALL = new Scope(0, Integer.MAX_VALUE, false);
+
+        public boolean includes(int partition) {
+            return from <= partition && partition < to;
+        }
+    }
 
     /** After an overflow, each kind of work gets epochs to itself. That shows which kind is too large. */
     public enum Work {

@@ -12,7 +12,7 @@ final class Expiries {
         records.truncate(0);
         for (byte[] key : task.partition.expired(watch.table())) {
             // The sweeper finds the others again on its next pass.
-            if (task.expiries == null || !task.expiries.take()) break;
+            if (task.expiries == null || !task.expiries.take(task.partition.partition())) break;
             records.addVarint(watch.expiryStage());
             records.addVarint(key.length);
             records.add(key, 0, key.length);

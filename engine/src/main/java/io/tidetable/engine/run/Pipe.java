@@ -57,7 +57,7 @@ class Pipe implements Emitter {
         return switch (step) {
             case Step.Send(int id) -> {
                 Plan.Stage stage = plan.stages().get(id);
-                yield record -> shuffle.send(stage, record);
+                yield record -> shuffle.emit(stage, record);
             }
             case Step.Progress(int clock, IntegerField time) -> record -> shuffle.progress.saw(clock, record.get(time));
             case Step.Filter(Predicate<Tuple> keep, List<Step> then) -> {

@@ -98,7 +98,7 @@ final class Sequencer {
                             made.row(task, sequence.table(), key),
                             line == null ? now : line.queue.nextTime());
             if (firing == null && line == null) break;
-            inBudget = timers.step() && timers.epoch.sequenced.take();
+            inBudget = timers.step() && timers.epoch.sequenced.take(task.partition.partition());
             if (!inBudget) break;
             if (firing != null) made.addFiring(firing.timer(), key, firing.time());
             else if (line != null) add(line, keyAt, key.length);

@@ -1,5 +1,6 @@
 package io.tidetable.engine.run;
 
+import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.Routing;
 import io.tidetable.engine.job.HeldPages;
 import io.tidetable.engine.job.Plan;
@@ -16,7 +17,7 @@ final class Shuffle {
     private static final long MOST_COMBINED_BYTES = 12 << 20;
 
     /** A record that makes more could not be sent to another node, however small its epoch. */
-    private static final long MOST_BYTES_OF_A_RECORD = 256 << 20;
+    private static final long MOST_BYTES_OF_A_RECORD = Allowance.HIGHEST_BYTES;
 
     final StreamProgress progress;
     final Outbox outbox;
@@ -33,6 +34,11 @@ final class Shuffle {
     private long sent;
 
     private int nextRound;
+
+    /** Whether the epoch's allowance leaves out the partition in hand, or gives its work up. */
+    private boolean leftOut;
+
+    private boolean givenUp;
 
     private RoundBudget budget = RoundBudget.unlimited();
 
@@ -69,7 +75,7 @@ final class Shuffle {
     boolean hasEnoughChanges() {
         if (!budget.allowance.updatesOnly()) return false;
         report();
-        return budget.quotaSpent();
+        return leftOut || budget.quotaSpent();
     }
 
     /** Counts changes that wait to be sent on. A negative size takes them off again. */
@@ -92,11 +98,23 @@ final class Shuffle {
     void sendFromReadTask() {
         order.startReading();
         nextRound = 0;
+        givenUp = false;
     }
 
     void sendFrom(int partition, int nextRound) {
         order.startFolding(partition);
         this.nextRound = nextRound;
+        Allowance.Scope scope = budget.allowance.scope();
+        leftOut = !scope.includes(partition);
+        givenUp = scope.givenUp() && !leftOut;
+    }
+
+    /** For what the job's functions make. Their callers turn an exception into a dead letter. */
+    void emit(Plan.Stage stage, Slots record) {
+        if (givenUp)
+            throw new IllegalStateException("one update or timer may make at most " + (Allowance.HIGHEST_BYTES >> 20)
+                    + " MiB of records in one round, here or in later stages");
+        send(stage, record);
     }
 
     void send(Plan.Stage stage, Slots record) {

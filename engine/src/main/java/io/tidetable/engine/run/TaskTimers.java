@@ -18,12 +18,14 @@ final class TaskTimers {
     private final IntFunction<UnfiredTimers> unfired;
     private final List<TimerQueue> queues;
     private final long[] earliestBefore;
+    private final int partition;
     private final long timeMillis;
     private long steps;
 
     TaskTimers(EpochTimers epoch, Timing timing, TaskState task, IntFunction<UnfiredTimers> unfired) {
         this.unfired = unfired;
         this.epoch = epoch;
+        partition = task.partition.partition();
         timeMillis = task.timeMillis;
         queues = timing.timers().stream()
                 .map(timer -> task.partition.timerQueue(timer.table(), timer.field()))
@@ -70,7 +72,7 @@ final class TaskTimers {
         renew(queue.latelyAdded());
         TimerQueue.Due keep = (key, length, set) -> due.add(new Firing(timer, Memory.read(key, length), set));
         boolean clockTick = timer.builtIn() && !timer.inEventTime();
-        while (queue.hasDue(time) && step() && (clockTick ? epoch.dueKeys.takeFree() : epoch.dueKeys.take()))
+        while (queue.hasDue(time) && step() && (clockTick ? epoch.dueKeys.takeFree(partition) : epoch.dueKeys.take(partition)))
             queue.takeFirst(timeMillis, unfired.apply(timer.table()), keep);
         if (queue.hasDue(time)) epoch.leftOver(time - Math.max(0, queue.earliest()));
     }

@@ -1,0 +1,72 @@
+package io.tidetable.core.controller;
+
+import java.util.function.IntSupplier;
+import io.tidetable.core.port.Allowance;
+
+/**
+ * Fits saved updates, or work that has fallen due, into epochs, as {@link Portions} does for a batch of events. Each overflow
+ * leads one step down:
+ *
+ * <ol>
+ *   <li>The {@link Quota} shrinks, until each node takes one update or timer.
+ *   <li>Those get the highest limit that there is.
+ *   <li>Only half of the partitions may take one, then a quarter, and so on. That finds the one at fault.
+ *   <li>That one is given up: its change or its firing becomes a dead letter, where running it would end the nodes.
+ * </ol>
+ */
+final class SavedWorkLimit {
+    private final Quota quota;
+    private final long mostBytes;
+    private final IntSupplier partitions;
+    private Allowance.Scope scope = Allowance.Scope.ALL;
+
+    /** The end of the range that overflowed last. The partitions from the scope's end up to here have yet to be tried. */
+    private int suspectsEnd;
+
+    /** @param partitions the cluster's count, which a founding controller does not know yet */
+    SavedWorkLimit(long usualAmount, long mostBytes, IntSupplier partitions) {
+        quota = new Quota(usualAmount);
+        this.mostBytes = mostBytes;
+        this.partitions = partitions;
+    }
+
+    Quota quota() {
+        return quota;
+    }
+
+    long limitBytes() {
+        return quota.limitBytes(mostBytes);
+    }
+
+    Allowance.Scope scope() {
+        return scope;
+    }
+
+    /** Whether some partitions are left out, and must get their turn in the next epoch. */
+    boolean isNarrowed() {
+        return !scope.equals(Allowance.Scope.ALL);
+    }
+
+    void overflowed() {
+        if (!quota.cannotBeParted()) {
+            quota.overflowed();
+            return;
+        }
+        int from = scope.from();
+        suspectsEnd = Math.min(scope.to(), partitions.getAsInt());
+        scope = new Allowance.Scope(from, from + Math.ceilDiv(suspectsEnd - from, 2), suspectsEnd - from == 1);
+    }
+
+    /** For an epoch of this work. A narrowed one may have had nothing to do, so it says nothing about the quota. */
+    void committed(double fill) {
+        if (!isNarrowed()) quota.committed(fill);
+        else if (scope.to() < suspectsEnd) scope = new Allowance.Scope(scope.to(), suspectsEnd, false);
+        else scope = Allowance.Scope.ALL;
+    }
+
+    /** For an epoch with all kinds of work, or a tick that needed none. The work that overflowed may be gone by now. */
+    void caughtUp(double fill) {
+        scope = Allowance.Scope.ALL;
+        quota.committed(fill);
+    }
+}
