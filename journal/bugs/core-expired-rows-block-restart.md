@@ -20,6 +20,6 @@ Dropping tombstones during a replay broke a delta that `TwinTest` takes after a 
 
 **Cost:** a load walks each table that has expired or deleted rows once more, and a replay a few times if the table grows. That was not measured. A node that had to wait loads more slowly, and repeats some work.
 
-**Still open:** one partition is loaded as its history ran, so it needs room for the most that it has held since its last base, beside the others' live rows. If no node has that, epochs wait until one has.
-Only loading shows whether going on will free memory or take more. `LoadsOfGoneRowsTest.expectedToFailItRestartsWithNoRoomForWhatOnePartitionOnceHeld` shows it.
-By reading, the standby of a quiet partition also keeps its expired rows until it has run epochs as the owner, and they count against a nearly full heir's other loads.
+**Later:** one partition is loaded as its history ran, so it needs room for the most that it has held since its last base. That peak [now counts against memory](../permanent-stops.md#a-partitions-peak).
+
+**Still open:** By reading, the standby of a quiet partition also keeps its expired rows until it has run epochs as the owner, and they count against a nearly full heir's other loads.

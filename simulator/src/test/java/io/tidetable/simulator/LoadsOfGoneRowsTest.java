@@ -3,6 +3,7 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.port.Lane;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
@@ -35,19 +36,40 @@ class LoadsOfGoneRowsTest extends Script {
     @Test
     void itRestartsInTheMemoryThatItsRowsNeed() {
         restartWithin(mostRowBytes / 4);
-        within(60, () -> state.layout().settled() && world.servers.stream().allMatch(Server::ready));
+        awaitLoads();
         assertThat(fullest()).isLessThan(mostRowBytes / 4);
         send(0, 2);
     }
 
-    /** The live rows would fit, so the loads should end. */
     @Test
-    void expectedToFailItRestartsWithNoRoomForWhatOnePartitionOnceHeld() {
+    void partitionsThatHaveShrunkGetNewBasesAndThenLoadWithoutRoomForTheirPeaks() {
         restartWithin(Long.MAX_VALUE);
-        within(60, () -> state.layout().settled() && world.servers.stream().allMatch(Server::ready));
+        awaitLoads();
+        world.timeline.runFor(10 * SECOND);
+
         restartWithin(fullest() * 3 / 2);
-        world.timeline.runFor(30 * SECOND);
-        assertThat(status().problems()).anyMatch(line -> line.contains("memory has no room for all its partitions"));
+
+        awaitLoads();
+    }
+
+    @Test
+    void aPartitionsPeakCountsAgainstMemoryUntilItsNewBaseIsRecorded() {
+        world.servers.forEach(server -> server.handicaps.laneDelayNanos[Lane.BULK.ordinal()] = SECOND / 2);
+        restartWithin(Long.MAX_VALUE);
+        awaitLoads();
+        long roomForLiveRows = fullest() * 3 / 2;
+        world.servers.forEach(server -> server.handicaps.mostRowBytes = roomForLiveRows);
+        world.timeline.runFor(SECOND / 2);
+        assertThat(status().problems()).anyMatch(line -> line.contains("memory"));
+
+        world.servers.forEach(server -> server.handicaps.laneDelayNanos[Lane.BULK.ordinal()] = 0);
+        world.timeline.runFor(10 * SECOND);
+
+        assertThat(status().problems()).noneMatch(line -> line.contains("memory"));
+    }
+
+    private void awaitLoads() {
+        within(60, () -> state.layout().settled() && world.servers.stream().allMatch(Server::ready));
     }
 
     private void restartWithin(long rowBytes) {

@@ -112,7 +112,14 @@ final class Allowances {
         if (state.arrears().any() && next == Work.ALL) next = Work.UPDATES;
         // Nothing may fall due ahead of an update that was acknowledged before its time.
         if (next == Work.UPDATES && reports.hasUpdates())
-            return plan(new Allowance(Work.UPDATES, changes.limitBytes(), 0, changes.quota().amount(), changes.scope()), _ -> false);
+            return plan(
+                    new Allowance(
+                            Work.UPDATES,
+                            changes.limitBytes(),
+                            0,
+                            changes.quota().amount(),
+                            changes.scope()),
+                    _ -> false);
         long dueRecords = due.quota().isReduced() ? due.quota().amount() : Allowance.ANY;
         if (next != Work.ALL && (needsTime || state.arrears().any()))
             return plan(new Allowance(Work.DUE, due.limitBytes(), dueRecords, Allowance.ANY, due.scope()), _ -> false);

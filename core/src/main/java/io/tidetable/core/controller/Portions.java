@@ -1,7 +1,7 @@
 package io.tidetable.core.controller;
 
-import io.tidetable.core.port.Allowance;
 import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.port.Allowance;
 import io.tidetable.core.state.StoredBatch;
 
 /**

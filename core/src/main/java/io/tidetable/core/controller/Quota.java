@@ -1,6 +1,7 @@
 package io.tidetable.core.controller;
 
 import io.tidetable.core.port.Allowance;
+
 /** How much of one kind of work a node may start in an epoch. It shrinks when an epoch overflows, and grows while epochs have room. */
 final class Quota {
     private static final int SHRINK = 8;

@@ -1,7 +1,7 @@
 package io.tidetable.core.controller;
 
-import java.util.function.IntSupplier;
 import io.tidetable.core.port.Allowance;
+import java.util.function.IntSupplier;
 
 /**
  * Fits saved updates, or work that has fallen due, into epochs, as {@link Portions} does for a batch of events. Each overflow

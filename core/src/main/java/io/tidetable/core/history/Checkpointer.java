@@ -96,6 +96,7 @@ public final class Checkpointer {
             return true;
         }
         written++;
+        if (job.checkpoint.base()) replica.peak.baseRecorded();
         replica.debt.wrote(job.checkpoint.base(), job.bytes);
         if (replica.diverged) {
             replica.diverged = false;
@@ -138,6 +139,7 @@ public final class Checkpointer {
         Replica largest = null;
         Replica aged = null;
         Replica unpurged = null;
+        Replica shrunk = null;
         for (Replica replica : replicas.serving()) {
             int partition = replica.partition();
             Placement placement = state.placement(partition);
@@ -149,6 +151,7 @@ public final class Checkpointer {
             if (state.purgeAwaits(partition)
                     && !placement.hasSuccessor()
                     && (unpurged == null || replica.debt.nanos() > unpurged.debt.nanos())) unpurged = replica;
+            if (hasShrunk(replica) && !placement.hasSuccessor()) shrunk = replica;
             long newest = state.checkpoints(partition).newest();
             if (replica.head == newest) continue;
             if (placement.hasSuccessor()) {
@@ -163,9 +166,17 @@ public final class Checkpointer {
             if (largest == null || replica.debt.bytes() > largest.debt.bytes()) largest = replica;
         }
         if (unpurged != null) return Optional.of(unpurged);
+        if (shrunk != null) return Optional.of(shrunk);
         ReplayDebt.Total debt = ReplayDebt.total(replicas.serving(), now);
         if (debt.nanos() > tuning.replayDebt().toNanos()) return Optional.ofNullable(costliest);
         return Optional.ofNullable(debt.bytes() > tuning.lineageBytes() ? largest : aged);
+    }
+
+    /** Whether a new base is worth writing for the memory that it would spare a load. A head has only one base in a term. */
+    private boolean hasShrunk(Replica replica) {
+        return replica.peak.excessBytes() > context.tuning().chunkBytes()
+                && replica.head > state.checkpoints(replica.partition()).base()
+                && (replica.peak.hasHalved() || pace.shortOfMemory());
     }
 
     private boolean accepted(Replica replica) {
@@ -185,12 +196,16 @@ public final class Checkpointer {
                 || state.needsRepair(partition)
                 || state.purgeAwaits(partition)
                 || replica.ledger().needsBase(replica.deltaFrom)
+                || hasShrunk(replica)
                 || replica.debt.wantsBase();
         long epoch = replica.diverged ? state.acceptedEpoch() : replica.head;
         boolean partial = replica.head > state.wholeEpoch();
         // Read at a partial epoch, it would lack rows that readers of the last whole one still see.
         replica.pinned = partial || replica.diverged ? state.committed() : state.wholeEpoch();
-        if (base) replicas.leaveExpiredOutOfBase(replica);
+        if (base) {
+            replicas.leaveExpiredOutOfBase(replica);
+            replica.peak.baseBegun();
+        }
         Job job = new Job(
                 replica,
                 new Decision.Checkpoint(partition, placement.assigned().term(), epoch, base),

@@ -24,6 +24,7 @@ public final class Replica {
     private final int partition;
     final Rows rows;
     final RequestLedger ledger;
+    final PeakRows peak;
     final ReplayDebt debt = new ReplayDebt();
     final Arrivals arrivals = new Arrivals();
 
@@ -82,6 +83,7 @@ public final class Replica {
     Replica(Context context, int partition) {
         this.partition = partition;
         rows = context.ports().engine().create(partition);
+        peak = new PeakRows(rows);
         ledger = new RequestLedger(
                 context.tuning().beatNanos(context.state().intervalNanos()),
                 context.ports().engine().keyMemory());

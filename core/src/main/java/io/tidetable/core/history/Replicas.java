@@ -148,6 +148,12 @@ public final class Replicas {
     /** Call several times a second. It builds standbys when there is room again, and drops some when memory is short. */
     public void tend() {
         dropOldFingerprints();
+        // Short of room, a node loads one partition at a time, so only the largest excess must fit beside all the rows.
+        context.host()
+                .reserveMemory(serving.stream()
+                        .mapToLong(replica -> replica.peak.excessBytes())
+                        .max()
+                        .orElse(0));
         loads.makeRoom();
         loads.start();
         if (!room.isShort()) return;

@@ -40,6 +40,9 @@ public interface Host {
     /** What that would be with so many more bytes of rows. */
     double memoryPressureWith(long rowBytes);
 
+    /** Has so many bytes count towards the pressure as if they were rows, in place of the last such amount. A restart would need them. */
+    void reserveMemory(long bytes);
+
     /** Whether the heap is so full that a little more on it would end the process. */
     boolean heapExhausted();
 

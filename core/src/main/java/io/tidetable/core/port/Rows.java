@@ -76,6 +76,14 @@ public interface Rows {
     /** Any thread. */
     long rowCount();
 
+    /** The memory of the rows' pages, as the last writer left it. Any thread. */
+    long bytes();
+
+    /** The most that {@link #bytes} has been since the last {@link #resetPeak}, in a load too. Any thread. */
+    long peakBytes();
+
+    void resetPeak();
+
     /** Frees everything, once readers and cursors under way have left. No writer is running. */
     void close();
 }

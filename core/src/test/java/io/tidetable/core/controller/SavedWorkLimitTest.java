@@ -36,8 +36,9 @@ class SavedWorkLimitTest {
                     .filter(limit.scope()::includes)
                     .mapToObj(queues::get)
                     .toList();
-            List<Long> taken =
-                    taking.stream().flatMap(queue -> queue.stream().limit(amount)).toList();
+            List<Long> taken = taking.stream()
+                    .flatMap(queue -> queue.stream().limit(amount))
+                    .toList();
             long bytes = taken.stream().mapToLong(Long::longValue).sum();
             if (limit.scope().givenUp()) givenUp.addAll(taken);
             else if (bytes > limit.limitBytes()) {

@@ -72,7 +72,9 @@ final class TaskTimers {
         renew(queue.latelyAdded());
         TimerQueue.Due keep = (key, length, set) -> due.add(new Firing(timer, Memory.read(key, length), set));
         boolean clockTick = timer.builtIn() && !timer.inEventTime();
-        while (queue.hasDue(time) && step() && (clockTick ? epoch.dueKeys.takeFree(partition) : epoch.dueKeys.take(partition)))
+        while (queue.hasDue(time)
+                && step()
+                && (clockTick ? epoch.dueKeys.takeFree(partition) : epoch.dueKeys.take(partition)))
             queue.takeFirst(timeMillis, unfired.apply(timer.table()), keep);
         if (queue.hasDue(time)) epoch.leftOver(time - Math.max(0, queue.earliest()));
     }

@@ -9,6 +9,7 @@ import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
@@ -40,6 +41,8 @@ public final class Partition implements Rows {
     private volatile long oldestHeld;
 
     private volatile long rowCount;
+    private volatile long bytes;
+    private final AtomicLong peakBytes = new AtomicLong();
     private volatile long recentRecords;
     /** The one writer and {@link #tidy} take turns. */
     private final ReentrantLock writing = new ReentrantLock();
@@ -121,6 +124,21 @@ public final class Partition implements Rows {
     }
 
     @Override
+    public long bytes() {
+        return bytes;
+    }
+
+    @Override
+    public long peakBytes() {
+        return Math.max(peakBytes.get(), bytes);
+    }
+
+    @Override
+    public void resetPeak() {
+        peakBytes.set(0);
+    }
+
+    @Override
     public void close() {
         gate.close();
     }
@@ -144,11 +162,18 @@ public final class Partition implements Rows {
             long rows = 0;
             for (VersionedTable table : tables) if (table != null) rows += table.rows();
             rowCount = rows;
+            noteBytes(pageBytes());
             return true;
         } finally {
             writing.unlock();
             gate.leave(ticket);
         }
+    }
+
+    private void noteBytes(long now) {
+        if (now == bytes) return;
+        if (now < bytes) peakBytes.accumulateAndGet(bytes, Math::max);
+        bytes = now;
     }
 
     /** Runs a replay or a restore, which writes in place and so ends the life of every earlier epoch. */

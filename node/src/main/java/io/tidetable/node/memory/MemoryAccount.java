@@ -26,6 +26,7 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
             2, Thread.ofPlatform().name("memory-", 1).daemon().factory());
     private volatile Optional<OffHeapEngine> engine = Optional.empty();
+    private volatile long reservedBytes;
     private volatile MemoryLimits.Use use = jvm.use(0, 0);
 
     /** The fingerprints of idempotency keys, which must never stop input. */
@@ -46,6 +47,7 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
     /** The rows of earlier incarnations count as any other memory does, until they are freed. */
     public void follow(OffHeapEngine current) {
         engine = Optional.of(current);
+        reservedBytes = 0;
     }
 
     /** Any thread. */
@@ -56,7 +58,12 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
     /** What it would be with so many more bytes of rows. Any thread. */
     @Override
     public double pressureWith(long rowBytes) {
-        return limits.pressure(use.withRows(rowBytes).without(usedKeyBytes));
+        return limits.pressure(use.withRows(rowBytes + reservedBytes).without(usedKeyBytes));
+    }
+
+    @Override
+    public void reserve(long bytes) {
+        reservedBytes = bytes;
     }
 
     @Override

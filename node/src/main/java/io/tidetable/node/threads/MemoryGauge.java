@@ -7,6 +7,8 @@ import io.tidetable.core.port.Host;
 public interface MemoryGauge {
     double pressureWith(long rowBytes);
 
+    default void reserve(long bytes) {}
+
     default boolean heapExhausted() {
         return false;
     }

@@ -113,6 +113,11 @@ public final class ProtocolThread implements Host, AutoCloseable {
     }
 
     @Override
+    public void reserveMemory(long bytes) {
+        memory.reserve(bytes);
+    }
+
+    @Override
     public boolean heapExhausted() {
         return memory.heapExhausted();
     }

@@ -20,6 +20,7 @@ final class ProtocolThread implements Host {
     private boolean drainDue;
     private boolean ended;
     private long heldUntil;
+    private long reservedBytes;
 
     ProtocolThread(Server server) {
         this.server = server;
@@ -76,6 +77,11 @@ final class ProtocolThread implements Host {
         return server.handicaps.mostKeyBytes;
     }
 
+    @Override
+    public void reserveMemory(long bytes) {
+        reservedBytes = bytes;
+    }
+
     private long heldBytes() {
         Incarnation running = server.incarnation();
         return running == null ? 0 : running.rowBytes();
@@ -85,7 +91,7 @@ final class ProtocolThread implements Host {
     public double memoryPressureWith(long rowBytes) {
         return Math.max(
                 server.handicaps.memoryPressure + rowBytes * server.handicaps.pressurePerByte,
-                (heldBytes() + rowBytes) / (SHARE_FOR_INPUT * server.handicaps.mostRowBytes));
+                (heldBytes() + reservedBytes + rowBytes) / (SHARE_FOR_INPUT * server.handicaps.mostRowBytes));
     }
 
     @Override
