@@ -27,13 +27,13 @@ class CallersTest(unittest.TestCase):
     def test_an_old_redis_connection_that_misses_an_update_by_its_account(self) -> None:
         self.assertEqual(doctored("new", **read(2.7, None, BEFORE_UPDATES, connected=0)), {"accounts"})
 
-    def test_a_208_for_a_resend_passes(self) -> None:
+    def test_a_422_for_a_resend_passes(self) -> None:
         self.assertEqual(doctored("watch resent", answer=UNCOMPARED), set())
 
-    def test_a_208_for_a_first_sending(self) -> None:
+    def test_a_422_for_a_first_sending(self) -> None:
         self.assertEqual(doctored("like sent", answer=UNCOMPARED | {"epoch": 4, "uncompared_from": 2, "uncompared_to": 4}), {"overlaps"})
 
-    def test_a_208_that_the_ports_own_lost_try_explains(self) -> None:
+    def test_a_422_that_the_ports_own_lost_try_explains(self) -> None:
         record = true_record()
         post = record["like sent"] | {"answer": UNCOMPARED | {"epoch": 4, "uncompared_from": 2, "uncompared_to": 4}}
         kill = {"op": "fault", "t": post["t1"], "kind": "kill"}
@@ -41,7 +41,7 @@ class CallersTest(unittest.TestCase):
         self.assertEqual(violated(record | {"like sent": post, "kill": kill | {"t": post["t1"] + 2}}), {"overlaps"})
         self.assertEqual(violated(record | {"like sent": post | {"answer": post["answer"] | {"uncompared_from": 0}}, "kill": kill}), {"overlaps"})
 
-    def test_a_refused_try_explains_no_208(self) -> None:
+    def test_a_refused_try_explains_no_422(self) -> None:
         record = true_record()
         post = record["like sent"] | {"answer": UNCOMPARED | {"epoch": 4, "uncompared_from": 2, "uncompared_to": 4}}
         for status, expected in ((503, {"overlaps"}), (504, set())):
@@ -49,7 +49,8 @@ class CallersTest(unittest.TestCase):
 
     def test_other_events_that_get_200(self) -> None:
         self.assertEqual(doctored("new", **call("impostor", 4, {"epoch": 4}, stream="s", offset=0)), {"overlaps"})
-        self.assertEqual(doctored("new", **call("impostor", 4, UNCOMPARED, stream="s", offset=0)), set())
+        self.assertEqual(doctored("new", **call("impostor", 4, UNCOMPARED, 208, stream="s", offset=0)), {"overlaps"})
+        self.assertEqual(doctored("new", **call("impostor", 4, UNCOMPARED, 422, stream="s", offset=0)), set())
 
     def test_reads_that_stay_stale_while_input_commits_on_time(self) -> None:
         self.assertEqual(violated(stale_for(25)), set())

@@ -9,7 +9,7 @@ import urllib.parse
 
 from . import model
 from .connections import Http
-from .record import OK, changed_nothing
+from .record import OK, UNCOMPARED, changed_nothing
 
 # The short ones lose replies, and keep callers from all piling up on one silent node. The long one outlasts a node's own tries.
 TIMEOUTS = (0.3, 1.0, 1.0, 2.0, 7.0)
@@ -217,7 +217,7 @@ class Producer(Client):
     def finish(self):
         for hedge in self.hedges:
             hedge.join()
-        while self.settled and self._send_other_events(self.settled[-1]) not in (OK, 409):
+        while self.settled and self._send_other_events(self.settled[-1]) not in (OK, 409, UNCOMPARED):
             time.sleep(0.1)
 
     def _settle(self, batch, may_withdraw):
@@ -271,6 +271,10 @@ class Producer(Client):
         lines = (json.dumps(dict(zip(model.EVENT_FIELDS, event)), **style) for batch in batches for event in batch["events"])
         path = f"/v1/sources/events/events?stream={self.stream}&offset={batches[0]['offset']}"
         call = http.call(node, path, "\n".join(lines), timeout, drop_reply=drop_reply)
+        # Its sender has sent these events before, and goes on. They must be there as after a 200, and overlaps.py judges the answer.
+        end = batches[-1]["offset"] + len(batches[-1]["events"])
+        if call["status"] == UNCOMPARED and call["answer"].get("next_offset", -1) >= end:
+            call["status"] = OK
         self.run.record.add("send", batches=[batch["id"] for batch in batches], forged=forged, **call)
         return call["status"]
 

@@ -8,7 +8,7 @@ import ssl
 import time
 from dataclasses import dataclass
 
-from .record import NO_ANSWER, NOT_SENT, OK, UNCOMPARED
+from .record import NO_ANSWER, NOT_SENT
 
 
 @dataclass(frozen=True)
@@ -49,8 +49,7 @@ class Http:
             if not drop_reply:
                 reply = connection.getresponse()
                 content = reply.read()
-                # After a true resend the events must be there as after a 200. The answer still shows a 208, which overlaps.py judges.
-                call.update(status=OK if reply.status == UNCOMPARED else reply.status, answer=json.loads(content))
+                call.update(status=reply.status, answer=json.loads(content))
                 if self.session:
                     self.token = reply.getheader("Tidetable-Session", self.token)
                 self._open[node] = connection

@@ -4,14 +4,14 @@ from typing import Any
 
 from .history import History
 from .promises import describe
-from .record import OK, changed_nothing
+from .record import changed_nothing
 
 # A fault is recorded shortly before or after it strikes.
 FAULT_SLACK = 1
 
 
 def overlaps(history: History) -> Iterator[str]:
-    """A 208 names only events of its own post that another try had carried. Other events at taken offsets never get 200."""
+    """A 422 names only events of its own post that another try had carried. Other events at taken offsets never get a 2xx."""
     for call in filter(is_uncompared, history.entries["send"]):
         repeated = may_be_repeated_by_its_port(history, call)
         first, end = call["answer"]["uncompared_from"], call["answer"]["uncompared_to"]
@@ -22,8 +22,8 @@ def overlaps(history: History) -> Iterator[str]:
         if not set(range(first, end)) <= carried or first >= end:
             yield f"{describe(call)} was told that offsets {first} to {end} were taken, though no other try had carried them"
     for call in history.entries["impostor"]:
-        if call["status"] == OK and not is_uncompared(call):
-            yield f"other events at offset {call['offset']} of {call['stream']} got 200 through {call['node']} at {call['t0']:.3f}"
+        if 200 <= call["status"] < 300:
+            yield f"other events at offset {call['offset']} of {call['stream']} got {call['status']} through {call['node']} at {call['t0']:.3f}"
 
 
 def may_be_repeated_by_its_port(history: History, call: dict[str, Any]) -> bool:

@@ -120,7 +120,7 @@ def recovery(history):
     if not (history.final_reads and history.updates and history.batches):
         yield "the record lacks a final read, an acknowledged update or an acknowledged batch"
     for call in history.entries["read"] + history.entries["update"] + history.entries["send"]:
-        if 400 <= call["status"] <= 500 and not (call["op"] == "send" and call["status"] == 409):
+        if 400 <= call["status"] <= 500 and not (call["op"] == "send" and (call["status"] == 409 or "uncompared_from" in call["answer"])):
             yield f"{describe(call)} got {call['status']}: {call['answer']}"
 
 

@@ -64,7 +64,7 @@ def coverage(history):
         "conditions": {"races": len({(call["key"], call["round"]) for call in entries["claim"]}), "tries": len(entries["claim"])},
         "pools": {"reads not marked stale": sum("pool" in read and not read["stale"] for read in history.reads)},
         "accounts": {"reads by idle Java clients": sum("idle" in read for read in history.reads)},
-        "overlaps": {"posts of other events answered": sum(call["status"] in (OK, 409) for call in entries["impostor"]),
+        "overlaps": {"posts of other events answered": sum(call["status"] in (OK, 409) or overlaps.is_uncompared(call) for call in entries["impostor"]),
                      "true resends not compared": sum(map(overlaps.is_uncompared, entries["send"]))},
         "fresh again": {"reads marked stale": sum(read["stale"] for read in history.reads)},
         "books": {"reads": len(ledger.audits),

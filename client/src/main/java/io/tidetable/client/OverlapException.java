@@ -4,7 +4,8 @@ import io.tidetable.wire.Reply;
 
 /**
  * Events were sent at offsets that were taken, so they were not applied, and they are not known to be the events that
- * took them. Events at free offsets were applied. A sender that is sure to have sent the same before may go on.
+ * took them. Nothing of a batch from {@link Tidetable#send} was applied. Of a {@link Producer}'s batch, the events at free offsets were.
+ * A sender that is sure to have sent the same before may go on from {@link #nextOffset}.
  */
 public final class OverlapException extends TidetableException {
     private final long from;

@@ -78,7 +78,8 @@ public interface Tidetable extends Operator {
     /**
      * Sends one batch that covers offsets {@code from} up to {@code to}, which may be more than it has events. The batch
      * is copied before this returns. A gap, or a resend that differs, fails with {@link ConflictException},
-     * and one that cannot be compared with {@link OverlapException}.
+     * and one that cannot be compared with {@link OverlapException}. Nothing of the batch is applied then. A batch without events may
+     * not skip offsets of a stream that has an event at every offset.
      */
     default CompletableFuture<Reply.Committed> send(String stream, long from, long to, EventBatch batch) {
         return send(stream, from, to, batch, StreamState.NONE);

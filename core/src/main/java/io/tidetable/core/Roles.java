@@ -13,7 +13,6 @@ import io.tidetable.core.message.ToLoans;
 import io.tidetable.core.message.ToLog;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.message.ToRunner;
-import io.tidetable.core.message.ToWitness;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.serve.FrontDoor;
 import io.tidetable.core.serve.OwnReads;
@@ -111,7 +110,6 @@ final class Roles {
                 if (message instanceof ToLog.Fenced) epochs.runner.advance();
             }
             case ToKeeper message -> rows.keeper.receive(from, message);
-            case ToWitness message -> epochs.intake.receive(from, message);
             case ToLoans.Borrow borrow -> frontDoor.handle(borrow.read(), reading.loans.borrower(from));
             case ToLoans.Lent lent -> reading.loans.lent(lent.reply());
             case ToController _, ToMember _ ->

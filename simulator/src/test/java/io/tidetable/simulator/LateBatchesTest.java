@@ -194,6 +194,7 @@ class LateBatchesTest extends Script {
                 0,
                 StreamState.NONE,
                 rules,
+                false,
                 false);
     }
 

@@ -3,6 +3,7 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.simulator.job.Ledger;
@@ -30,7 +31,7 @@ class PipelinedBatchesTest extends Script {
         serve();
     }
 
-    /** Node 0 has the first sending's events, so node 1 must ask it. After a restart only checksums are left. */
+    /** Node 0 has the first sending's events, and node 1 only checksums. After a restart so has node 0. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void noNewEventIsAppliedBehindADifferenceWhereverItLies(boolean restart) {
@@ -74,9 +75,9 @@ class PipelinedBatchesTest extends Script {
         List<Reply> replies = new ArrayList<>();
         Caller shared = connection(replies);
 
-        handle(1, batch("s", 0, 20, "aX" + "a".repeat(18)), shared);
+        handle(0, batch("s", 0, 20, "aX" + "a".repeat(18)).asStandalone(), shared);
         if (waitsForTheRefusal) within(5, () -> replies.size() == 1);
-        handle(1, batch("s", 20, OLD, "a".repeat(20)), shared);
+        handle(0, batch("s", 20, OLD, "a".repeat(20)).asStandalone(), shared);
         within(5, () -> replies.size() == 2);
 
         assertThat(replies).hasExactlyElementsOfTypes(Reply.Conflict.class, Reply.Committed.class);
@@ -122,24 +123,38 @@ class PipelinedBatchesTest extends Script {
                 .containsExactly(new Reply.Checksum(0, 9, Reply.Checksum.ofSkipping(events.getValue())));
     }
 
-    /** To the node, this is one sender whose stream differs somewhere, until the port says that there are two. */
+    /** Callers of one HTTP port share its connection, so posts are never compared together. */
     @Test
-    void anAlteredBatchThatCannotBeComparedIsNotHeldAgainstAResendBehindAnEmptyBatch() {
+    void anAlteredPostThatCannotBeComparedIsNotHeldAgainstAResendBehindIt() {
         send(0, "s", "a".repeat(OLD), OLD);
         world.timeline.runFor(3 * SECOND);
         restartAll();
         List<Reply> replies = new ArrayList<>();
         Caller shared = connection(replies);
-        Request.Produce resend = batch("s", 20, OLD, "a".repeat(20));
 
-        for (var batch :
-                List.of(batch("s", 0, 20, "aX" + "a".repeat(18)), resend, resend, batch("s", 20, 20, ""), resend)) {
-            int answered = replies.size();
-            handle(1, batch, shared);
-            within(5, () -> replies.size() > answered);
-        }
+        handle(1, batch("s", 0, 20, "aX" + "a".repeat(18)).asStandalone(), shared);
+        handle(1, batch("s", 20, OLD, "a".repeat(20)).asStandalone(), shared);
+        within(5, () -> replies.size() == 2);
 
-        assertThat(replies).map(Reply.Conflict.class::isInstance).containsExactly(false, true, true, false, false);
+        assertThat(replies).hasOnlyElementsOfType(Reply.Uncompared.class);
+    }
+
+    /** Only the sum of the loser's batches shows the difference, since the winner's range is cut otherwise, and is not the stream's first. */
+    @Test
+    void theLoserOfARaceThroughAnotherNodeHasNoLaterBatchApplied() {
+        send(0, "s", "a", 1);
+        world.timeline.runFor(2 * SECOND);
+        List<Reply> winner = ask(world.servers.get(0), batch("s", 1, 201, "a".repeat(200)));
+        untilSent(ToRunner.Opening.class, () -> {});
+        List<Reply> loser = new ArrayList<>();
+        Caller connection = connection(loser);
+        for (int from = 1; from < 241; from += 20) handle(1, batch("s", from, from + 20, "X".repeat(20)), connection);
+        assertThat(next("s")).isOne();
+        world.timeline.runFor(4 * SECOND);
+
+        assertThat(winner).singleElement().isInstanceOf(Reply.Committed.class);
+        assertThat(loser).anyMatch(Reply.Conflict.class::isInstance).noneMatch(Reply.Committed.class::isInstance);
+        assertThat(next("s")).isEqualTo(201);
     }
 
     /** Sends a stream from its start over one connection, without waiting for an answer. */

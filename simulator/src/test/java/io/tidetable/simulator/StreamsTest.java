@@ -1,6 +1,7 @@
 package io.tidetable.simulator;
 
 import static io.tidetable.simulator.time.Timeline.MILLI;
+import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.ToRunner;
@@ -9,8 +10,10 @@ import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.StreamState;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,13 +69,66 @@ class StreamsTest extends Script {
     }
 
     @Test
-    void aResendOfAnySizeThroughAnyNodeIsCompared() {
+    void aResendOfAnySizeIsComparedByTheNodeThatTookItsEventsAndNeverTakenOnTrustByAnother() {
+        assertThat(send(0, "s", 0, "abcde".repeat(4))).isInstanceOf(Reply.Committed.class);
+        assertThat(send(0, "s", 20, "fghij".repeat(4))).isInstanceOf(Reply.Committed.class);
+
+        assertDiffers(send(0, "s", 2, "X"));
+        assertDiffers(send(0, "s", 18, "defX"));
+        assertThat(send(0, "s", 18, "defg")).isInstanceOf(Reply.Committed.class);
+        assertUncompared(send(2, "s", 18, "defX"), 18, 22);
+    }
+
+    @Test
+    void aSmallResendIsComparedThroughAnyNode() {
         assertThat(send(0, "s", 0, "abcde")).isInstanceOf(Reply.Committed.class);
         assertThat(send(1, "s", 5, "fghij")).isInstanceOf(Reply.Committed.class);
 
         assertDiffers(send(0, "s", 2, "X"));
         assertDiffers(send(2, "s", 3, "defX"));
         assertThat(send(2, "s", 3, "defg")).isInstanceOf(Reply.Committed.class);
+    }
+
+    @Test
+    void nothingOfAPostIsAppliedIfItsOverlapCannotBeCompared() {
+        post(0, "s", 0, "a".repeat(40));
+        restartAll();
+
+        assertUncompared(post(1, "s", 30, "X".repeat(20)), 30, 40);
+        world.timeline.runFor(2 * SECOND);
+        assertThat(state.stream(id("s")).next()).isEqualTo(40);
+        assertThat(post(1, "s", 40, "X".repeat(10))).isInstanceOf(Reply.Committed.class);
+    }
+
+    @Test
+    void everyPostIsRecognisedAsItWasCutThroughAnyNodeAndAfterAPowerCut() {
+        List<Request.Produce> posts = new ArrayList<>();
+        for (int from = 0; from < 4000; from += 20)
+            posts.add(batch("s", from, "abcde".repeat(4)).asStandalone());
+        // The first hundred share a few ranges. The last begins at offsets that are taken.
+        posts.subList(0, 100).forEach(post -> ask(world.servers.getFirst(), post));
+        posts.add(batch("s", 3995, "abcdef").asStandalone());
+        for (Request.Produce post : posts.subList(100, posts.size()))
+            assertThat(answer(world.servers.getFirst(), post)).isInstanceOf(Reply.Committed.class);
+        restartAll();
+
+        for (Request.Produce post : posts) {
+            assertThat(answer(world.servers.get(1), post)).isInstanceOf(Reply.Committed.class);
+            assertDiffers(post(2, "s", post.from(), "X".repeat(post.count())));
+        }
+    }
+
+    @Test
+    void anEmptyBatchByItselfCannotSkipTheOffsetsOfAStreamWithoutGaps() {
+        send(0, "s", 0, "ab");
+        var skip = new Request.Produce(0, 0, id("s").source(), "s", 2, 1000, 0, new byte[0]);
+
+        assertThat(((Reply.Refused) answer(leader(), skip.asStandalone())).reason())
+                .isEqualTo(Refusal.INVALID);
+        assertThat(send(0, "s", 2, "c")).isInstanceOf(Reply.Committed.class);
+        var state = new StreamState(new byte[] {1});
+        var setsState = new Request.Produce(0, 0, id("s").source(), "s", 3, 4, 0, new byte[0], 0, state);
+        assertThat(answer(leader(), setsState.asStandalone())).isInstanceOf(Reply.Committed.class);
     }
 
     @Test
@@ -142,7 +198,6 @@ class StreamsTest extends Script {
         assertUncompared(answer(leader(), new Request.Produce(0, 0, one.source(), "s", 5, 9, 1, one.events())), 5, 9);
     }
 
-    /** A client of the first release takes an uncompared overlap for a success, so only a conflict can tell it. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void consecutiveBatchesAreComparedTogetherAndNoneBehindADifferenceIsApplied(boolean same) {
@@ -232,6 +287,10 @@ class StreamsTest extends Script {
 
     private Reply send(int node, String stream, long from, String letters) {
         return answer(world.servers.get(node), batch(stream, from, letters));
+    }
+
+    private Reply post(int node, String stream, long from, String letters) {
+        return answer(world.servers.get(node), batch(stream, from, letters).asStandalone());
     }
 
     private Request.Produce batch(String stream, long from, String letters) {

@@ -112,8 +112,8 @@ public sealed interface Reply {
     }
 
     /**
-     * The stream covers the whole batch, but the offsets {@code from} up to {@code to} were taken earlier, by events that
-     * can no longer be compared with the batch's. Those of the batch were not applied now.
+     * The offsets {@code from} up to {@code to} were taken earlier, by events that can no longer be compared with the batch's.
+     * Nothing of a standalone batch was applied now. Of a producer's batch, the events at free offsets were.
      *
      * @param whole first the checksum of all of the stream, with which a sender of all of it can compare, or of none of it if it
      *     has no such checksum. Then those of the ranges at the batch's offsets where either the range or the batch skips some.

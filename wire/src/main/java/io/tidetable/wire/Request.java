@@ -123,13 +123,14 @@ public sealed interface Request {
      * A {@link Packed} batch of {@code count} events that covers offsets {@code from} up to {@code to} of a stream. Any
      * node takes it. Answered by {@link Reply.Committed}, {@link Reply.Uncompared} or {@link Reply.Conflict}.
      * Batches may be pipelined to one node.
-     * A batch that covers no offsets asks for the stream's position, and a later batch that starts at its offset is not
-     * compared together with earlier ones. One that covers more offsets than it has events
+     * A batch that covers no offsets asks for the stream's position. One that covers more offsets than it has events
      * cannot be trimmed, so an overlap is a conflict.
      *
      * @param queuedMillis for how long its producer has had the batch, which makes reads stale as a backlog does; or {@link #BULK}
      * @param finishes whether its sender has no more events for the stream, so that event time need not wait for any
      * @param state becomes the stream's state if this batch is the one that takes the stream to offset {@code to}
+     * @param standalone whether it is sent by itself, as an HTTP post is, and not by a producer. Such a batch is compared alone, leaves
+     *     a checksum of its own, and is not applied at all if its overlap cannot be compared.
      */
     @Tag(0x64c0)
     record Produce(
@@ -144,7 +145,8 @@ public sealed interface Request {
             int queuedMillis,
             @Since(Format.V6) StreamState state,
             @Since(Format.V6) TimeRules timeRules,
-            @Since(Format.V6) boolean finishes)
+            @Since(Format.V6) boolean finishes,
+            @Since(Format.V6) boolean standalone)
             implements Request {
         /**
          * The offset of a stream that takes no more batches. An empty batch up to it needs the admin right. If its
@@ -156,9 +158,6 @@ public sealed interface Request {
 
         /** The batch takes only what live input leaves of an epoch, and its wait makes no read stale. */
         public static final int BULK = -1;
-
-        /** In the message of a {@link Reply.Conflict} whose difference may lie in the connection's earlier batches. */
-        public static final String WITH_EARLIER = "and those sent just before them ";
 
         public Produce(long id, long cluster, int source, String stream, long from, long to, int count, byte[] events) {
             this(id, cluster, source, stream, from, to, count, events, 0);
@@ -200,7 +199,25 @@ public sealed interface Request {
                     queuedMillis,
                     state,
                     TimeRules.UNREFUSABLE,
+                    false,
                     false);
+        }
+
+        public Produce asStandalone() {
+            return new Produce(
+                    id,
+                    cluster,
+                    source,
+                    stream,
+                    from,
+                    to,
+                    count,
+                    events,
+                    queuedMillis,
+                    state,
+                    timeRules,
+                    finishes,
+                    true);
         }
 
         public boolean bulk() {

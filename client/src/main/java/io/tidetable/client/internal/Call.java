@@ -257,6 +257,11 @@ abstract class Call<T> implements Exchange {
         finish(Objects.requireNonNullElse(doubtful ? unknown(String.valueOf(refusal.getMessage())) : null, refusal));
     }
 
+    /** Whether a try that got no answer may take effect. */
+    final boolean isDoubtful() {
+        return doubtful;
+    }
+
     /** Fails with exactly this, whatever came before. */
     final void finish(TidetableException failure) {
         end();

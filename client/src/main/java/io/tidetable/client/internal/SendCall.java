@@ -27,14 +27,19 @@ class SendCall extends Call<Reply.Committed> {
 
     @Override
     public Request request(long id) {
-        return batch.request(id, dispatcher.view().topology().cluster());
+        return batch.request(id, dispatcher.view().topology().cluster()).asStandalone();
     }
 
     @Override
     void onAnswer(Reply reply) {
         if (reply instanceof Reply.Uncompared overlap) {
-            // A lost try may have taken the offsets, but nothing shows that they were free when the call began.
-            finish(new OverlapException(batch.stream(), overlap.from(), overlap.to(), overlap.stream(), false));
+            // A lost try that had committed would have left this batch's checksum. But one may yet take its free
+            // offsets,
+            // through a node that can compare the overlap.
+            var refusal = new OverlapException(batch.stream(), overlap.from(), overlap.to(), overlap.stream(), false);
+            if (isDoubtful() && batch.to() > overlap.stream().nextOffset())
+                finish(new OutcomeUnknownException(String.valueOf(refusal.getMessage()), null));
+            else finish(refusal);
         } else if (!(reply instanceof Reply.Conflict conflict)) succeed((Reply.Committed) reply);
         // Other events hold these offsets, so no try can take effect. A gap may yet close under an earlier try.
         else if (conflict.differs()) finish(new ConflictException(conflict));

@@ -64,12 +64,12 @@ record StreamBatch(
         return to - from > count;
     }
 
-    Request request(long id, long cluster) {
+    Request.Produce request(long id, long cluster) {
         return request(id, cluster, 0);
     }
 
-    Request request(long id, long cluster, int queuedMillis) {
+    Request.Produce request(long id, long cluster, int queuedMillis) {
         return new Request.Produce(
-                id, cluster, source, stream, from, to, count, events, queuedMillis, state, timeRules, finishes);
+                id, cluster, source, stream, from, to, count, events, queuedMillis, state, timeRules, finishes, false);
     }
 }

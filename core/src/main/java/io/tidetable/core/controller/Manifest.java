@@ -69,6 +69,7 @@ record Manifest(
             Span whole = state.stream(stream.getKey()).whole();
             long next = whole.to();
             List<Span> spans = new ArrayList<>();
+            List<Span> batches = new ArrayList<>(0);
             StreamState streamState = StreamState.NONE;
             StreamTime time = StreamTime.NONE;
             List<Offer> passedOver = new ArrayList<>(0);
@@ -82,6 +83,7 @@ record Manifest(
                     ranges.add(offer.range);
                     spans.addAll(offer.range.parts());
                     spans.add(offer.range.span());
+                    batches.addAll(offer.range.standaloneBatches());
                     streamState = streamState.then(offer.range.state());
                     time = time.then(offer.range.time());
                     events += offer.range.events();
@@ -99,7 +101,7 @@ record Manifest(
             }
             if (spans.isEmpty()) continue;
             if (whole.checked() && !whole.equals(spans.getLast())) spans.add(whole);
-            consumed.add(new Decision.Consumed(stream.getKey(), spans, streamState, time));
+            consumed.add(new Decision.Consumed(stream.getKey(), spans, streamState, time, batches));
         }
         return new Manifest(attempts, ranges, consumed, events, leftBehind, leftOut, discarded);
     }

@@ -159,6 +159,11 @@ final class Attempt {
         return parts.stream().distinct().toList();
     }
 
+    /** The checksums of its standalone batches as they were cut. The part of the first that was committed before has been compared. */
+    List<Span> standaloneBatches() {
+        return sources.stream().flatMap(source -> source.checksum().stream()).toList();
+    }
+
     /** On a worker, after the last batch was added. */
     Routed route(Program program, Routing routing, Program.Room room, long presentMillis) {
         var input = new Program.Input(stream.source(), stream.name(), from, batches);

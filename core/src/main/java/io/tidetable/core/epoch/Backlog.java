@@ -13,7 +13,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +82,7 @@ final class Backlog {
     private boolean take(Submission submission) {
         if (!continuedBy(submission.request()) || hasShare()) return false;
         if (submission.from() < taken
-                && (taken != committed || !submission.dense() || submission.differs() || submission.inDoubt(committed)))
+                && (taken != committed || !submission.dense() || submission.differs() || submission.isRefusedWhole()))
             return false;
         if (submission.follows() && !followsOwnEvents(submission)) return false;
         boolean stores =
@@ -109,7 +108,7 @@ final class Backlog {
                 && waiting.stream()
                         .noneMatch(earlier -> earlier.sequence == sequence
                                 && earlier.from() < submission.from()
-                                && (earlier.differs() || earlier.inDoubt(committed)));
+                                && earlier.differs());
     }
 
     /** Whether it has taken all that the next epoch may have. */
@@ -146,11 +145,8 @@ final class Backlog {
                 : unrouted.removeFirst();
     }
 
-    /**
-     * @param rewind R2: whether the generation has changed
-     * @param won gets this node's attempts that have committed
-     */
-    void follow(StreamPosition position, boolean rewind, Consumer<Attempt> won) {
+    /** @param rewind R2: whether the generation has changed */
+    void follow(StreamPosition position, boolean rewind, Resends resends) {
         boolean moved = committed != position.next();
         committed = position.next();
         boolean lost = false;
@@ -161,9 +157,9 @@ final class Backlog {
             lost |= done.sent == null || !position.spans().contains(done.sent);
             if (lost) continue;
             done.won();
-            won.accept(done);
+            resends.remember(done);
         }
-        if (moved) waiting.forEach(submission -> compare(submission, position));
+        if (moved) resends.streamMoved(waiting, position);
         // What follows an attempt that lost must wait until that one's batches have been compared with the winner's.
         if (rewind || lost || attempts.isEmpty() || attempts.getFirst().from != committed) dropAttempts();
         takeAll();
@@ -255,17 +251,6 @@ final class Backlog {
         taken = committed;
     }
 
-    void compare(Submission submission, StreamPosition position) {
-        if (submission.inDoubt(committed)) submission.overlap.compare(position.spans());
-    }
-
-    /** Has the members asked about each batch that the control state's checksums have left in doubt. */
-    void inquire(Witness witness) {
-        for (Submission submission : waiting) {
-            if (submission.inDoubt(committed)) witness.inquire(submission, committed);
-        }
-    }
-
     /** @param horizonNanos whatever was committed before this moment is known here */
     void answer(StreamPosition position, long epoch, long horizonNanos) {
         // A batch behind one that is held back leaves no gap.
@@ -292,13 +277,13 @@ final class Backlog {
         if (position.closed() && !submission.request().closes()) {
             submission.reply(
                     new Reply.Unknown(submission.request().id(), "its stream was closed while the batch waited"));
-        } else if ((asksPosition && !upToDate) || submission.inDoubt(committed)) {
+        } else if (asksPosition && !upToDate) {
             return false;
         } else if (submission.differs()) {
             // A producer stops only for its oldest batch's conflict. It would send this one again, and all behind it.
             if (submission.behindUnanswered()) return false;
             submission.conflict(committed, submission.overlap.difference());
-        } else if (submission.to() <= committed) {
+        } else if (submission.to() <= committed || submission.isRefusedWhole()) {
             submission.covered(epoch, position);
         } else if (submission.from() < committed && !submission.dense()) {
             submission.conflict(committed, "overlap what is committed and cannot be trimmed");

@@ -4,10 +4,8 @@ import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.ToRunner;
-import io.tidetable.core.message.ToWitness;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.EpochRun;
-import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
@@ -17,10 +15,8 @@ import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -38,12 +34,10 @@ public final class Intake {
     private final Context context;
     private final ClusterState state;
     private final Lease lease;
-    private final Witness witness;
     private final Resends resends = new Resends();
     private final Reporter reporter;
     private final InputLag lag;
     private final Map<StreamId, Backlog> streams = new LinkedHashMap<>();
-    private final Set<StreamId> checked = new LinkedHashSet<>();
     private Set<EpochRun.StreamHash> ahead = Set.of();
 
     /** While memory is at its limit, the only streams that are taken. Otherwise none. */
@@ -67,7 +61,6 @@ public final class Intake {
         this.context = context;
         this.state = context.state();
         this.lease = lease;
-        witness = new Witness(context, this::checked);
         lag = new InputLag(context, streams, this::shareBytes);
         reporter = new Reporter(context, programs, streams.values(), lag, hasUpdates, outOfRoom, roomForSlowStreams);
     }
@@ -82,7 +75,9 @@ public final class Intake {
                 request, caller, sequence, arrivalNanos, context.host().stalledNanos());
         submission.restored = restored;
         Optional<Reply.Refused> refusal = refusal(request, position, stream, submission.queuedNanos());
-        // Behind any other refused batch this one leaves a gap. Behind one at committed offsets it might not.
+        // The previous batch on this connection was refused. If that was a resend, this batch leaves no gap, and we
+        // would
+        // accept new events before checking that the resend matched. So refuse this batch too.
         if (refusal.isEmpty() && request.from() != sequence.to && sequence.to < position.next())
             refusal = Optional.of(submission.turnedBack());
         sequence.turnedBackTo = request.to();
@@ -97,10 +92,7 @@ public final class Intake {
             return;
         }
         sequence.to = request.to();
-        if (resends.beganNarrower(request, caller, position)) submission.overlap.streamBeganNarrower();
-        stream.compare(submission, position);
-        if (submission.dense() && !submission.differs() && resends.differs(request, caller, sequence, position))
-            submission.overlap.differsWithEarlierBatches();
+        resends.arrived(submission, position);
         boolean mayBeKnown = request.from() < position.next() || sequence.conflictsBefore(request.from());
         if (mayBeKnown && stream.answer(submission, position, state.wholeEpoch())) {
             if (request.to() <= position.next() && !submission.differs())
@@ -111,7 +103,6 @@ public final class Intake {
         heldBytes += request.events().length;
         heldBatches++;
         stream.add(submission);
-        if (submission.inDoubt(position.next())) witness.inquire(submission, position.next());
         reporter.route(stream);
     }
 
@@ -120,6 +111,17 @@ public final class Intake {
         return hasNewEvents(request, position)
                 && (yieldsToSlowest(position.stream())
                         || (!ahead.isEmpty() && ahead.contains(hash(position.stream()))));
+    }
+
+    /** A batch that sets the stream's state needs offsets to do so, and a producer's batch is part of its own stream. */
+    private static boolean skipsAnothersOffsets(Request.Produce request, StreamPosition position) {
+        return request.standalone()
+                && request.count() == 0
+                && request.state().isEmpty()
+                && !request.closes()
+                && request.to() > Math.max(request.from(), position.next())
+                && position.next() > 0
+                && position.whole().checked();
     }
 
     private static boolean hasNewEvents(Request.Produce request, StreamPosition position) {
@@ -197,25 +199,6 @@ public final class Intake {
         return state.spares(context.self().name()) ? Optional.of(SIDELINED) : Optional.empty();
     }
 
-    public void receive(Peer from, ToWitness message) {
-        witness.receive(from, message);
-    }
-
-    /** A batch of the stream is no longer in doubt. Thousands may be so at once, and one pass serves them all. */
-    private void checked(StreamId id) {
-        if (checked.isEmpty()) context.host().execute(this::takeChecked);
-        checked.add(id);
-    }
-
-    private void takeChecked() {
-        checked.stream().map(streams::get).filter(Objects::nonNull).forEach(stream -> {
-            stream.takeAll();
-            reporter.route(stream);
-        });
-        checked.clear();
-        answer();
-    }
-
     private Optional<Reply.Refused> refusal(
             Request.Produce request, StreamPosition position, Backlog stream, long queuedNanos) {
         Optional<String> why = unavailable();
@@ -225,6 +208,14 @@ public final class Intake {
                     request.id(),
                     Refusal.INVALID,
                     "stream '" + request.stream() + "' has been closed for good: use another name"));
+        if (skipsAnothersOffsets(request, position))
+            return Optional.of(
+                    new Reply.Refused(
+                            request.id(),
+                            Refusal.INVALID,
+                            "stream '" + request.stream()
+                                    + "' has an event at every offset, and its sender's next events would be refused"
+                                    + " if an empty batch skipped theirs. Put the gap in a batch with events, or send it by a producer"));
         if (position.next() == 0 && state.streams().size() >= ClusterState.MOST_STREAMS && !request.closes())
             return Optional.of(new Reply.Refused(
                     request.id(),
@@ -256,14 +247,13 @@ public final class Intake {
             boolean rewind = generation != state.generation();
             generation = state.generation();
             if (rewind) reporter.rewind();
-            streams.forEach((id, stream) -> stream.follow(state.stream(id), rewind, witness::remember));
+            streams.forEach((id, stream) -> stream.follow(state.stream(id), rewind, resends));
             if (state.spares(context.self().name())) streams.values().forEach(stream -> stream.abandon(SIDELINED));
             // In an outage producers go from node to node. Routing all that they left behind would prolong it.
             if (rewind)
                 streams.values().stream()
                         .filter(Backlog::deserted)
                         .forEach(stream -> stream.abandon("the producer hung up"));
-            witness.reconcile();
             lag.follow();
         }
         answer();
@@ -276,7 +266,6 @@ public final class Intake {
         heldBatches = 0;
         streams.forEach((id, stream) -> {
             stream.answer(state.stream(id), state.wholeEpoch(), lease.horizonNanos());
-            stream.inquire(witness);
             heldBytes += stream.heldBytes();
             heldBatches += stream.heldBatches();
             if (stream.heldBatches() == 0) lag.answered(id, stream.queuedNanos());

@@ -1,7 +1,6 @@
 package io.tidetable.core.epoch;
 
 import io.tidetable.core.state.Span;
-import io.tidetable.wire.Request;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -11,7 +10,7 @@ final class Overlap {
     private final Events batch;
     private final boolean dense;
 
-    /** The ends of the spans that agree, by their starts. Nodes answer in any order, so one may not adjoin yet. */
+    /** The ends of the spans that agree, by their starts. Spans come in any order, so one may not adjoin yet. */
     private final TreeMap<Long, Long> agreeing = new TreeMap<>();
 
     /** Below this offset the cluster has nothing left to compare it with. */
@@ -67,7 +66,8 @@ final class Overlap {
 
     /** What to say of its offsets, if it differs. */
     String difference() {
-        return (withEarlier ? Request.Produce.WITH_EARLIER : "") + "differ from the events that were committed there";
+        return (withEarlier ? "and those sent just before them " : "")
+                + "differ from the events that were committed there";
     }
 
     /** This very batch has been committed, as far as it lies below that offset. */

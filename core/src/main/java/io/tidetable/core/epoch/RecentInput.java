@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 
-/** The latest committed events that came in through this node. Keeping the bytes costs nothing until a resend asks. */
+/**
+ * The latest committed events that came in through this node. Clients send a stream's posts to one node, so this compares
+ * a resend that is cut otherwise, as long as that node runs. Keeping the bytes costs nothing until a resend comes.
+ */
 final class RecentInput {
     static final int STREAM_BYTES = 4 << 20;
     static final int ALL_BYTES = 32 << 20;

@@ -251,6 +251,7 @@ final class Reporter {
                     attempt.stream,
                     attempt.sent,
                     attempt.parts(tasks.started().size()),
+                    attempt.standaloneBatches(),
                     attempt.number,
                     attempt.events,
                     attempt.bytes,

@@ -5,6 +5,8 @@ import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.core.state.StreamPosition;
 import io.tidetable.wire.Request;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,8 +15,11 @@ import java.util.SequencedMap;
 import java.util.stream.IntStream;
 
 /**
- * P2: compares the consecutive batches of one connection with checksums that none of them covers alone, such as that of a
- * whole stream. Without it, a client that cannot be told of an uncompared overlap would never learn that its events differ.
+ * P2: compares a batch at taken offsets with what is committed there. It asks no other node, so the answer is known at once.
+ *
+ * <p>Every batch is compared with the checksums in the control state, and with this node's {@link RecentInput}. A producer's
+ * consecutive batches are also compared together, with checksums that none of them covers alone, such as that of the whole stream. So a
+ * producer whose events differ is stopped before its new events are applied.
  */
 final class Resends {
     private static final int MOST_RUNS = 4096;
@@ -27,6 +32,7 @@ final class Resends {
      */
     private record Run(Sequence sequence, long to, Map<Long, List<Span>> sums) {}
 
+    private final RecentInput recent = new RecentInput();
     private final SequencedMap<Sender, Run> runs = new LinkedHashMap<>();
 
     private final SequencedMap<Sender, Sequence> sequences = new LinkedHashMap<>();
@@ -34,8 +40,46 @@ final class Resends {
     /** For each sender whose first event agreed only by a {@link Narrowing}, the span that showed it. */
     private final SequencedMap<Sender, Span> narrowerStarts = new LinkedHashMap<>();
 
+    /** Call for each batch that is not refused. */
+    void arrived(Submission batch, StreamPosition position) {
+        if (beganNarrower(batch.request(), batch.caller(), position)) batch.overlap.streamBeganNarrower();
+        if (batch.from() < position.next()) compare(batch, position);
+    }
+
+    /** Call after {@link #remember}. Compares the waiting batches whose offsets another attempt has taken. */
+    void streamMoved(List<Submission> waiting, StreamPosition position) {
+        Map<Sequence, List<Submission>> overtaken = new LinkedHashMap<>();
+        for (Submission batch : waiting)
+            if (batch.inDoubt(position.next()))
+                overtaken
+                        .computeIfAbsent(batch.sequence, _ -> new ArrayList<>())
+                        .add(batch);
+        overtaken
+                .values()
+                .forEach(batches -> batches.stream()
+                        .sorted(Comparator.comparingLong(Submission::from))
+                        .forEach(batch -> compare(batch, position)));
+    }
+
+    /** Call for each attempt of this node that has committed. */
+    void remember(Attempt committed) {
+        committed.events().forEach(batch -> recent.add(committed.stream, batch));
+    }
+
+    private void compare(Submission batch, StreamPosition position) {
+        long end = Math.min(batch.to(), position.next());
+        Overlap overlap = batch.overlap;
+        overlap.compare(position.batches());
+        overlap.compare(position.spans());
+        if (batch.inDoubt(end)) overlap.compare(recent.spans(position.stream(), overlap.checkedTo(), end));
+        overlap.exhausted(end);
+        if (batch.request().standalone() || !batch.dense() || batch.from() == end || batch.differs()) return;
+        if (differsWithEarlier(batch.request(), batch.caller(), batch.sequence, position))
+            overlap.differsWithEarlierBatches();
+    }
+
     /** Whether the stream began with the event that this sender last sent for offset 0, but before a field was added. */
-    boolean beganNarrower(Request.Produce batch, Caller caller, StreamPosition position) {
+    private boolean beganNarrower(Request.Produce batch, Caller caller, StreamPosition position) {
         var sender = new Sender(caller, position.stream());
         if (batch.from() == 0 && batch.count() > 0) {
             narrowerStarts.remove(sender);
@@ -48,15 +92,10 @@ final class Resends {
     }
 
     /** Takes a batch with an event at each offset. Returns whether it ends a span that differs from what was sent of it. */
-    boolean differs(Request.Produce batch, Caller caller, Sequence sequence, StreamPosition position) {
-        if (batch.from() >= position.next()) return false;
+    private boolean differsWithEarlier(
+            Request.Produce batch, Caller caller, Sequence sequence, StreamPosition position) {
         var sender = new Sender(caller, position.stream());
         Run run = runs.get(sender);
-        if (batch.count() == 0) {
-            // A port says so that the next batch may be another caller's.
-            if (run != null && run.to == batch.from()) runs.remove(sender);
-            return false;
-        }
         Map<Long, List<Span>> earlier =
                 run != null && run.to == batch.from() && !run.sequence.conflictsBefore(batch.from())
                         ? run.sums

@@ -10,8 +10,11 @@ import io.tidetable.wire.Request;
 import io.tidetable.wire.TimeRules;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** A producer's batch that has not been answered, and how far it is known to agree with what is committed (R1). */
 final class Submission {
@@ -19,6 +22,8 @@ final class Submission {
     private final Caller caller;
     private final long arrivalNanos;
     private final long unreadNanos;
+
+    private @Nullable Span checksum;
 
     final Overlap overlap;
     final Sequence sequence;
@@ -32,9 +37,6 @@ final class Submission {
     /** Whether the {@link TimeCheck} has withheld it from an epoch. */
     boolean objectedTo;
 
-    /** Whether the members are being asked what they remember of its offsets. */
-    boolean inquiring;
-
     /** @param unreadNanos for how long it may have lain in a socket while this process was stalled */
     Submission(Request.Produce request, Caller caller, Sequence sequence, long arrivalNanos, long unreadNanos) {
         this.sequence = sequence;
@@ -47,6 +49,10 @@ final class Submission {
 
     Request.Produce request() {
         return request;
+    }
+
+    Caller caller() {
+        return caller;
     }
 
     long arrivalNanos() {
@@ -76,6 +82,16 @@ final class Submission {
         return to() - from() == request.count();
     }
 
+    /** For a standalone batch with an event at each offset: what lets every node recognise it when it is sent again. */
+    Optional<Span> checksum() {
+        if (checksum == null && request.standalone() && dense()) {
+            var crc = new CRC32C();
+            crc.update(request.events());
+            checksum = new Span(from(), to(), crc.getValue());
+        }
+        return Optional.ofNullable(checksum);
+    }
+
     /** The events from an offset on. Only a dense batch can be cut. */
     byte[] eventsFrom(long offset) {
         byte[] events = request.events();
@@ -88,7 +104,12 @@ final class Submission {
         return overlap.differs();
     }
 
-    /** Whether a node may yet know that it differs below that offset. */
+    /** Whether it is a standalone batch whose overlap cannot be compared, so that none of it may be applied. */
+    boolean isRefusedWhole() {
+        return request.standalone() && dense() && overlap.uncompared().isPresent();
+    }
+
+    /** Whether it has offsets below that one which have yet to be compared. */
     boolean inDoubt(long committed) {
         return !differs() && overlap.checkedTo() < Math.min(to(), committed);
     }
@@ -126,7 +147,7 @@ final class Submission {
         caller.reply(reply);
     }
 
-    /** Its stream has passed its end. That is no proof that these were the events which took the offsets (P2). */
+    /** Its stream has passed its end, or it is refused whole. The first is no proof that these were the events which took the offsets (P2). */
     void covered(long epoch, StreamPosition position) {
         var committed = new Reply.Committed(request.id(), epoch, position.next(), position.marks(), position.state());
         reply(overlap.uncompared()

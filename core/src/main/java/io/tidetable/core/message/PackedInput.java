@@ -18,7 +18,8 @@ import java.util.List;
  * every node for every busy stream, so it leaves out what that state tells: names and starting offsets.
  *
  * <pre>
- * stream: its number + 1, or 0, source and name | count of spans * 2, + 1 with a time | spans | length of its new state | state | time
+ * stream: its number + 1, or 0, source and name | count of spans * 4, + 2 with batches, + 1 with a time | spans
+ *         | length of its new state | state | time | count of batches | their spans
  * time:   its newest time | when it was seen | when it was reported late
  * span:   its overlap with what came before | length | checksum + 1
  * </pre>
@@ -34,17 +35,34 @@ final class PackedInput {
             out.add(number + 1L);
             if (number < 0) out.add(stream.source()).add(stream.name().getBytes(StandardCharsets.UTF_8));
             StreamTime time = consumed.time();
-            out.add(2L * consumed.spans().size() + (time.isKnown() ? 1 : 0));
+            List<Span> batches = consumed.batches();
+            out.add(4L * consumed.spans().size() + (batches.isEmpty() ? 0 : 2) + (time.isKnown() ? 1 : 0));
             long next = before.stream(stream).next();
-            for (Span span : consumed.spans()) {
-                out.add(next - span.from()).add(span.to() - span.from()).add(span.checksum() + 1);
-                next = span.to();
-            }
+            pack(consumed.spans(), next, out);
             out.add(consumed.state().bytes());
             if (time.isKnown())
                 out.add(time.newestMillis()).add(time.seenMillis()).add(time.reportedLateMillis());
+            if (!batches.isEmpty()) pack(batches, next, out.add(batches.size()));
         }
         return out.toBytes();
+    }
+
+    private static void pack(List<Span> spans, long start, Varints out) {
+        long next = start;
+        for (Span span : spans) {
+            out.add(next - span.from()).add(span.to() - span.from()).add(span.checksum() + 1);
+            next = span.to();
+        }
+    }
+
+    private static List<Span> spans(PackedReader in, int count, long start) {
+        List<Span> spans = new ArrayList<>();
+        for (long next = start; spans.size() < count; ) {
+            long from = next - in.varint();
+            next = from + in.varint();
+            spans.add(new Span(from, next, in.varint() - 1));
+        }
+        return spans;
     }
 
     static List<Decision.Consumed> unpack(byte[] bytes, ClusterState before) {
@@ -54,17 +72,12 @@ final class PackedInput {
             StreamPosition position = number < 0
                     ? before.stream(newStream(in, bytes))
                     : before.streams().get(number);
-            List<Span> spans = new ArrayList<>();
-            long next = position.next();
             int head = in.length();
-            for (int count = head / 2; count > 0; count--) {
-                long from = next - in.varint();
-                next = from + in.varint();
-                spans.add(new Span(from, next, in.varint() - 1));
-            }
+            List<Span> spans = spans(in, head / 4, position.next());
             var state = new StreamState(counted(in, bytes));
             StreamTime time = head % 2 == 0 ? StreamTime.NONE : new StreamTime(in.varint(), in.varint(), in.varint());
-            input.add(new Decision.Consumed(position.stream(), spans, state, time));
+            List<Span> batches = (head & 2) == 0 ? List.of() : spans(in, in.length(), position.next());
+            input.add(new Decision.Consumed(position.stream(), spans, state, time, batches));
         }
         return input;
     }

@@ -164,6 +164,7 @@ public sealed interface ToController extends Message {
      * One attempt of a read task.
      *
      * @param parts checksums of some of its batches or events alone, in order
+     * @param standaloneBatches the checksum of each of those that it holds
      * @param bytes the size of its packed events
      * @param stores whether its blocks only store its one batch, which is too large for an epoch
      */
@@ -171,6 +172,7 @@ public sealed interface ToController extends Message {
             StreamId stream,
             Span span,
             List<Span> parts,
+            List<Span> standaloneBatches,
             long attempt,
             int events,
             long bytes,

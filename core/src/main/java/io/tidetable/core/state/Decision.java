@@ -79,12 +79,16 @@ public sealed interface Decision {
     @Tag(0x1557)
     record Commit(CommittedEpoch epoch, byte[] touched, List<Consumed> input) implements Decision {}
 
-    /** @param state the stream's new state, or none if it keeps its state */
+    /**
+     * @param state the stream's new state, or none if it keeps its state
+     * @param batches the checksums of the standalone batches among that input
+     */
     record Consumed(
             StreamId stream,
             List<Span> spans,
             @Since(Format.V6) StreamState state,
-            @Since(Format.V6) StreamTime time) {}
+            @Since(Format.V6) StreamTime time,
+            @Since(Format.V6) List<Span> batches) {}
 
     @Tag(0x5d07)
     record Deploy(JobSpec job, Catalog catalog) implements Disruptive {}

@@ -15,6 +15,7 @@ import java.util.List;
  * @param spans what resends are compared with, oldest first: its first event, its first batch or range, all of it up to
  *     each of its latest commits, its latest ranges, and the latest parts of ranges, each before its range
  * @param states the states that it has had since the start of its oldest mark, oldest first
+ * @param batches the checksums of its latest standalone batches, oldest first
  */
 public record StreamPosition(
         StreamId stream,
@@ -22,7 +23,8 @@ public record StreamPosition(
         List<Reply.Mark> marks,
         List<Span> spans,
         @Since(Format.V6) List<StateAt> states,
-        @Since(Format.V6) StreamTime time) {
+        @Since(Format.V6) StreamTime time,
+        @Since(Format.V6) List<Span> batches) {
     /** The state that the stream has had from that offset on. */
     public record StateAt(long offset, StreamState state) {}
 
@@ -35,7 +37,7 @@ public record StreamPosition(
     private static final int WHOLE_SPANS = 4;
 
     static StreamPosition start(StreamId stream) {
-        return new StreamPosition(stream, 0, List.of(), List.of(), List.of(), StreamTime.NONE);
+        return new StreamPosition(stream, 0, List.of(), List.of(), List.of(), StreamTime.NONE, List.of());
     }
 
     StreamPosition advance(long epoch, List<Span> admitted, StreamState state, StreamTime reached) {
@@ -47,8 +49,12 @@ public record StreamPosition(
         List<StateAt> newStates = new ArrayList<>(states);
         if (!state.isEmpty()) newStates.add(new StateAt(end, state));
         // A node knows that its attempt has won by finding its range, so none of this epoch's is left out.
-        return new StreamPosition(stream, end, newMarks, newSpans, newStates, time.then(reached))
+        return new StreamPosition(stream, end, newMarks, newSpans, newStates, time.then(reached), batches)
                 .keeping(REMEMBERED, REMEMBERED, admitted.size());
+    }
+
+    StreamPosition withBatches(List<Span> kept) {
+        return new StreamPosition(stream, next, marks, spans, states, time, kept);
     }
 
     public boolean closed() {
@@ -99,7 +105,8 @@ public record StreamPosition(
                 List.copyOf(latest),
                 List.copyOf(kept.reversed()),
                 List.copyOf(states.subList(outdated, states.size())),
-                time);
+                time,
+                batches);
     }
 
     public StreamState state() {

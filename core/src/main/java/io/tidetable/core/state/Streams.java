@@ -19,12 +19,14 @@ final class Streams {
 
     private final List<StreamPosition> positions = new ArrayList<>();
     private final Map<StreamId, Integer> numbers = new HashMap<>();
+    private final BatchChecksums checksums = new BatchChecksums();
     private final BitSet prefixLengths = new BitSet();
 
     StreamPosition get(StreamId stream) {
         StreamPosition own = own(stream);
         return own.next() == 0 && underClosure(stream)
-                ? new StreamPosition(stream, Request.Produce.CLOSED, List.of(), List.of(), List.of(), StreamTime.NONE)
+                ? new StreamPosition(
+                        stream, Request.Produce.CLOSED, List.of(), List.of(), List.of(), StreamTime.NONE, List.of())
                 : own;
     }
 
@@ -62,20 +64,27 @@ final class Streams {
         for (Decision.Consumed consumed : input) {
             StreamPosition position =
                     own(consumed.stream()).advance(epoch, consumed.spans(), consumed.state(), consumed.time());
-            put(position);
+            put(withBatches(position, consumed.batches()));
             closing |= isClosure(position);
         }
         if (closing)
             restore(positions.stream()
                     .filter(position -> !underClosure(position.stream()))
                     .toList());
-        if (epoch % IDLE_EPOCHS == 0)
-            positions.replaceAll(s -> s.marks().getLast().epoch() < epoch - IDLE_EPOCHS ? s.idle() : s);
+        if (epoch % IDLE_EPOCHS != 0) return;
+        for (StreamPosition position : List.copyOf(positions))
+            if (position.marks().getLast().epoch() < epoch - IDLE_EPOCHS) put(withBatches(position.idle(), List.of()));
+    }
+
+    private StreamPosition withBatches(StreamPosition position, List<Span> added) {
+        if (added.isEmpty() && position.batches().isEmpty()) return position;
+        return position.withBatches(checksums.keep(position.batches(), added, positions.size() + 1));
     }
 
     void restore(List<StreamPosition> all) {
         positions.clear();
         numbers.clear();
+        checksums.clear();
         prefixLengths.clear();
         all.forEach(this::put);
     }
@@ -83,7 +92,8 @@ final class Streams {
     private void put(StreamPosition position) {
         Integer number = numbers.putIfAbsent(position.stream(), positions.size());
         if (number == null) positions.add(position);
-        else positions.set(number, position);
+        else checksums.changeBy(-positions.set(number, position).batches().size());
+        checksums.changeBy(position.batches().size());
         if (isClosure(position)) prefixLengths.set(position.stream().name().length() - 1);
     }
 }

@@ -43,6 +43,7 @@ class InputAllowanceTest {
                 new StreamId(0, stream),
                 new Span(0, 1, 0),
                 List.of(),
+                List.of(),
                 0,
                 1,
                 1,

@@ -24,6 +24,7 @@ class ManifestTest {
                 new StreamId(0, stream),
                 new Span(from, to, 0),
                 List.of(),
+                List.of(),
                 attempt,
                 (int) (to - from),
                 0,

@@ -24,14 +24,15 @@ class BacklogTest {
 
     @Test
     void inputKeepsItsAgeWhenALaterResendTakesItsPlace() {
-        var position = new StreamPosition(new StreamId(0, "s"), 31, List.of(), List.of(), List.of(), StreamTime.NONE);
+        var position = new StreamPosition(
+                new StreamId(0, "s"), 31, List.of(), List.of(), List.of(), StreamTime.NONE, List.of());
         Backlog backlog = new Backlog(position, 1 << 20, _ -> Long.MAX_VALUE);
         Submission resend = batch(30, 36, 600);
         resend.overlap.exhausted(31);
         backlog.add(batch(31, 34, 100));
         backlog.add(resend);
 
-        backlog.follow(position, true, _ -> {});
+        backlog.follow(position, true, new Resends());
 
         assertThat(backlog.unofferedSinceNanos(700)).isEqualTo(100);
         assertThat(backlog.seal(true).arrivalNanos).isEqualTo(100);
@@ -39,7 +40,8 @@ class BacklogTest {
 
     @Test
     void batchesBeyondTheWindowWaitAndKeepTheirAge() {
-        var position = new StreamPosition(new StreamId(0, "s"), 0, List.of(), List.of(), List.of(), StreamTime.NONE);
+        var position = new StreamPosition(
+                new StreamId(0, "s"), 0, List.of(), List.of(), List.of(), StreamTime.NONE, List.of());
         Backlog backlog = new Backlog(position, 1 << 20, _ -> 4);
         backlog.add(batch(10, 15, 100));
         backlog.add(batch(0, 5, 200));

@@ -33,7 +33,12 @@ class PackingTest {
                         List.of(new Span(
                                 from, from + 1000, i < 2 ? Span.uncheckedWith(i * 0xffff_ffffL) : 0xffff_ffffL - i)),
                         i == 5 ? new StreamState(new byte[] {1, 2}) : StreamState.NONE,
-                        i == 6 ? new StreamTime(7, 8, 9) : StreamTime.NONE))
+                        i == 6 ? new StreamTime(7, 8, 9) : StreamTime.NONE,
+                        i == 7
+                                ? List.of(
+                                        new Span(Math.max(0, from - 5), from + 10, 1),
+                                        new Span(from + 900, from + 1000, 2))
+                                : List.of()))
                 .toList();
     }
 

@@ -3,7 +3,6 @@ package io.tidetable.gateway.http;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Listing;
-import io.tidetable.client.OverlapException;
 import io.tidetable.client.ReadResult;
 import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
@@ -18,13 +17,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads, updates and events. */
-record DataEndpoints(HeavyWork work, PostedBatches posted, SharedSums sums, NodeView node) {
+record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
     CompletableFuture<Response> get(Tidetable client, Exchange request, RowKey key) {
         return show(request.openSession(client), key, read -> read.row() == null ? 404 : 200);
     }
@@ -117,12 +115,15 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, SharedSums sums, Node
                                 turn.send(
                                         events.offset(),
                                         events.offset() + batch.count(),
-                                        () -> sums.send(client, request.postOrder(), events, batch)),
+                                        () -> client.send(events.stream(), events.offset(), batch)),
                                 listing(request, events, batch))))
-                .thenApply(committed -> covered(session, 200, committed.epoch(), committed.nextOffset(), _ -> {}))
-                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof OverlapException overlap
-                        ? CompletableFuture.completedFuture(uncompared(session, overlap))
-                        : CompletableFuture.failedFuture(failure));
+                .thenApply(committed -> {
+                    session.advanceTo(committed.epoch());
+                    return Response.json(200, out -> {
+                        out.name("epoch").number(committed.epoch());
+                        out.name("next_offset").number(committed.nextOffset());
+                    });
+                });
     }
 
     /** The post is packed again in its turn, since a deploy may come in between. */
@@ -158,24 +159,6 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, SharedSums sums, Node
         return node.catalogVersion().getAsInt() > client.map().catalog().version()
                 ? client.refresh()
                 : CompletableFuture.completedFuture(null);
-    }
-
-    /** "Already Reported": no failure for a true resend, and not the 200 that says that these events were applied. */
-    private static Response uncompared(Session session, OverlapException overlap) {
-        return covered(session, 208, overlap.epoch(), overlap.nextOffset(), out -> {
-            out.name("uncompared_from").number(overlap.from());
-            out.name("uncompared_to").number(overlap.to());
-            out.name("message").string(String.valueOf(overlap.getMessage()));
-        });
-    }
-
-    private static Response covered(Session session, int status, long epoch, long nextOffset, Consumer<JsonText> more) {
-        session.advanceTo(epoch);
-        return Response.json(status, out -> {
-            out.name("epoch").number(epoch);
-            out.name("next_offset").number(nextOffset);
-            more.accept(out);
-        });
     }
 
     private static JsonText atEpoch(JsonText out, long epoch, boolean stale) {

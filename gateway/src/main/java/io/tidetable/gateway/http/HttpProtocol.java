@@ -27,7 +27,7 @@ public final class HttpProtocol implements Protocol {
     public HttpProtocol(Accounts accounts, Clients clients, HeavyWork work, NodeView node, PostedBatches posted) {
         admission = new Admission(accounts);
         var status = new StatusEndpoints(work, node);
-        endpoints = new Endpoints(clients, new DataEndpoints(work, posted, new SharedSums(), node), status);
+        endpoints = new Endpoints(clients, new DataEndpoints(work, posted, node), status);
     }
 
     @Override

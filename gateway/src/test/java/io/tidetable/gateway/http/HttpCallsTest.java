@@ -174,7 +174,9 @@ class HttpCallsTest {
                 : null;
         var overlap = gateway.post("/v1/sources/events/events?stream=s&offset=2", "{}");
 
-        assertThat(overlap.status()).isEqualTo(208);
+        assertThat(overlap.status()).isEqualTo(422);
+        assertThat(overlap.json().get("error").asString()).isEqualTo("uncompared");
+        assertThat(gateway.node.received(Request.Produce.class)).allMatch(Request.Produce::standalone);
         assertThat(List.of("uncompared_from", "uncompared_to", "next_offset"))
                 .map(name -> overlap.json().get(name).asLong())
                 .containsExactly(2L, 3L, 9L);

@@ -24,7 +24,8 @@ public final class P1Saved implements Invariant {
         if (!(reply instanceof Reply.Saved
                 || reply instanceof Reply.Judged
                 || reply instanceof Reply.Committed
-                || reply instanceof Reply.Uncompared)) return;
+                || (reply instanceof Reply.Uncompared overlap
+                        && overlap.stream().nextOffset() >= ((Request.Produce) request).to()))) return;
         for (int token : Tokens.of(request)) {
             require(
                     holdersOf(token).cardinality() >= COPIES,

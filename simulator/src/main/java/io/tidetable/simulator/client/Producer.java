@@ -118,6 +118,7 @@ final class Producer {
         byte[] bytes = packed.toByteArray();
         // A batch behind a gap is no input yet, so it only counts as having arrived when it is known to have.
         boolean mayWait = unruly && from > committed;
+        boolean standalone = dice.chance(0.3);
         var rules = new TimeRules(from < acceptsLateTo ? TimeRules.Late.ACCEPTED : TimeRules.Late.REFUSED, true);
         connections.call(
                 to,
@@ -133,16 +134,23 @@ final class Producer {
                         0,
                         StreamState.NONE,
                         rules,
-                        false),
+                        false,
+                        standalone),
                 answer -> {
                     if (answer.reply() instanceof Reply.Refused refused && refused.reason() == Refusal.LATE) {
                         clients.world.trace.count("batches refused as late", 1);
                         acceptsLateTo = events.size();
                     }
                     Reply reply = answer.reply() instanceof Reply.Uncompared resend ? resend.stream() : answer.reply();
+                    // A standalone batch may be refused whole. Its sender then goes on from where the stream stands.
                     if (reply instanceof Reply.Committed done)
-                        acknowledge(done, end, mayWait ? clients.world.now() : answer.arrivedAt());
-                    else if (attempt == rewinds && end > committed) rewind(answer.reply(), batch);
+                        acknowledge(
+                                done,
+                                standalone && answer.reply() instanceof Reply.Uncompared
+                                        ? (int) Math.min(end, done.nextOffset())
+                                        : end,
+                                mayWait ? clients.world.now() : answer.arrivedAt());
+                    if (attempt == rewinds && end > committed) rewind(answer.reply(), batch);
                 });
     }
 
