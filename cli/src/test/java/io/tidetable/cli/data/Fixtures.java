@@ -17,16 +17,16 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Reads the archives of what releases stored, and the rows to compare with them. */
-final class Fixtures {
+public final class Fixtures {
     private Fixtures() {}
 
-    static List<Path> archives(String folder) throws IOException {
+    public static List<Path> archives(String folder) throws IOException {
         try (Stream<Path> files = Files.list(Path.of(folder))) {
             return files.filter(file -> file.toString().endsWith(".tar.xz")).toList();
         }
     }
 
-    static void unpack(Path archive, Path folder) throws IOException, InterruptedException {
+    public static void unpack(Path archive, Path folder) throws IOException, InterruptedException {
         Process tar = new ProcessBuilder("tar", "-xf", archive.toString(), "-C", folder.toString())
                 .redirectErrorStream(true)
                 .start();

@@ -13,8 +13,12 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A real Kafka broker in a process of its own, on loopback. One port is open, and one demands a password. */
@@ -28,6 +32,7 @@ final class Broker implements AutoCloseable {
     private final Admin admin;
     private Process process;
 
+    /** It goes on with the records in the folder's subfolder "data", if there is one. */
     Broker(Path folder) throws Exception {
         this.folder = Files.createDirectories(folder);
         settings = folder.resolve("server.properties");
@@ -49,17 +54,22 @@ final class Broker implements AutoCloseable {
                 metric.reporters=
                 offsets.topic.replication.factor=1
                 offsets.topic.num.partitions=1
+                offsets.retention.minutes=2000000000
                 transaction.state.log.replication.factor=1
                 transaction.state.log.min.isr=1
                 transaction.state.log.num.partitions=1
                 broker.session.timeout.ms=3000
                 broker.heartbeat.interval.ms=300
                 """.formatted(address(), securedAddress(), controllerPort, PASSWORD, folder.resolve("data")));
+        if (!Files.exists(data())) format();
+        start();
+        admin = Admin.create(Map.of("bootstrap.servers", address(), "enable.metrics.push", false));
+    }
+
+    private void format() throws IOException, InterruptedException {
         Process format = java(
                 "kafka.tools.StorageTool", "format", "-c", settings.toString(), "--cluster-id=" + Uuid.randomUuid());
         if (format.waitFor() != 0) throw new IOException(Files.readString(folder.resolve("log")));
-        start();
-        admin = Admin.create(Map.of("bootstrap.servers", address(), "enable.metrics.push", false));
     }
 
     private Process java(String... mainAndArguments) throws IOException {
@@ -123,6 +133,31 @@ final class Broker implements AutoCloseable {
         config.put("max.in.flight.requests.per.connection", 1);
         config.putAll(Map.of("bootstrap.servers", address(), "enable.metrics.push", false));
         return new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
+    }
+
+    /** The topic's committed records: at least that many, and all that it had by the time that it had so many. */
+    List<ConsumerRecord<String, String>> consume(String topic, long count) {
+        List<ConsumerRecord<String, String>> seen = new ArrayList<>();
+        Map<String, Object> config = Map.of(
+                "bootstrap.servers", address(), "isolation.level", "read_committed", "enable.metrics.push", false);
+        try (var consumer = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+            var partitions = consumer.partitionsFor(topic).stream()
+                    .map(each -> new TopicPartition(topic, each.partition()))
+                    .toList();
+            consumer.assign(partitions);
+            consumer.seekToBeginning(partitions);
+            KafkaFixture.soon()
+                    .pollInSameThread()
+                    .pollInterval(Duration.ofMillis(1))
+                    .until(() -> {
+                        consumer.poll(Duration.ofMillis(100)).forEach(seen::add);
+                        return seen.size() >= count
+                                && partitions.stream()
+                                        .allMatch(
+                                                one -> consumer.currentLag(one).orElse(1) == 0);
+                    });
+        }
+        return seen;
     }
 
     @Override

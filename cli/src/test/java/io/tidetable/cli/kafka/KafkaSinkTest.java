@@ -19,15 +19,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import tools.jackson.databind.JsonNode;
@@ -213,35 +208,16 @@ class KafkaSinkTest extends KafkaFixture {
     }
 
     static List<Activity.Seen> consume(String topic, long count) {
-        List<Activity.Seen> seen = new ArrayList<>();
-        Map<String, Object> config = Map.of(
-                "bootstrap.servers",
-                broker.address(),
-                "isolation.level",
-                "read_committed",
-                "enable.metrics.push",
-                false);
-        try (var consumer = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
-            var partitions = IntStream.range(0, 3)
-                    .mapToObj(i -> new TopicPartition(topic, i))
-                    .toList();
-            consumer.assign(partitions);
-            consumer.seekToBeginning(partitions);
-            soon().pollInSameThread().pollInterval(Duration.ofMillis(1)).until(() -> {
-                for (var record : consumer.poll(Duration.ofMillis(100))) {
+        return broker.consume(topic, count).stream()
+                .map(record -> {
                     String epoch = new String(
                             record.headers().lastHeader("tidetable-epoch").value(), StandardCharsets.UTF_8);
                     long number = JsonMapper.shared()
                             .readTree(record.value())
                             .get("ts")
                             .asLong();
-                    seen.add(new Activity.Seen(Long.parseLong(epoch), record.key(), number));
-                }
-                return seen.size() >= count
-                        && partitions.stream()
-                                .allMatch(one -> consumer.currentLag(one).orElse(1) == 0);
-            });
-        }
-        return seen;
+                    return new Activity.Seen(Long.parseLong(epoch), record.key(), number);
+                })
+                .toList();
     }
 }
