@@ -1,4 +1,4 @@
-# After a restore, a sink writes again what the first cluster made after the backup (open)
+# After a restore, a sink writes again what the first cluster made after the backup 
 
 Found by a model testing the Kafka connectors.
 
@@ -10,4 +10,6 @@ Found by a model testing the Kafka connectors.
 If that is the first ban sent again, the record is a repeat. If the first was lost with the cluster and this is a new one, a sink that leaves it out leaves consumers believing that she is free. Both histories give the same records, numbers and topic.
 Counting does no better, since input that is sent again is cut into other epochs and mixed with new input. So the sink waits for an operator, and the header `tidetable-epoch` shows which records came after the backup.
 
-**Test:** [bugs/kafka-restore-repeats-records](../../bugs/kafka-restore-repeats-records/run), which is expected to fail.
+**Since then** the sink finds out from its predecessor's cursor that this is the case, and refuses to start until it is given a new topic or is told to repeat records: see [the later page](../kafka-positions-and-sinks.md).
+
+**Test:** `RestoredSinkTest`.

@@ -17,6 +17,13 @@ public record OutputPage(
         List<OutputRecord> records, Optional<Missed> missed, OutputCursor next, long backlog, boolean stale) {
     public static final int MOST_RECORDS = 100_000;
 
+    /** This page cut after its first records, up to that many, with the cursor that follows them. */
+    public OutputPage first(int limit) {
+        if (limit >= records.size()) return this;
+        List<OutputRecord> rest = records.subList(limit, records.size());
+        return new OutputPage(records.subList(0, limit), missed, next.before(rest), backlog + rest.size(), stale);
+    }
+
     /**
      * Records of these epochs, both included, were dropped before they were read.
      *

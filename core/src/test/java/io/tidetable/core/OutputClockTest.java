@@ -16,7 +16,7 @@ class OutputClockTest {
 
     @Test
     void eachRecordIsKeptForItsTimeOutsideTheStops() {
-        var clock = new OutputClock(STOPS, 3000);
+        var clock = new OutputClock(STOPS, List.of(), 3000);
         List<Long> running = LongStream.range(50, 2200)
                 .filter(t -> t <= 100 || (t > 1100 && t <= 1110) || t > 2110)
                 .boxed()
@@ -31,13 +31,13 @@ class OutputClockTest {
 
     @Test
     void anEpochThatMayEndAStopFreesNothingNew() {
-        assertThat(new OutputClock(STOPS, 2115).certainMillis(1, 9000)).isEqualTo(115);
+        assertThat(new OutputClock(STOPS, List.of(), 2115).certainMillis(1, 9000)).isEqualTo(115);
     }
 
     @Test
     void stopsAreForgottenOnlyLongAfterTheyCount() {
         var next = new OutputClock.Stop(1, 9_000_000, 1000, KEPT);
-        assertThat(new OutputClock(STOPS, 3000).with(next)).hasSize(3);
-        assertThat(new OutputClock(STOPS, 8_000_000).with(next)).containsExactly(next);
+        assertThat(new OutputClock(STOPS, List.of(), 3000).with(next)).hasSize(3);
+        assertThat(new OutputClock(STOPS, List.of(), 8_000_000).with(next)).containsExactly(next);
     }
 }

@@ -44,14 +44,14 @@ final class Feed implements AutoCloseable {
         /** The stream's committed offset, or one a moment old. */
         CompletableFuture<Long> position(String stream) {
             var position = new CompletableFuture<Long>();
-            positions.ask(settings.sourceNumber(), stream, position::complete);
+            positions.ask(settings.sourceNumber(), stream, at -> position.complete(at.nextOffset()));
             return position;
         }
 
         /** The same, for each stream whose name starts so. */
         CompletableFuture<Map<String, Long>> streams(String prefix) {
             var streams = new CompletableFuture<Map<String, Long>>();
-            positions.list(settings.sourceNumber(), prefix, streams::complete);
+            positions.list(settings.sourceNumber(), prefix, all -> { Map<String, Long> offsets = new java.util.TreeMap<>(); all.forEach((name, at) -> offsets.put(name, at.nextOffset())); streams.complete(offsets); });
             return streams;
         }
     }

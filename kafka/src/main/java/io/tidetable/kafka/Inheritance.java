@@ -1,5 +1,6 @@
 package io.tidetable.kafka;
 
+import io.tidetable.wire.Catalog;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
@@ -26,13 +27,15 @@ import org.jspecify.annotations.Nullable;
  * a predecessor's sink says exactly which of them are in Kafka. A sink reads on from there, and then turns to the next
  * cluster's records, and at last to its own cluster's. The calls block.
  *
+  * @param cluster this cluster
+  * @param output its number is that of its table
  * @param rows gives the log's packed row of a key, or null
  */
-record Inheritance(Schema output, List<Predecessor> predecessors, Function<String, byte @Nullable []> rows) {
+record Inheritance(long cluster, Schema output, List<Predecessor> predecessors, Function<String, byte @Nullable []> rows) {
     private static final int SLICE_BYTES = 256 << 10;
 
-    static Inheritance of(Tidetable cluster, String output) {
-        String log = Outputs.PREFIX + output;
+    static Inheritance of(Tidetable cluster, String name) {
+        String log = Outputs.PREFIX + name;
         Session session = cluster.session();
         // At an epoch before the restore, there would seem to be nothing.
         Futures.await(session.catchUpAsync());
@@ -41,7 +44,9 @@ record Inheritance(Schema output, List<Predecessor> predecessors, Function<Strin
             return row == null ? null : row.packed();
         };
         byte[] list = rows.apply(Predecessor.LIST_KEY);
-        return new Inheritance(cluster.source(log), list == null ? List.of() : Predecessor.list(list), rows);
+        Catalog catalog = cluster.map().catalog();
+        var output = new Schema(log, catalog.tableIndex(log), catalog.sources().get(catalog.sourceIndex(log)).fields());
+        return new Inheritance(cluster.map().cluster(), output, list == null ? List.of() : Predecessor.list(list), rows);
     }
 
     /** The cluster whose backup this one was restored from, or 0. */
@@ -72,16 +77,24 @@ record Inheritance(Schema output, List<Predecessor> predecessors, Function<Strin
                     .findFirst()
                     .orElse(null);
             if (found == null) continue;
-            return Optional.of(found.cursor().cluster() == 0 ? bound(found.cursor(), each) : found.cursor());
+            return Optional.of(found.cursor().cluster() == 0 ? bound(found.cursor(), each.cluster()) : found.cursor());
         }
         return Optional.empty();
+    }
+
+    /** Whether a predecessor's cursor has passed a record that its backup lacks. */
+    boolean isPastBackup(OutputCursor cursor) {
+        return predecessors.stream()
+                .filter(each -> each.cluster() == cursor.cluster())
+                .anyMatch(each -> IntStream.range(0, Outputs.SHARDS)
+                        .anyMatch(shard -> cursor.offset(shard) > slice(each, shard, cursor, 1).end()));
     }
 
     /** Before the first record that the restore loaded, if it loaded any. */
     Optional<OutputCursor> oldest() {
         return predecessors.stream()
                 .filter(each -> each.oldestEpoch() > 0)
-                .map(each -> bound(OutputCursor.fromEpoch(each.oldestEpoch()), each))
+                .map(each -> bound(OutputCursor.fromEpoch(each.oldestEpoch()), each.cluster()))
                 .findFirst();
     }
 
@@ -96,8 +109,7 @@ record Inheritance(Schema output, List<Predecessor> predecessors, Function<Strin
                 .toList();
         OutputPage page = new OutputSlices(cursor.cluster(), output, cursor, slices).page(limit);
         if (!page.records().isEmpty() || page.missed().isPresent()) return page;
-        OutputCursor first = OutputCursor.fromEpoch(1);
-        OutputCursor next = place + 1 < predecessors.size() ? bound(first, predecessors.get(place + 1)) : first;
+        OutputCursor next = bound(OutputCursor.fromEpoch(1), place + 1 < predecessors.size() ? predecessors.get(place + 1).cluster() : cluster);
         return new OutputPage(List.of(), Optional.empty(), next, 0, false);
     }
 
@@ -117,9 +129,9 @@ record Inheritance(Schema output, List<Predecessor> predecessors, Function<Strin
                 slice.batches());
     }
 
-    private OutputCursor bound(OutputCursor unused, Predecessor to) {
+    private OutputCursor bound(OutputCursor unused, long toCluster) {
         long[] offsets =
                 IntStream.range(0, Outputs.SHARDS).mapToLong(unused::offset).toArray();
-        return unused.movedTo(to.cluster(), output.number(), 0, offsets);
+        return unused.movedTo(toCluster, output.number(), 0, offsets);
     }
 }

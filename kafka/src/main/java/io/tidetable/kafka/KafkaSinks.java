@@ -1,5 +1,6 @@
 package io.tidetable.kafka;
 
+import io.tidetable.wire.Outputs;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.core.port.Sources;
@@ -16,20 +17,23 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Runs this node's share of the sinks that the job's parameters name. Each sink runs on one node. */
 public final class KafkaSinks implements AutoCloseable {
+    /** Unless its parameters say otherwise, a sink's budget is this share of its node's memory. */
+    private static final int BUDGET_DIVISOR = 10;
+
     private final String self;
     private final ClientOptions clientOptions;
     private final MeterRegistry meters;
-    private final Path folder;
-    private final Map<SinkSettings, Sink> running = new ConcurrentHashMap<>();
+    private final long defaultBudgetBytes;
+    private final Map<Sink.Task, Sink> running = new ConcurrentHashMap<>();
     private boolean closed;
 
     /**
      * Starts no thread and opens no connection until a plan gives it a sink.
      *
-     * @param folder where a sink keeps the records behind one that the brokers refuse
+     * @param memoryBytes this node's memory limit
      */
-    public KafkaSinks(String self, ClientOptions clientOptions, MeterRegistry meters, Path folder) {
-        this.folder = folder;
+    public KafkaSinks(String self, ClientOptions clientOptions, MeterRegistry meters, long memoryBytes) {
+        defaultBudgetBytes = memoryBytes / BUDGET_DIVISOR;
         this.self = self;
         this.clientOptions = clientOptions;
         this.meters = meters;
@@ -41,18 +45,22 @@ public final class KafkaSinks implements AutoCloseable {
     }
 
     /** Call after each change of the job or the members. It does not block. */
-    public synchronized void follow(Sources.Plan plan) {
+    public synchronized void follow(Sources.Plan plan, Sources.Positions positions) {
         if (closed) return;
-        List<SinkSettings> own = SinkSettings.parseAll(plan.parameters(), plan.catalog()).stream()
+        List<Sink.Task> own = SinkSettings.parseAll(plan.parameters(), plan.catalog()).stream()
                 .filter(settings -> writerOf(settings.output(), plan.nodes()).equals(Optional.of(self)))
+.map(settings -> new Sink.Task(settings, keepMillis(settings.output(), plan.catalog()), settings.budgetBytes().orElse(defaultBudgetBytes), positions))
                 .toList();
-        running.forEach((settings, sink) -> {
-            if (own.contains(settings)) return;
-            running.remove(settings);
+        running.forEach((task, sink) -> {
+            if (own.contains(task)) return;
+            running.remove(task);
             sink.close();
         });
-        for (SinkSettings settings : own)
-            running.computeIfAbsent(settings, _ -> new Sink(settings, clientOptions, meters, folder));
+        for (Sink.Task task : own) running.computeIfAbsent(task, _ -> new Sink(task, clientOptions, meters));
+    }
+
+    private static long keepMillis(String output, Catalog catalog) {
+        return catalog.tables().get(catalog.tableIndex(Outputs.PREFIX + output)).expiryMillis();
     }
 
     /** By rendezvous hashing, so that a sink seldom moves when another node comes or goes. */

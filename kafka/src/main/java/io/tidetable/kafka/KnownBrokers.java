@@ -1,21 +1,31 @@
 package io.tidetable.kafka;
-
+import java.util.stream.Stream;
 import java.util.Map;
-import java.util.Set;
+import java.util.List;
+import java.util.HashMap;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.clients.CommonClientConfigs;
 
-/** The brokers that a sink last found. Each of its writers has new clients, which must outlive the brokers that it names. One thread. */
+/**
+ * The brokers that a source or a sink last heard of. Its clients are made anew after trouble, and must find Kafka then, even if
+ * the brokers that the settings name have gone. Any thread.
+ */
 final class KnownBrokers {
-    private Set<String> addresses = Set.of();
+    private volatile List<String> addresses = List.of();
 
-    /** As {@link BrokerSurvey.Verdict#steer}, after a new survey. Blocks. */
-    Map<String, String> steer(Map<String, String> named) throws InterruptedException {
-        Map<String, String> settings = named;
-        BrokerSurvey.Verdict verdict = BrokerSurvey.once(settings);
-        if (verdict.agreed().isEmpty() && verdict.disputed().isEmpty() && !addresses.isEmpty()) {
-            settings = BrokerSurvey.startingAt(addresses, named);
-            verdict = BrokerSurvey.once(settings);
-        }
-        if (!verdict.agreed().isEmpty()) addresses = verdict.agreed();
-        return verdict.steer(settings);
+    void learn(Stream<Node> brokers) {
+        List<String> found = brokers.filter(broker -> broker != null && !broker.isEmpty())
+                .map(broker -> (broker.host().contains(":") ? "[%s]:%s" : "%s:%s").formatted(broker.host(), broker.port()))
+                .distinct()
+                .toList();
+        if (!found.isEmpty()) addresses = found;
+    }
+
+    /** The settings, with the known brokers beside those that they name. */
+    Map<String, String> addTo(Map<String, String> settings) {
+        Map<String, String> more = new HashMap<>(settings);
+        for (String address : addresses)
+            more.merge(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, address, (named, known) -> named + "," + known);
+        return more;
     }
 }

@@ -1,5 +1,7 @@
 package io.tidetable.kafka;
 
+import io.tidetable.core.port.Sources;
+import java.util.Objects;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.RefusedException;
@@ -13,27 +15,34 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes one output to Kafka, on a thread of its own. To the cluster it is a reader like any other, for which nothing waits. */
+/** Writes one output to Kafka, on a thread of its own. The output keeps each record until the sink has written it. */
 final class Sink implements AutoCloseable {
+    /**
+     * What a sink is made for. Any change makes a new one.
+     *
+     * @param keepMillis the output's time
+     */
+    record Task(SinkSettings settings, long keepMillis, long budgetBytes, Sources.Positions positions) {}
+
     private static final Logger LOG = LoggerFactory.getLogger(Sink.class);
     private static final Duration RETRY = Duration.ofSeconds(1);
 
-    /** How often, in a pause, the sink looks whether the output has dropped a refused record. Those behind it go next. */
-    private static final int LOOKS = 10;
+    private static final Duration WATCH = Duration.ofSeconds(1);
 
     private final SinkSettings settings;
     private final ClientOptions clientOptions;
-    private final Path folder;
+    private final Task task;
     private final SinkBacklog backlog;
     private final PageSize pageSize = new PageSize();
     private final KnownBrokers brokers = new KnownBrokers();
     private final Thread thread;
     private volatile @Nullable String trouble;
+    private volatile @Nullable SinkReporter reporter;
     private volatile boolean closed;
 
-    Sink(SinkSettings settings, ClientOptions clientOptions, MeterRegistry meters, Path folder) {
-        this.folder = folder;
-        this.settings = settings;
+    Sink(Task task, ClientOptions clientOptions, MeterRegistry meters) {
+        this.task = task;
+        this.settings = task.settings();
         this.clientOptions = clientOptions;
         backlog = new SinkBacklog(settings.output(), meters);
         thread = Thread.ofPlatform()
@@ -44,8 +53,10 @@ final class Sink implements AutoCloseable {
     }
 
     Stream<String> problems() {
+        SinkReporter reporting = reporter;
         return Stream.concat(
-                Stream.concat(Stream.ofNullable(trouble), backlog.problem().stream())
+                Stream.of(trouble, backlog.problem().orElse(null), reporting == null ? null : reporting.problem())
+                        .filter(Objects::nonNull)
                         .map(text -> settings + ": " + text),
                 backlog.note().stream().map(text -> Status.NOTE + settings + ": " + text));
     }
@@ -67,12 +78,14 @@ final class Sink implements AutoCloseable {
     /** The backlog is measured apart, since the writer blocks for as long as the brokers are silent. */
     private void writeAndWatch(Tidetable cluster) throws InterruptedException {
         SinkPages pages = SinkPages.of(cluster, settings.output());
-        Thread watcher = Thread.startVirtualThread(() -> backlog.watch(pages));
+        var streams = new SinkStreams(cluster, settings.output());
+        var reporting = new SinkReporter(task, streams, pages);
+        reporter = reporting;
+        Thread watcher = Thread.startVirtualThread(() -> watch(pages, reporting));
         try {
             while (!closed) {
-                try (var writer = new SinkWriter(settings, cluster, brokers);
-                        var spill = new Spill(folder)) {
-                    write(new SinkPump(writer.transactions(), writer.start(), pages, pageSize, backlog, spill));
+                try (var writer = new SinkWriter(settings, streams, brokers)) {
+                    write(new SinkPump(writer.transactions(), writer.start(), pages, pageSize, backlog, streams));
                 } catch (RuntimeException e) {
                     pageSize.onFailed();
                     pause("cannot write to topic " + settings.topic(), e);
@@ -83,18 +96,30 @@ final class Sink implements AutoCloseable {
         }
     }
 
+    private void watch(SinkPages pages, SinkReporter reporting) {
+        try {
+            while (!closed) {
+                backlog.count(pages);
+                try {
+                    reporting.report(backlog.cursor());
+                } catch (RuntimeException e) {
+                    LOG.debug("{} cannot report its progress, so the output keeps its records for longer", settings, e);
+                }
+                Thread.sleep(WATCH);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
     /** Keeps its writer while the output cannot be read. With a new one for each try, a node that is cut off would keep fencing its successor. */
     private void write(SinkPump pump) throws InterruptedException {
         while (!closed) {
             try {
-                Optional<String> refusal = pump.step();
-                if (refusal.isEmpty()) trouble = null;
-                else {
-                    report("cannot write to topic " + settings.topic() + ": " + refusal.get());
-                    for (int i = 0; i < LOOKS && pump.mayPause(); i++) Thread.sleep(RETRY.dividedBy(LOOKS));
-                }
+                pump.step();
+                trouble = null;
             } catch (RefusedException e) {
-                pause("cannot read the output", e);
+                pause("cannot read the output, or store a dead letter", e);
             }
         }
     }

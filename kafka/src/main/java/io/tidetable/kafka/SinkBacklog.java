@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a sink has yet to write, for status and metrics. The gauges go with the sink, which may move to another node. */
 final class SinkBacklog implements AutoCloseable {
-    private static final Duration PROBE = Duration.ofSeconds(1);
+    
     private static final Duration WORTH_TELLING = Duration.ofSeconds(5);
     private static final long UNKNOWN = -1;
 
@@ -51,17 +51,17 @@ final class SinkBacklog implements AutoCloseable {
         caughtUpNanos = nanos;
     }
 
-    /** Runs until it is interrupted. */
-    void watch(SinkPages pages) {
-        try {
-            while (true) {
-                SinkProgress written = progress;
-                if (written != null) records = count(pages, written.cursor());
-                Thread.sleep(PROBE);
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
+    /** Null until the brokers have said where the sink stands. */
+    @Nullable
+    OutputCursor cursor() {
+        SinkProgress written = progress;
+        return written == null ? null : written.cursor();
+    }
+
+    /** Blocks. */
+    void count(SinkPages pages) {
+        OutputCursor written = cursor();
+        if (written != null) records = count(pages, written);
     }
 
     Optional<String> problem() {
@@ -79,7 +79,7 @@ final class SinkBacklog implements AutoCloseable {
                 ? "an unknown number of"
                 : String.format(Locale.ROOT, "%,d", written.missedRecords());
         return Optional.of(
-                count + " records were dropped by the output before they were written, or refused by the brokers");
+                count + " records were dropped by the output while it had no sink, or were refused by the brokers and became dead letters");
     }
 
     @Override

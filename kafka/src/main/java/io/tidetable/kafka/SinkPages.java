@@ -12,10 +12,15 @@ import org.jspecify.annotations.Nullable;
 interface SinkPages {
     CompletableFuture<OutputPage> read(OutputCursor cursor, int limit, Duration wait);
 
+    /** Whether the cursor is in this cluster's records, and not in those of a backup. */
+    static boolean isOwn(OutputCursor cursor, Tidetable cluster) {
+        return cursor.cluster() == 0 || cursor.cluster() == cluster.map().cluster();
+    }
+
     static SinkPages of(Tidetable cluster, String output) {
         var known = new AtomicReference<@Nullable Inheritance>();
         return (cursor, limit, wait) -> {
-            if (cursor.cluster() == 0 || cursor.cluster() == cluster.map().cluster())
+            if (isOwn(cursor, cluster))
                 return cluster.readOutputAsync(output, cursor, limit, wait);
             return CompletableFuture.supplyAsync(
                     () -> {

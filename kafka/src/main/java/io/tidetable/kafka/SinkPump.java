@@ -7,8 +7,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves records from a {@link SinkQueue} into {@link SinkTransactions}, a page a step. It stops at a record that the brokers
- * refuse until they take it or the output drops it, so an operator has all of the output's time.
+ * Moves records from a {@link SinkQueue} into {@link SinkTransactions}, a page a step. A record that the brokers
+ * refuse for good becomes a dead letter, and the sink goes on behind it.
  */
 final class SinkPump {
     private static final Logger LOG = LoggerFactory.getLogger(SinkPump.class);
@@ -20,11 +20,19 @@ final class SinkPump {
     private final SinkQueue queue;
     private final PageSize pageSize;
     private final SinkBacklog backlog;
+    private final Refusals refusals;
     private SinkProgress progress;
     private long writtenNanos = System.nanoTime() - RENEWAL.toNanos();
 
-    /** Whether the first record of the queue has been refused. */
-    private boolean stopped;
+    /** Takes the records that the brokers refuse. */
+    interface Refusals {
+        /**
+         * Returns once the record is safe. A writer that fails after this call makes its successor call again.
+         *
+         * @param alone a page with just that record
+         */
+        void keep(OutputPage alone, String cause);
+    }
 
     SinkPump(
             SinkTransactions transactions,
@@ -32,62 +40,51 @@ final class SinkPump {
             SinkPages pages,
             PageSize pageSize,
             SinkBacklog backlog,
-            Spill spill) {
+            Refusals refusals) {
+        this.refusals = refusals;
         this.transactions = transactions;
-        this.queue = new SinkQueue(pages, from.cursor(), pageSize, spill);
+        this.queue = new SinkQueue(pages, from.cursor(), pageSize);
         this.pageSize = pageSize;
         this.backlog = backlog;
         progress = from;
         backlog.moved(from);
     }
 
-    /** Returns what stops the sink, if the brokers refuse the next record. */
-    Optional<String> step() {
-        SinkQueue.Held next = queue.first(stopped ? 1 : pageSize.records());
+    void step() {
+        SinkQueue.Held next = queue.first(pageSize.records());
         OutputPage page = next.page();
         boolean due = System.nanoTime() - writtenNanos >= RENEWAL.toNanos()
                 || page.next().cluster() != progress.cursor().cluster();
         if (!due && page.records().isEmpty() && page.missed().isEmpty()) queue.remove(page);
         else {
             long beganNanos = System.nanoTime();
-            Optional<SinkTransactions.Refusal> refusal = write(page);
-            if (refusal.isPresent()) return onRefused(refusal.get());
+            if (!write(page)) return;
             pageSize.onWritten(
                     page.records().size(), page.backlog() > 0, Duration.ofNanos(System.nanoTime() - beganNanos));
         }
         if (page.backlog() == 0) backlog.caughtUpWith(next.askedNanos());
-        return Optional.empty();
     }
 
-    /** Whether the record that stops the sink is still kept, so that a pause loses nothing. */
-    boolean mayPause() {
-        queue.readAhead();
-        return !queue.firstIsDropped();
-    }
-
-    private Optional<String> onRefused(SinkTransactions.Refusal refusal) {
-        if (refusal.index() > 0) {
-            Optional<SinkTransactions.Refusal> earlier =
-                    write(queue.first(refusal.index()).page());
-            if (earlier.isPresent()) return onRefused(earlier.get());
-        }
-        stopped = true;
-        OutputPage alone = queue.first(1).page();
-        String what = "a record of epoch %d is refused: %s"
-                .formatted(
-                        alone.records().getFirst().epoch(),
-                        transactions.settings().explain(refusal.cause()));
-        if (mayPause()) return Optional.of(what + " The sink waits until it is taken, or the output drops it");
-        LOG.error("{} goes on, since the output has dropped it, though {}", transactions.settings(), what);
-        moveOn(alone, transactions.save(progress.after(alone, 1)));
-        return Optional.empty();
-    }
-
-    private Optional<SinkTransactions.Refusal> write(OutputPage page) {
+    /**
+     * Whether the whole page was written. If not, the sink has moved on by a part of it. A broker refuses a whole batch for one
+     * record, so a record counts as refused only once it has been sent alone.
+     */
+    private boolean write(OutputPage page) {
         SinkProgress after = progress.after(page, 0);
-        Optional<SinkTransactions.Refusal> refusal = transactions.write(page.records(), after);
-        if (refusal.isEmpty()) moveOn(page, after);
-        return refusal;
+        SinkTransactions.Refusal refusal = transactions.write(page.records(), after).orElse(null);
+        if (refusal == null) moveOn(page, after);
+        else if (page.records().size() > 1) write(page.first(Math.max(1, refusal.index())));
+        else {
+            String cause = "topic %s refused a record of epoch %d: %s"
+                    .formatted(
+                            transactions.settings().topic(),
+                            page.records().getFirst().epoch(),
+                            transactions.settings().explain(refusal.cause()));
+            refusals.keep(page, cause);
+            LOG.error("{} has made a dead letter, since {}", transactions.settings(), cause);
+            moveOn(page, transactions.save(progress.after(page, 1)));
+        }
+        return refusal == null;
     }
 
     private void moveOn(OutputPage page, SinkProgress after) {
@@ -97,7 +94,7 @@ final class SinkPump {
         queue.remove(page);
         progress = after;
         writtenNanos = System.nanoTime();
-        stopped = false;
+        
         backlog.moved(after);
     }
 }

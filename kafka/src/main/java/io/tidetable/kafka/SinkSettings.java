@@ -1,5 +1,9 @@
 package io.tidetable.kafka;
 
+import io.tidetable.wire.SinkState;
+import java.util.regex.Pattern;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Outputs;
@@ -15,13 +19,19 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** One sink's job parameters, {@code kafka.output-OUTPUT.NAME}. All but {@code topic} and {@code start} are Kafka's own, and are passed on. */
-record SinkSettings(String output, String topic, String start, Map<String, String> passedOn) {
-    /** No source has a dash in its name. */
-    static final String PREFIX = "kafka.output-";
+/**
+ * One sink's job parameters, {@code kafka.output-OUTPUT.NAME}. All but {@code topic}, {@code start} and {@code budget} are
+ * Kafka's own, and are passed on.
+ *
+ * @param budget the size of the records that are kept past their time, from which events are pushed back on, or empty
+ */
+record SinkSettings(String output, String topic, String start, String budget, Map<String, String> passedOn) {
+    static final String PREFIX = SinkState.PARAMETER_PREFIX;
 
     private static final String TOPIC = "topic";
     private static final String START = "start";
+    private static final String BUDGET = "budget";
+    private static final Pattern SIZE = Pattern.compile("([1-9][0-9]{0,8}) ?([KMG])iB");
 
     /** Writing each record once, and one key's in order, depends on these. */
     private static final Map<String, String> FIXED = Map.of(
@@ -55,7 +65,8 @@ record SinkSettings(String output, String topic, String start, Map<String, Strin
         byOutput.forEach((output, values) -> {
             String topic = Objects.requireNonNullElse(values.remove(TOPIC), "");
             String start = Objects.requireNonNullElse(values.remove(START), "");
-            all.add(new SinkSettings(output, topic, start, values).checked(Outputs.names(catalog)));
+            String budget = Objects.requireNonNullElse(values.remove(BUDGET), "");
+            all.add(new SinkSettings(output, topic, start, budget, values).checked(Outputs.names(catalog)));
         });
         return all;
     }
@@ -65,13 +76,14 @@ record SinkSettings(String output, String topic, String start, Map<String, Strin
         require(!topic.isEmpty(), "topic is missing");
         require(SourceSettings.TOPIC.matcher(topic).matches(), "'" + topic + "' is not a topic's name");
         require(
-                start.isEmpty() || start.matches("(oldest|now|[0-9]{1,18})@[0-9a-f]+\\.[0-9]+"),
+                start.isEmpty() || start.matches("(oldest|now|[0-9]{1,18})(\\+repeat)?@[0-9a-f]+\\.[0-9]+"),
                 "start is oldest, now or an epoch, followed by the @ID that status gives while the sink waits for one");
+        require(budget.isEmpty() || SIZE.matcher(budget).matches(), "budget is a size such as 512KiB, 64MiB or 2GiB, not '" + budget + "'");
         require(passedOn.containsKey(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG), "bootstrap.servers is missing");
         for (String name : passedOn.keySet()) {
             require(
                     name.contains(".") || ProducerConfig.configNames().contains(name),
-                    "'" + name + "' is neither topic, start nor a Kafka setting");
+                    "'" + name + "' is neither topic, start, budget nor a Kafka setting");
             require(
                     !FIXED.containsKey(name) && !name.equals(ProducerConfig.TRANSACTIONAL_ID_CONFIG),
                     name + " cannot be set");
@@ -88,9 +100,16 @@ record SinkSettings(String output, String topic, String start, Map<String, Strin
         if (!condition) throw new IllegalArgumentException(this + ": " + otherwise);
     }
 
-    /** For clients that keep away from any broker which has been deposed by now. Blocks. */
-    SinkSettings steered(KnownBrokers brokers) throws InterruptedException {
-        return new SinkSettings(output, topic, start, brokers.steer(passedOn));
+    /** For clients that may start from any broker that is known. */
+    SinkSettings through(KnownBrokers brokers) {
+        return new SinkSettings(output, topic, start, budget, brokers.addTo(passedOn));
+    }
+
+    OptionalLong budgetBytes() {
+        Matcher size = SIZE.matcher(budget);
+        return size.matches()
+                ? OptionalLong.of(Long.parseLong(size.group(1)) << (10 * ("KMG".indexOf(size.group(2)) + 1)))
+                : OptionalLong.empty();
     }
 
     /** The partition whose committed offset holds the sink's cursor. */

@@ -16,26 +16,32 @@ import org.apache.kafka.common.errors.GroupAuthorizationException;
  * sink waits for an operator's {@code start}.
  *
  * <p>Parameters carry over through deploys and restores, so a start names an id, which is good once. The id is the cluster's,
- * and the number of starts that the output has used, which is the offset of a stream without events.
+ * and the number of starts that the output has used.
  *
- * <p>After a restore, the first records are those of the {@link Inheritance} that no earlier cluster's sink wrote.
+ * <p>After a restore, the first records are those of the {@link Inheritance} that no earlier cluster's sink wrote. If the
+ * earlier sink wrote records from after the backup, this cluster may make those again, so the start must accept repeats.
  *
  * @param committed asks the brokers where such a sink stood
  */
 record SinkStart(
         SinkSettings settings,
-        Tidetable cluster,
+        SinkStreams streams,
         Inheritance inheritance,
         BiFunction<Predecessor, String, Optional<SinkProgress>> committed) {
-    /** Every job has this source. */
-    private static final String SOURCE = Catalog.IMPORT_PREFIX + Catalog.DEAD_LETTERS;
+    private static final String REPEAT = "+repeat";
 
     /** @throws IllegalStateException if the sink must wait for an operator */
     OutputCursor choose(boolean topicIsNew) {
-        long used = used();
-        String where = isNamed(used) ? settings.start().split("@", 2)[0] : "";
+        long used = streams.startsUsed();
+        String named = isNamed(used) ? settings.start().split("@", 2)[0] : "";
+        if (!topicIsNew && !named.endsWith(REPEAT) && predecessorWentPastBackup())
+            throw new IllegalStateException(("the cluster that was backed up wrote records to it after the backup, and this cluster"
+                            + " makes those again when it gets the same input. To go on, name a new topic, or accept that they come twice:"
+                            + " deploy with %s=oldest%s%s")
+                    .formatted(settings.startParameter(), REPEAT, id(used)));
+        String where = named.replace(REPEAT, "");
         if (where.equals("oldest")) return inherited().orElse(OutputCursor.oldest());
-        if (!where.isEmpty()) return Futures.await(OutputCursor.from(where, cluster.session()));
+        if (!where.isEmpty()) return Futures.await(OutputCursor.from(where, streams.cluster().session()));
         // The very first and not the oldest, so that the sink can count those that went before the brokers answered.
         if (topicIsNew) return inherited().orElse(OutputCursor.fromEpoch(1));
         throw new IllegalStateException(
@@ -43,6 +49,16 @@ record SinkStart(
                                 + " or the loss of its consumer group, so records might be written twice. To go on, name a new"
                                 + " topic, or deploy with %s=WHERE%s, where WHERE is oldest, now or an epoch%s")
                         .formatted(settings.startParameter(), id(used), inheritanceAdvice()));
+    }
+
+    private boolean predecessorWentPastBackup() {
+        if (inheritance.predecessors().stream().noneMatch(each -> each.topic().equals(settings.topic()))) return false;
+        try {
+            return inheritance.handedOver(settings.topic(), committed).filter(inheritance::isPastBackup).isPresent();
+        } catch (GroupAuthorizationException e) {
+            // There is no telling, and the advice on a start names the missing right.
+            return false;
+        }
     }
 
     private Optional<OutputCursor> inherited() {
@@ -65,9 +81,8 @@ record SinkStart(
     /** Call once the brokers have a cursor, and before any record is written. */
     void useUp() {
         if (settings.start().isEmpty()) return;
-        long used = used();
-        if (isNamed(used))
-            Futures.await(cluster.send(stream(), used, used + 1, new EventBatch(cluster.source(SOURCE))));
+        long used = streams.startsUsed();
+        if (isNamed(used)) streams.change(state -> state.withStartsUsed(used + 1));
     }
 
     private boolean isNamed(long used) {
@@ -75,14 +90,6 @@ record SinkStart(
     }
 
     private String id(long used) {
-        return "@%x.%d".formatted(cluster.map().cluster(), used);
-    }
-
-    private long used() {
-        return Futures.await(cluster.position(SOURCE, stream()));
-    }
-
-    private String stream() {
-        return "sink-starts:" + settings.output();
+        return "@%x.%d".formatted(streams.cluster().map().cluster(), used);
     }
 }

@@ -1,5 +1,9 @@
 package io.tidetable.kafka;
 
+import io.tidetable.client.OutputCursor;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.TimeoutException;
 import io.tidetable.client.OutputRecord;
 import io.tidetable.client.json.JsonText;
 import java.nio.charset.StandardCharsets;
@@ -81,6 +85,25 @@ record SinkTransactions(
                     new ProducerRecord<>(settings.topic(), null, record.keyBytes(), value, headers), (_, cause) -> {
                         if (cause != null) failure.compareAndSet(null, new Refusal(index, cause));
                     });
+        }
+    }
+
+    /** Runs that in a transaction which offers the group an offset, and is then aborted. */
+    void whileCursorIsPending(Runnable action) {
+        producer.beginTransaction();
+        try {
+            offer(SinkProgress.at(OutputCursor.oldest(), 0), group);
+        } catch (TimeoutException | ProducerFencedException | InterruptException e) {
+            throw e;
+        } catch (KafkaException e) {
+            // Kafka's client gives no type to a missing right here, and its words suggest the right to write.
+            throw new IllegalStateException("its cursor cannot be committed: " + settings.explain(e)
+                    + " For that the account needs the rights to read the topic and the group " + group.groupId());
+        }
+        try {
+            action.run();
+        } finally {
+            producer.abortTransaction();
         }
     }
 

@@ -1,5 +1,7 @@
 package io.tidetable.kafka;
 
+import java.util.stream.Stream;
+import org.apache.kafka.common.errors.TimeoutException;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Predecessor;
 import java.time.Duration;
@@ -19,37 +21,40 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  */
 final class SinkWriter implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
+    private static final Duration PROOF = Duration.ofMillis(500);
 
     private final SinkSettings settings;
+    private final SinkStreams streams;
     private final Tidetable cluster;
     private final KafkaProducer<byte[], byte[]> producer;
     private final SinkTransactions transactions;
     private final Inheritance inheritance;
     private final SinkProgress start;
 
-    SinkWriter(SinkSettings settings, Tidetable cluster, KnownBrokers brokers) throws InterruptedException {
+    SinkWriter(SinkSettings settings, SinkStreams streams, KnownBrokers brokers) {
         this.settings = settings;
-        this.cluster = cluster;
+        this.streams = streams;
+        this.cluster = streams.cluster();
         String id = id(cluster.map().cluster());
-        SinkSettings steered = settings.steered(brokers);
+        SinkSettings reaching = settings.through(brokers);
         ConsumerGroupMetadata group;
         // The producer would make a topic of a mistyped name, if the broker lets it.
-        try (var consumer = consumer(steered, id)) {
+        try (var consumer = consumer(reaching, id)) {
             partitions(consumer);
+            brokers.learn(consumer.partitionsFor(settings.topic(), PATIENCE).stream().flatMap(each -> Stream.of(each.replicas())));
             group = consumer.groupMetadata();
         }
         inheritance = Inheritance.of(cluster, settings.output());
-        Optional<SinkTransactions.PredecessorGroup> predecessor = predecessorGroup(steered);
-        producer = new KafkaProducer<>(steered.producerConfig(id));
+        Optional<SinkTransactions.PredecessorGroup> predecessor = predecessorGroup(reaching);
+        producer = new KafkaProducer<>(reaching.producerConfig(id));
         transactions = new SinkTransactions(settings, producer, group, predecessor);
         try {
             producer.initTransactions();
-            // Surveyed again after the fence: a coordinator that was deposed before it would give an old cursor.
-            steered = settings.steered(brokers);
-            try (var consumer = consumer(steered, id)) {
-                start = resume(consumer, steered);
+            
+            try (var consumer = consumer(reaching, id)) {
+                start = resume(consumer, reaching);
             }
-        } catch (RuntimeException | InterruptedException e) {
+        } catch (RuntimeException e) {
             producer.close(Duration.ZERO);
             throw e;
         }
@@ -68,10 +73,10 @@ final class SinkWriter implements AutoCloseable {
         return partitions;
     }
 
-    private Optional<SinkTransactions.PredecessorGroup> predecessorGroup(SinkSettings steered) {
+    private Optional<SinkTransactions.PredecessorGroup> predecessorGroup(SinkSettings reaching) {
         List<Predecessor> all = inheritance.predecessors();
         if (all.isEmpty()) return Optional.empty();
-        try (var consumer = consumer(steered, id(all.getLast().cluster()))) {
+        try (var consumer = consumer(reaching, id(all.getLast().cluster()))) {
             return Optional.of(new SinkTransactions.PredecessorGroup(
                     consumer.groupMetadata(),
                     inheritance.before(all.size() - 1),
@@ -79,9 +84,10 @@ final class SinkWriter implements AutoCloseable {
         }
     }
 
-    private SinkProgress resume(KafkaConsumer<?, ?> consumer, SinkSettings steered) {
+    private SinkProgress resume(KafkaConsumer<?, ?> consumer, SinkSettings reaching) {
         var chooser = new SinkStart(
-                settings, cluster, inheritance, (predecessor, topic) -> progressOf(predecessor, topic, steered));
+                settings, streams, inheritance, (predecessor, topic) -> progressOf(predecessor, topic, reaching));
+        requireRealCoordinator(consumer);
         SinkProgress found = committed(consumer, settings.topic())
                 // One that was saved while this cluster was still empty knows nothing of the backup that it has taken
                 // since.
@@ -96,9 +102,29 @@ final class SinkWriter implements AutoCloseable {
         return found;
     }
 
+    /**
+     * A broker that is cut off from Kafka's controller goes on answering as the group's coordinator, with an old cursor. Only the
+     * real coordinator learns of an open transaction's offset, and holds back its answers for as long as that is open.
+     */
+    private void requireRealCoordinator(KafkaConsumer<?, ?> consumer) {
+        Set<TopicPartition> bookmark = Set.of(SinkSettings.bookmark(settings.topic()));
+        long beganNanos = System.nanoTime();
+        consumer.committed(bookmark);
+        // That call also had to find the coordinator and to connect, so an answer takes well under this.
+        Duration answerTime = Duration.ofNanos(Math.clamp(System.nanoTime() - beganNanos, PROOF.toNanos(), PATIENCE.toNanos()));
+        transactions.whileCursorIsPending(() -> {
+            try {
+                consumer.committed(bookmark, answerTime);
+            } catch (TimeoutException e) {
+                return;
+            }
+            throw new IllegalStateException("the broker that keeps the sink's cursor is cut off from the other brokers");
+        });
+    }
+
     /** It needs no fence. That sink has ended, and the brokers answer only once its last commit has gone one way or the other. */
-    private Optional<SinkProgress> progressOf(Predecessor predecessor, String topic, SinkSettings steered) {
-        try (var consumer = consumer(steered, id(predecessor.cluster()))) {
+    private Optional<SinkProgress> progressOf(Predecessor predecessor, String topic, SinkSettings reaching) {
+        try (var consumer = consumer(reaching, id(predecessor.cluster()))) {
             return committed(consumer, topic);
         }
     }

@@ -24,9 +24,9 @@ final class FakeLog implements SinkPages {
 
     private final Map<String, byte[]> rows = new HashMap<>();
     private final List<Predecessor> clusters = new ArrayList<>();
-    private int mostRecords = Integer.MAX_VALUE;
+    
 
-    /** Adds a cluster, with the records of each of its epochs from 1. */
+    /** Adds a cluster, with the records of each of its epochs from 1. The epochs are a second apart. */
     Predecessor add(String... epochs) {
         var cluster = new Predecessor(clusters.size() + 1, 1, epochs.length, "out");
         clusters.add(cluster);
@@ -40,15 +40,12 @@ final class FakeLog implements SinkPages {
         String headKey = cluster.key(Outputs.headKey(shard));
         Outputs.Chunk head = Outputs.Chunk.of(rows.getOrDefault(headKey, new byte[0]));
         var chunk = new Outputs.Chunk(
-                head.number(), epoch, 0, head.first(), head.previousEpoch(), new byte[] {2, 1, letter});
+                head.number(), epoch, 1000 * epoch, head.first(), head.previousEpoch(), new byte[] {2, 1, letter});
         rows.put(cluster.key(Outputs.chunkKey(shard, head.number())), chunk.toRow());
         rows.put(headKey, new Outputs.Chunk(head.number() + 1, 0, 0, head.first() + 1, epoch, new byte[0]).toRow());
     }
 
-    /** As for a reader that keeps up with a slow job. */
-    void limitPages(int records) {
-        mostRecords = records;
-    }
+    
 
     void expireThrough(long epoch) {
         rows.entrySet()
@@ -57,7 +54,7 @@ final class FakeLog implements SinkPages {
     }
 
     Inheritance inheritance() {
-        return new Inheritance(OUTPUT, clusters, rows::get);
+        return new Inheritance(0, OUTPUT, clusters, rows::get);
     }
 
     /** The running cluster has made no record. */
@@ -66,6 +63,6 @@ final class FakeLog implements SinkPages {
         return CompletableFuture.completedFuture(
                 cursor.cluster() == 0
                         ? new OutputPage(List.of(), Optional.empty(), cursor, 0, false)
-                        : inheritance().read(cursor, Math.min(limit, mostRecords)));
+                        : inheritance().read(cursor, limit));
     }
 }

@@ -58,7 +58,7 @@ class PushedBackPartitionTest {
         });
         Tidetable cluster = fake(Tidetable.class, (_, _, _) -> producer);
         Sources.Positions atTheStart = fake(Sources.Positions.class, (_, _, arguments) -> {
-            ((LongConsumer) arguments[2]).accept(0);
+            @SuppressWarnings("unchecked") var answer = (java.util.function.Consumer<io.tidetable.wire.Reply.StreamOffset>) arguments[2]; answer.accept(new io.tidetable.wire.Reply.StreamOffset(0, "", 0));
             return null;
         });
         var task = new Feed.Task(SETTINGS, true, List.of("n1"), "n1", 0, 1 << 20, 0, atTheStart);

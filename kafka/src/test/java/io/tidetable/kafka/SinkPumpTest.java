@@ -1,5 +1,7 @@
 package io.tidetable.kafka;
 
+import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -28,14 +30,15 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SinkPumpTest {
     private static final SinkSettings SETTINGS =
-            new SinkSettings("out", "out", "", Map.of("bootstrap.servers", "127.0.0.1:1"));
+            new SinkSettings("out", "out", "", "", Map.of("bootstrap.servers", "127.0.0.1:1"));
 
-    @TempDir
-    Path folder;
+    
 
     private final FakeLog log = new FakeLog();
     private final PageSize pageSize = new PageSize();
+    private final List<String> letters = new ArrayList<>();
     private boolean refusing = true;
+    private boolean lettersFail;
 
     /** Refuses each record whose key is X. */
     private final MockProducer<byte[], byte[]> producer =
@@ -56,45 +59,55 @@ class SinkPumpTest {
     }
 
     @Test
-    void aRefusedRecordIsWaitedForUntilItIsDroppedAndThenLeftOutAlone() {
+    void aRefusedRecordBecomesADeadLetterAloneAndThoseBehindItAreWritten() {
         String many = "c".repeat(3 * PageSize.FIRST);
         log.add("a", "X", "b", many, "X", "d");
-        SinkPump pump = pump(log.inheritance().oldest().orElseThrow());
-        assertThat(run(pump)).get().asString().contains("epoch 2", "too large");
-        log.expireThrough(1);
-        assertThat(run(pump)).isPresent();
-        assertThat(written()).isEqualTo("a");
 
-        log.expireThrough(4);
-        assertThat(run(pump)).get().asString().contains("epoch 5");
-        log.expireThrough(6);
-        assertThat(run(pump)).isEmpty();
+        run(pump(log.inheritance().oldest().orElseThrow()));
+
         assertThat(written()).isEqualTo("ab" + many + "d");
+        assertThat(letters)
+                .containsExactly("X: topic out refused a record of epoch 2: too large", "X: topic out refused a record of epoch 5: too large");
         assertThat(committed().missedRecords()).isEqualTo(2);
     }
 
     @Test
-    void aBurstBehindARefusedRecordIsWrittenThoughItOutgrowsTheHeapThatASinkMayTake() {
-        String burst = "b".repeat(500_000);
+    void aBurstBehindARefusedRecordIsWritten() {
+        String burst = "b".repeat(100_000);
         log.add("X", burst, "c");
         SinkPump pump = pump(log.inheritance().oldest().orElseThrow());
-        assertThat(run(pump)).isPresent();
-        log.expireThrough(3);
-        do assertThat(pump.step()).isEmpty();
+
+        do pump.step();
         while (committed().cursor().cluster() != 0);
+
         assertThat(committed().missedRecords()).isOne();
         assertThat(written().equals(burst + "c")).isTrue();
     }
 
     @Test
-    void aRefusedRecordThatIsTakenAtLastKeepsItsPlaceAlsoForAnotherWriter() {
+    void aRefusedRecordKeepsItsPlaceUntilItsLetterIsStoredAlsoForAnotherWriter() {
         log.add("a", "b", "X", "c");
-        assertThat(run(pump(log.inheritance().oldest().orElseThrow()))).isPresent();
+        lettersFail = true;
+        assertThatThrownBy(() -> run(pump(log.inheritance().oldest().orElseThrow()))).hasMessage("no quorum");
         log.expireThrough(2);
         refusing = false;
-        assertThat(run(pump(committed().cursor()))).isEmpty();
+
+        run(pump(committed().cursor()));
+
         assertThat(written()).isEqualTo("abXc");
         assertThat(committed().missedRecords()).isZero();
+    }
+
+    @Test
+    void aCursorIsPastTheBackupOnceItHasPassedARecordThatTheBackupLacks() {
+        log.add("ab", "c");
+        OutputCursor end = log.inheritance().read(log.inheritance().oldest().orElseThrow(), 100).next();
+        var later = new FakeLog();
+        later.add("ab", "c", "a");
+        OutputCursor past = later.inheritance().read(end, 100).next();
+
+        assertThat(log.inheritance().isPastBackup(end)).isFalse();
+        assertThat(log.inheritance().isPastBackup(past)).isTrue();
     }
 
     @Test
@@ -103,7 +116,7 @@ class SinkPumpTest {
         log.add("kl", "m");
         pageSize.onFailed();
         SinkPump old = pump(log.inheritance().oldest().orElseThrow());
-        for (int page = 0; page < 2; page++) assertThat(old.step()).isEmpty();
+        for (int page = 0; page < 2; page++) old.step();
         assertThat(written()).as("the old sink stops inside an epoch").hasSize(3);
 
         Optional<SinkProgress> left = Optional.of(committed());
@@ -112,7 +125,7 @@ class SinkPumpTest {
                 .orElseThrow();
         for (; at.cluster() != 0; at = committed().cursor()) {
             pageSize.onFailed();
-            assertThat(pump(at).step()).isEmpty();
+            pump(at).step();
         }
         assertThat(written()).matches("[ab]{2}[c-h]{6}[ij]{2}[kl]{2}m");
         assertThat(written().chars()).doesNotHaveDuplicates();
@@ -123,28 +136,19 @@ class SinkPumpTest {
     void inheritedRecordsThatExpireUnwrittenAreMissed() {
         log.add("ab", "c");
         log.expireThrough(2);
-        assertThat(run(pump(log.inheritance().oldest().orElseThrow()))).isEmpty();
+        run(pump(log.inheritance().oldest().orElseThrow()));
         assertThat(committed().missedRecords()).isEqualTo(3);
     }
 
-    @Test
-    void whatWasHeldDuringARefusalIsWrittenInFewTransactions() {
-        log.add(("X" + "b".repeat(40)).split(""));
-        log.limitPages(1);
-        SinkPump pump = pump(log.inheritance().oldest().orElseThrow());
-        assertThat(run(pump)).isPresent();
-        refusing = false;
-        for (int step = 0; step < 2; step++) assertThat(pump.step()).isEmpty();
-        assertThat(written()).hasSize(41);
-    }
+    
 
     @Test
     void aSecondRestoreOfOneBackupFindsWhatTheFirstHasWritten() {
         log.add("ab", "c");
-        assertThat(run(pump(log.inheritance().oldest().orElseThrow()))).isEmpty();
+        run(pump(log.inheritance().oldest().orElseThrow()));
         OutputCursor second =
                 log.inheritance().handedOver("out", (_, _) -> committed("old")).orElseThrow();
-        assertThat(run(pump(second))).isEmpty();
+        run(pump(second));
         assertThat(written()).hasSize(3);
     }
 
@@ -191,13 +195,15 @@ class SinkPumpTest {
                 log,
                 pageSize,
                 new SinkBacklog("out", new SimpleMeterRegistry()),
-                new Spill(folder));
+                (alone, cause) -> {
+                    if (lettersFail) throw new IllegalStateException("no quorum");
+                    letters.add(alone.records().getFirst().key() + ": " + cause);
+                });
     }
 
-    /** What stops the pump after more steps than any test needs. */
-    private static Optional<String> run(SinkPump pump) {
+    /** More steps than any test needs. */
+    private static void run(SinkPump pump) {
         for (int step = 0; step < 50; step++) pump.step();
-        return pump.step();
     }
 
     private String written() {

@@ -1,5 +1,6 @@
 package io.tidetable.node;
 
+import io.tidetable.engine.job.Plan;
 import io.tidetable.core.port.Sources;
 import io.tidetable.gateway.http.PostedBatches;
 import io.tidetable.kafka.KafkaSinks;
@@ -31,7 +32,7 @@ record NodeSources(Sources fetched, PostedBatches port, KafkaSinks sinks, Suppli
     @Override
     public void follow(Plan plan, Positions positions) {
         fetched.follow(plan, positions);
-        sinks.follow(plan);
+        sinks.follow(plan, positions);
     }
 
     @Override

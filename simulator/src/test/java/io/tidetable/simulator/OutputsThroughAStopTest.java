@@ -16,12 +16,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Batch time goes on through a stop of all nodes, and the time of an output's records does not. */
-class OutputsThroughAStopTest extends Script {
+class OutputsThroughAStopTest extends OutputScript {
     private long madeEpoch;
 
-    OutputsThroughAStopTest() {
-        super(Mode.FAULTS, Extra.OUTPUTS, setup(5, 5, 2, false));
-    }
+    
 
     @BeforeEach
     void makeRecords() {
@@ -66,19 +64,6 @@ class OutputsThroughAStopTest extends Script {
                 .count();
     }
 
-    private List<Reply.OutputSlice> slices() {
-        int table = state.job().catalog().tableIndex(Outputs.PREFIX + Announcements.BRIEF);
-        var asked = IntStream.range(0, Outputs.SHARDS)
-                .mapToObj(shard -> ask(
-                        owner(Outputs.partitionOf(shard, state.partitions())),
-                        new Request.ReadOutput(
-                                0, 0, table, shard, 0, Request.ReadOutput.OLDEST, 100, state.committed(), 3000)))
-                .toList();
-        within(5, () -> asked.stream().noneMatch(List::isEmpty));
-        return asked.stream()
-                .map(replies -> (Reply.OutputSlice) replies.getFirst())
-                .toList();
-    }
 
     private long lagMillis() {
         return world.now() / MILLI - state.recent(1).getFirst().timeMillis();

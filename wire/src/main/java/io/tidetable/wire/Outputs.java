@@ -14,13 +14,19 @@ import java.util.List;
  * key "3/17"   its chunk 17: some records of one epoch, as a {@link Packed} batch. Chunks expire in order.
  * </pre>
  *
- * After a restore, a log may also have the rows of {@link Predecessor}s.
+ * After a restore, a log may also have the rows of {@link Predecessor}s, and the row {@link #GAP_KEY}.
  */
 public final class Outputs {
     public static final String PREFIX = "output:";
 
     /** Part of the stored format, and of cursors. */
     public static final int SHARDS = 16;
+
+    /**
+     * A restore leaves a row with this key if the backup had records of the output, since followers do not get those. It is an
+     * empty chunk whose epoch is that of the restore, and it expires after the output's time.
+     */
+    public static final String GAP_KEY = "restored";
 
     public static final int RECORD_BYTES = 900_000;
 

@@ -1,5 +1,7 @@
 package io.tidetable.cli.data;
 
+import java.util.function.LongSupplier;
+import java.util.zip.GZIPInputStream;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.Tidetable;
@@ -16,7 +18,7 @@ import java.util.zip.GZIPOutputStream;
 
 /**
  * A backup's copy of each output's records, so that none is lost that no reader or sink had yet. The new cluster's
- * followers do not get them, since their epochs would mean nothing there. For sinks, see {@link BackupSinks}.
+ * followers do not get them, since their epochs would mean nothing there, and are told of that gap. For sinks, see {@link BackupSinks}.
  */
 final class BackupOutputs {
     static final String FILE_PREFIX = "output-";
@@ -40,6 +42,24 @@ final class BackupOutputs {
             } finally {
                 Files.deleteIfExists(partial);
             }
+        }
+    }
+
+    /** Leaves the row {@link Outputs#GAP_KEY} in each output of which the backup has records, or had lost some. */
+    static void markGaps(Tidetable client, Path dir, String streamPrefix, LongSupplier batchMillis) throws IOException {
+        Catalog catalog = client.map().catalog();
+        for (String output : Outputs.names(catalog)) {
+            if (!hasLines(file(dir, output))) continue;
+            Catalog.Table log = catalog.tables().get(catalog.tableIndex(Outputs.PREFIX + output));
+            byte[] row = new Outputs.Chunk(0, client.session().sync(), 0, 0, 0, new byte[0]).toRow();
+            BackupSinks.load(client, log, streamPrefix, batchMillis, (lane, deadline) -> BackupSinks.add(lane, Outputs.GAP_KEY, deadline, row));
+        }
+    }
+
+    private static boolean hasLines(Path file) throws IOException {
+        if (!Files.exists(file)) return false;
+        try (var in = new GZIPInputStream(Files.newInputStream(file))) {
+            return in.read() >= 0;
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.SinkState;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.RowPage;
 import io.tidetable.client.Schema;
@@ -45,9 +46,7 @@ record BackupSinks(List<Sink> sinks, LogRows rows) {
 
     /** @param writer the cluster that was backed up */
     record Sink(String output, Catalog.Table log, Predecessor writer) {
-        Duration kept() {
-            return Duration.ofMillis(log.expiryMillis());
-        }
+        
 
         /** Gzipped {@link RowPage}s, each after its length. */
         Path file(Path dir) {
@@ -73,11 +72,8 @@ record BackupSinks(List<Sink> sinks, LogRows rows) {
     private static List<Sink> named(JobSpec job, Catalog catalog, long cluster, long epoch) {
         List<Sink> sinks = new ArrayList<>();
         for (String output : Outputs.names(catalog)) {
-            for (JobSpec.Parameter parameter : job.parameters()) {
-                if (!parameter.name().equals(RestoreCommand.SINK_PARAMETERS + output + ".topic")) continue;
-                Catalog.Table log = catalog.tables().get(catalog.tableIndex(Outputs.PREFIX + output));
-                sinks.add(new Sink(output, log, new Predecessor(cluster, 0, epoch, parameter.value())));
-            }
+            Catalog.Table log = catalog.tables().get(catalog.tableIndex(Outputs.PREFIX + output));
+            SinkState.topicOf(output, job).ifPresent(topic -> sinks.add(new Sink(output, log, new Predecessor(cluster, 0, epoch, topic))));
         }
         return sinks;
     }
@@ -142,19 +138,26 @@ record BackupSinks(List<Sink> sinks, LogRows rows) {
     }
 
     /**
-     * Records are kept for their output's time from now on, since a sink may first have to wait for an operator. A shard's
+     * Records are kept for their output's time from now on, and then until the sink has written them. A shard's
      * chunks must not expire out of order, so each run of a restore sends them all anew, with one deadline.
      */
     void restore(Tidetable client, String streamPrefix, LongSupplier batchMillis) throws IOException {
-        for (Sink sink : sinks) {
-            long now = batchMillis.getAsLong();
-            var options =
-                    ProducerOptions.of(Catalog.IMPORT_PREFIX + sink.log.name()).withStream(streamPrefix + "-" + now, 0);
-            try (var lane = new Lane(client, options, Spool.BATCH_BYTES)) {
-                load(sink, now + Math.min(sink.log.expiryMillis(), Long.MAX_VALUE - now), lane);
-                lane.send();
-                lane.awaitCommitted();
-            }
+        for (Sink sink : sinks) load(client, sink.log, streamPrefix, batchMillis, (lane, deadline) -> load(sink, deadline, lane));
+    }
+
+    /** Adds rows of a log. */
+    interface Loader {
+        void addTo(Lane lane, long deadline) throws IOException;
+    }
+
+    /** Commits rows of a log that are kept for its time from now on. */
+    static void load(Tidetable client, Catalog.Table log, String streamPrefix, LongSupplier batchMillis, Loader rows) throws IOException {
+        long now = batchMillis.getAsLong();
+        var options = ProducerOptions.of(Catalog.IMPORT_PREFIX + log.name()).withStream(streamPrefix + "-" + now, 0);
+        try (var lane = new Lane(client, options, Spool.BATCH_BYTES)) {
+            rows.addTo(lane, now + Math.min(log.expiryMillis(), Long.MAX_VALUE - now));
+            lane.send();
+            lane.awaitCommitted();
         }
     }
 
@@ -163,6 +166,7 @@ record BackupSinks(List<Sink> sinks, LogRows rows) {
         Map<Long, Long> oldestEpochs = new HashMap<>();
         rows.forEach(sink, (key, row) -> {
             String name = new String(key, StandardCharsets.US_ASCII);
+            if (name.equals(Outputs.GAP_KEY)) return;
             if (name.equals(Predecessor.LIST_KEY)) {
                 predecessors.addAll(Predecessor.list(row));
                 return;
@@ -190,7 +194,7 @@ record BackupSinks(List<Sink> sinks, LogRows rows) {
     }
 
     /** In the form of {@link Deadlines}. */
-    private static void add(Lane lane, String key, long deadline, byte[] row) {
+    static void add(Lane lane, String key, long deadline, byte[] row) {
         byte[] name = key.getBytes(StandardCharsets.US_ASCII);
         byte[] event = new byte[2 * Packed.varintSize(-1) + name.length + row.length];
         int end = Packed.putVarint(event, 0, name.length);

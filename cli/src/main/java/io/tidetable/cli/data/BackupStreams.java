@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.SinkState;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Catalog;
@@ -51,10 +52,11 @@ final class BackupStreams {
 
     /**
      * A source that the job has dropped counts too: once a deploy brought it back, its events would be applied twice. The
-     * streams of an earlier restore do not, since they would make the next cluster look restored.
+     * streams of an earlier restore do not, since they would make the next cluster look restored. Nor do
+     * those of sinks, which speak of this cluster's epochs.
      */
     private static boolean maySendAgain(Catalog.Source source, String stream) {
-        return !Catalog.isReplaced(source.name())
+        return !Catalog.isReplaced(source.name()) && !SinkState.isStream(stream)
                 && !(source.name().startsWith(Catalog.IMPORT_PREFIX) && RestoreTarget.isLoadingStream(stream));
     }
 

@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.SinkState;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.tidetable.client.EventBatch;
@@ -121,7 +122,7 @@ final class ResendCommand extends DataCommand {
     }
 
     private Optional<byte[]> pack(Tidetable client, DeadLetter letter) {
-        if (letter.taker().isEmpty()) return Optional.empty();
+        if (letter.taker().isEmpty() || letter.stage().equals(SinkState.STAGE)) return Optional.empty();
         var resent = new Resent(letter.identity().array(), letter.stage(), letter.taker());
         if (!letter.undecoded()) return Optional.of(resent.withRecord(letter.record()));
         return decoder(client, letter).map(decoder -> {
@@ -154,6 +155,8 @@ final class ResendCommand extends DataCommand {
 
     private String whyKept(Tidetable client, DeadLetter letter) {
         if (letter.taker().isEmpty()) return "they hold no event, as with a gap in a Kafka topic";
+        if (letter.stage().equals(SinkState.STAGE))
+            return "they are records of an output, which Kafka refused. Produce them yourself, or delete them";
         if (letter.undecoded() && decoder(client, letter).isEmpty())
             return "source '" + letter.taker() + "' reads no Kafka topic now, so they cannot be decoded";
         return "the running job has no source '" + letter.taker()

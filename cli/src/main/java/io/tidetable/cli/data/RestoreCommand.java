@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.SinkState;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Parameters;
             "Start producers and services only afterwards. If it is interrupted, run it again."
         })
 public final class RestoreCommand extends DataCommand {
-    static final String SINK_PARAMETERS = "kafka.output-";
+    
 
     @Parameters(paramLabel = "FOLDER")
     private Path folder = Path.of("");
@@ -67,12 +68,13 @@ public final class RestoreCommand extends DataCommand {
                 for (Spool spool : rows.spools().values()) spool.sendRows(client, target.streamPrefix(), false);
                 if (manifest.hasDeadlinesAndKeys()) BackupKeys.restore(client, folder);
                 sinks.restore(client, target.streamPrefix(), target::batchMillis);
+                BackupOutputs.markGaps(client, folder, target.streamPrefix(), target::batchMillis);
                 target.markLoaded();
                 BackupStreams.restore(client, manifest.streams(), checksums, sourceHere);
                 target.finish(job);
             }
         }
-        if (job.parameters().stream().anyMatch(parameter -> parameter.name().startsWith(SINK_PARAMETERS)))
+        if (job.parameters().stream().anyMatch(parameter -> parameter.name().startsWith(SinkState.PARAMETER_PREFIX)))
             remarkOnSinks(sinks);
         report("restored " + manifest.summary(), manifest.summaryJson());
     }
@@ -84,9 +86,7 @@ public final class RestoreCommand extends DataCommand {
             remark(
                     "an earlier release wrote this backup, and its job no longer has the sink's output, so records that the sink had"
                             + " yet to write will not reach Kafka. They are in the backup's files output-NAME.jsonl.gz");
-        for (BackupSinks.Sink sink : sinks.sinks())
-            remark("records of '%s' that its sink had yet to write are kept for %d s from now"
-                    .formatted(sink.output(), sink.kept().toSeconds()));
+        
     }
 
     private void remarkOnExpired(String table, BackupRows rows, long now) throws IOException {

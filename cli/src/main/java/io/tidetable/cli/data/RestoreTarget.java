@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.SinkState;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Row;
 import io.tidetable.client.Snapshot;
@@ -143,6 +144,8 @@ record RestoreTarget(Tidetable client, BackupManifest manifest) {
         Set<BackupManifest.Offset> restored = new HashSet<>(manifest.streams());
         boolean loaded = false;
         for (Reply.StreamOffset stream : snapshot.streams()) {
+            // A spare cluster may have run the job with its sinks, and so have their progress.
+            if (SinkState.isStream(stream.stream())) continue;
             if (stream.stream().startsWith(streamPrefix())) loaded = true;
             else if (!restored.contains(asBackedUp(stream, snapshot)))
                 throw notEmpty("it has taken events from stream '" + DataCommand.printable(stream.stream()) + "'");

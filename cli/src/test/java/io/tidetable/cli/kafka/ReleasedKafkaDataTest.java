@@ -1,5 +1,6 @@
 package io.tidetable.cli.kafka;
 
+import java.time.Duration;
 import static io.tidetable.cli.kafka.KafkaFixture.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,7 +37,7 @@ class ReleasedKafkaDataTest {
     @MethodSource("archives")
     void theStoredSourceAndSinkGoOn(Path archive) throws Exception {
         try (Broker broker = unpack(archive);
-                var cluster = LocalCluster.start(folder, LocalCluster.Options.DEFAULTS)) {
+                var cluster = LocalCluster.start(folder, LocalCluster.Options.DEFAULTS, List.of(), Duration.ZERO)) {
             pointAt(broker, cluster);
             assertEachRecordCameOnce(broker, cluster);
         }

@@ -1,5 +1,8 @@
 package io.tidetable.cli.kafka;
 
+import java.net.ServerSocket;
+import io.tidetable.client.OutputPage;
+import java.net.InetAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.cli.cluster.LocalCluster;
@@ -25,7 +28,8 @@ class RestoredSinkTest extends KafkaFixture {
     void recordsThatTheSinkHadYetToWriteReachKafkaOnceAndNoFollower() throws Exception {
         broker.createTopic(TOPIC, 3);
         String backup = folder.resolve("behind").toString();
-        try (LocalCluster first = start("first");
+        try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+ LocalCluster first = start("first");
                 Tidetable client = first.connect()) {
             deploy(
                     client,
@@ -38,27 +42,27 @@ class RestoredSinkTest extends KafkaFixture {
                             broker.address()));
             send(client, 0, 100);
             KafkaSinkTest.consume(TOPIC, 100);
-            // A producer with so small a limit refuses every record.
-            deploy(client, Map.of(SINK + "max.request.size", "1"));
-            send(client, 100, 101);
-            awaitProblem(client, "is refused");
-            send(client, 101, 3000);
+            deploy(client, Map.of(SINK + "topic", TOPIC, SINK + "bootstrap.servers", "127.0.0.1:" + silent.getLocalPort()));
+            awaitProblem(client, "no broker answers");
+            send(client, 100, 3000);
             Run.on(first, "backup", backup).json();
         }
         try (LocalCluster second = start("second");
                 Tidetable client = second.connect()) {
             Run.on(second, "restore", backup).json();
             Futures.await(client.refresh());
-            assertThat(client.readOutput("activity", OutputCursor.oldest(), 1, Duration.ZERO)
-                            .records())
-                    .isEmpty();
+            OutputPage gap = client.readOutput("activity", OutputCursor.oldest(), 1, Duration.ZERO);
+            assertThat(gap.records()).isEmpty();
+            assertThat(gap.missed()).isPresent();
+            assertThat(client.readOutput("activity", gap.next(), 1, Duration.ZERO).missed()).isEmpty();
+            assertThat(client.readOutput("bans", OutputCursor.oldest(), 1, Duration.ZERO).missed()).isEmpty();
             send(client, 3000, 3100);
+ deploy(client, Map.of(SINK + "bootstrap.servers", broker.address()));
             awaitProblem(client, "Only oldest also writes the backup's records");
             deploy(
                     client,
                     Map.of(
-                            SINK + "max.request.size",
-                            "1000000",
+                            
                             SINK + "start",
                             "oldest@%x.0".formatted(client.map().cluster())));
 
@@ -72,6 +76,32 @@ class RestoredSinkTest extends KafkaFixture {
                                 .boxed()
                                 .toList());
             }
+        }
+    }
+
+    @Test
+    void aSinkWhosePredecessorWentPastTheBackupStartsOnlyIfItIsToldToRepeatRecords() throws Exception {
+        broker.createTopic(topic, 3);
+        String backup = folder.resolve("overtaken").toString();
+        deploy(client, Map.of("output_seconds", "600", SINK + "topic", topic, SINK + "bootstrap.servers", broker.address()));
+        send(client, 0, 100);
+        Run.on(cluster, "backup", backup).json();
+        send(client, 100, 150);
+        broker.consume(topic, 150);
+        cluster.stop();
+
+        try (LocalCluster heir = start("heir");
+                Tidetable client = heir.connect()) {
+            Run.on(heir, "restore", backup).json();
+            Futures.await(client.refresh());
+            send(client, 100, 160);
+            String id = "@%x.0".formatted(client.map().cluster());
+            deploy(client, Map.of(SINK + "start", "oldest" + id));
+            awaitProblem(client, "start=oldest+repeat" + id);
+            assertThat(broker.consume(topic, 150)).hasSize(150);
+
+            deploy(client, Map.of(SINK + "start", "oldest+repeat" + id));
+            assertThat(broker.consume(topic, 210)).hasSize(210);
         }
     }
 

@@ -1,5 +1,8 @@
 package io.tidetable.client.internal;
 
+import io.tidetable.client.RowKey;
+import java.util.OptionalLong;
+import java.util.Optional;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
@@ -39,6 +42,27 @@ final class OutputRead {
         if (limit < 1 || limit > OutputPage.MOST_RECORDS)
             return CompletableFuture.failedFuture(
                     RefusedException.invalid("a page has 1 to " + OutputPage.MOST_RECORDS + " records, not " + limit));
+        if (cursor.cluster() != 0) return read(dispatcher, output, cursor, limit, wait);
+        return read(dispatcher, output, cursor, limit, Duration.ZERO)
+                .thenCompose(page -> withGapOfRestore(dispatcher, output, cursor, page))
+                .thenCompose(page -> page.records().isEmpty() && page.missed().isEmpty() && !wait.isZero()
+                        ? read(dispatcher, output, page.next(), limit, wait)
+                        : CompletableFuture.completedFuture(page));
+    }
+
+    /** A reader that starts before a restore is told on its first page that it lacks the backup's records. */
+    private static CompletableFuture<OutputPage> withGapOfRestore(Dispatcher dispatcher, String output, OutputCursor start, OutputPage first) {
+        if (first.missed().isPresent()) return CompletableFuture.completedFuture(first);
+        return new ClientSession(dispatcher).getAsync(RowKey.of(Outputs.PREFIX + output, Outputs.GAP_KEY)).thenApply(read -> {
+            Optional<OutputPage.Missed> gap = Optional.ofNullable(read.row())
+                    .map(row -> Outputs.Chunk.of(row.packed()).epoch())
+                    .filter(restored -> restored >= start.fromEpoch())
+                    .map(restored -> new OutputPage.Missed(start.completeEpoch() + 1, restored, OptionalLong.empty()));
+            return new OutputPage(first.records(), gap, first.next(), first.backlog(), first.stale());
+        });
+    }
+
+    private static CompletableFuture<OutputPage> read(Dispatcher dispatcher, String output, OutputCursor cursor, int limit, Duration wait) {
         var read = new OutputRead(dispatcher, output, limit, wait);
         read.ask(cursor, 0, null);
         return read.result;

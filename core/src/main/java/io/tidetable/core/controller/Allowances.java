@@ -140,7 +140,7 @@ final class Allowances {
     private Predicate<ToController.Range> pastTheLimit(Reports reports) {
         if (reports.byMember().values().stream()
                 .anyMatch(report -> report.memory().outOfRoom())) return _ -> false;
-        return range -> range.stream().resendsLetters(state.job().catalog());
+        return range -> range.stream().freesMemory(state.job().catalog());
     }
 
     private Plan store(ToController.Range range) {

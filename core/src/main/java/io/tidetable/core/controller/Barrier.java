@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.core.state.Sinks;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Peer;
@@ -226,6 +227,7 @@ final class Barrier {
                 .discount(state.committed(), epoch.epoch(), !decisions.isEmpty(), beatNanos())
                 .ifPresent(decisions::add);
         time.resumption(epoch.timeMillis()).ifPresent(decisions::add);
+        new Sinks(state).holds().ifPresent(decisions::add);
         decisions.add(commit);
         return List.copyOf(decisions);
     }

@@ -1,5 +1,9 @@
 package io.tidetable.core.controller;
 
+import java.util.stream.Stream;
+import io.tidetable.wire.SinkState;
+import io.tidetable.wire.Outputs;
+import io.tidetable.core.state.Sinks;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.JobVersion;
 import io.tidetable.core.upgrade.CatalogUpgrades;
@@ -75,14 +79,23 @@ final class Deploys {
                 else putOffIfHeld(call);
             });
             describe(context, job, previous, problem -> call.refuse(change.explain(problem)), (before, catalog) -> {
-                var duties = new DutyChange(before, catalog.duties(), dropped);
+                var duties = new DutyChange(
+ withSinks(before, context.state().job().spec(), catalog), withSinks(catalog.duties(), job, catalog), dropped);
                 call.propose(new Decision.Deploy(job, catalog), () -> duties.problem(this::hasBacklog));
                 wake.run();
             });
         }
     }
 
+    private static List<Duty> withSinks(List<Duty> duties, JobSpec job, Catalog catalog) {
+        Stream<Duty> sinks = Outputs.names(catalog).stream()
+                .filter(output -> SinkState.topicOf(output, job).isPresent())
+                .map(output -> new Duty(Duty.Kind.SINK, output));
+        return Stream.concat(duties.stream(), sinks).toList();
+    }
+
     private boolean hasBacklog(Duty duty) {
+        if (duty.kind() == Duty.Kind.SINK) return new Sinks(context.state()).holdsOverdue(duty.name());
         return barrier.waitingRecords().mayBeIn(duty.heldTable());
     }
 

@@ -1,5 +1,7 @@
 package io.tidetable.core.epoch;
 
+import io.tidetable.wire.SinkState;
+import io.tidetable.core.state.Sinks;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
@@ -45,6 +47,9 @@ public final class Intake {
 
     /** The nodes whose memory limit keeps all new events out. None while {@link #only} lets some in. */
     private List<String> full = List.of();
+
+    /** The outputs whose sinks have used up their budgets. */
+    private List<String> fullOutputs = List.of();
 
     private long generation = -1;
     private long version = -1;
@@ -109,7 +114,7 @@ public final class Intake {
     /** Such a stream may still ask where it stands, send again what is committed, skip offsets, and be closed. */
     private boolean mustWait(Request.Produce request, StreamPosition position) {
         return hasNewEvents(request, position)
-                && (yieldsToSlowest(position.stream())
+                && (waitsForSink(position.stream()) || yieldsToSlowest(position.stream())
                         || (!ahead.isEmpty() && ahead.contains(hash(position.stream()))));
     }
 
@@ -130,10 +135,14 @@ public final class Intake {
                 && !request.closes();
     }
 
+    private boolean waitsForSink(StreamId stream) {
+        return !fullOutputs.isEmpty() && !SinkState.isStream(stream.name());
+    }
+
     private boolean yieldsToSlowest(StreamId stream) {
         return !only.isEmpty()
                 && !only.contains(hash(stream))
-                && !stream.resendsLetters(state.job().catalog());
+                && !stream.freesMemory(state.job().catalog());
     }
 
     private static EpochRun.StreamHash hash(StreamId stream) {
@@ -141,6 +150,8 @@ public final class Intake {
     }
 
     private String whyItWaits(StreamId stream) {
+        if (waitsForSink(stream))
+            return "events must wait, because the Kafka sinks of " + fullOutputs + " have used up their budgets for unwritten records";
         return "stream '" + stream.name() + "' " + (inEventTime(stream) ? RUNS_AHEAD : YIELDS);
     }
 
@@ -158,7 +169,7 @@ public final class Intake {
                 request.id(),
                 Refusal.BUSY,
                 whyItWaits(stream),
-                inEventTime(stream) ? RefusalDetail.RUNS_AHEAD : RefusalDetail.NONE);
+                inEventTime(stream) && !waitsForSink(stream) ? RefusalDetail.RUNS_AHEAD : RefusalDetail.NONE);
         long waitNanos = state.intervalNanos() / PUSH_BACK_DIVISOR;
         long queuedNanos = submission.queuedNanos();
         lag.pushedBack(stream, queuedNanos);
@@ -224,7 +235,7 @@ public final class Intake {
         // Held here, the batch could still commit after its sender had given up, so the sender would learn no outcome.
         if (!full.isEmpty()
                 && hasNewEvents(request, position)
-                && !position.stream().resendsLetters(state.job().catalog())) {
+                && !position.stream().freesMemory(state.job().catalog())) {
             lag.pushedBack(position.stream(), queuedNanos);
             return Optional.of(new Reply.Refused(
                     request.id(),
@@ -244,6 +255,7 @@ public final class Intake {
     public void reconcile() {
         if (version != state.version()) {
             version = state.version();
+            fullOutputs = new Sinks(state).full();
             boolean rewind = generation != state.generation();
             generation = state.generation();
             if (rewind) reporter.rewind();

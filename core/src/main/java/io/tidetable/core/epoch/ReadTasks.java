@@ -58,7 +58,7 @@ final class ReadTasks {
         stream.abandon(this::isOfOtherFormat, "these records were packed for another version of the job");
         if (!stream.hasUnrouted()) return;
         RoutingRoom room = rooms.computeIfAbsent(
-                stream.id().resendsLetters(state.job().catalog()),
+                stream.id().freesMemory(state.job().catalog()),
                 _ -> new RoutingRoom(
                         state.layout().routing().nodes(),
                         quota.bytes(),

@@ -240,7 +240,7 @@ final class Reporter {
             long room = streamRoom.getOrDefault(attempt.stream, 2 * next.bytes(bulk));
             // These get epochs that the other input has no part in, so that must not crowd them out.
             boolean apart =
-                    attempt.stores || attempt.stream.resendsLetters(state.job().catalog());
+                    attempt.stores || attempt.stream.freesMemory(state.job().catalog());
             attempt.offered = attempt.sent != null && !attempt.withheld && room > 0 && (nodeRoom > 0 || apart);
             // Live input is routed while the epoch before runs. Bulk input waits for the commit, so as not to slow it.
             attempt.holdsShare = !attempt.offered || (bulk && !next.bulkAlone());

@@ -1,5 +1,7 @@
 package io.tidetable.core.epoch;
 
+import io.tidetable.wire.Reply;
+import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.port.Sources;
 import io.tidetable.core.state.ClusterState;
@@ -37,22 +39,28 @@ public final class SourcePlanner implements Sources.Positions {
     }
 
     @Override
-    public void ask(int source, String stream, LongConsumer nextOffset) {
-        context.host()
-                .execute(() -> nextOffset.accept(
-                        context.state().stream(new StreamId(source, stream)).next()));
+    public void ask(int source, String stream, Consumer<Reply.StreamOffset> position) {
+        context.host().execute(() -> position.accept(newest(context.state().stream(new StreamId(source, stream)))));
     }
 
     @Override
-    public void list(int source, String prefix, Consumer<Map<String, Long>> nextOffsets) {
+    public void list(int source, String prefix, Consumer<Map<String, Reply.StreamOffset>> streams) {
         context.host().execute(() -> {
-            Map<String, Long> found = new TreeMap<>();
+            Map<String, Reply.StreamOffset> found = new TreeMap<>();
             for (StreamPosition position : context.state().streams()) {
                 StreamId stream = position.stream();
-                if (stream.source() == source && stream.name().startsWith(prefix))
-                    found.put(stream.name(), position.next());
+                if (stream.source() == source && stream.name().startsWith(prefix)) found.put(stream.name(), newest(position));
             }
-            nextOffsets.accept(found);
+            streams.accept(found);
         });
+    }
+
+    @Override
+    public void committed(Consumer<CommittedEpoch> epoch) {
+        context.host().execute(() -> epoch.accept(context.state().recent(1).getFirst()));
+    }
+
+    private static Reply.StreamOffset newest(StreamPosition position) {
+        return position.offsetAt(Long.MAX_VALUE);
     }
 }

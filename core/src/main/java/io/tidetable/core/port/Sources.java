@@ -1,5 +1,7 @@
 package io.tidetable.core.port;
 
+import io.tidetable.wire.Reply;
+import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import java.util.List;
@@ -36,13 +38,16 @@ public interface Sources {
     /** A stream for which old input waits outside, or may wait. Its source's event time must not go on without it. */
     record Behind(int source, String stream) {}
 
-    /** Committed offsets as this node knows them, without the wait for a tick that makes a client's answer exact. */
+    /** Committed offsets and states as this node knows them, without the wait for a tick that makes a client's answer exact. */
     interface Positions {
         /** Any thread. */
-        void ask(int source, String stream, LongConsumer nextOffset);
+        void ask(int source, String stream, Consumer<Reply.StreamOffset> position);
 
         /** The same by name, for all of a source's streams that start so. The map is the receiver's. Any thread. */
-        void list(int source, String prefix, Consumer<Map<String, Long>> nextOffsets);
+        void list(int source, String prefix, Consumer<Map<String, Reply.StreamOffset>> streams);
+
+        /** The newest committed epoch. Any thread. */
+        void committed(Consumer<CommittedEpoch> epoch);
     }
 
     /**

@@ -46,7 +46,10 @@ public record OutputShard(Function<byte[], byte @Nullable []> rows, int shard, C
             batches.add(new Reply.OutputBatch(
                     chunk.epoch(), chunk.timeMillis(), from == 0 ? all : Arrays.copyOfRange(all, from, all.length)));
             room -= all.length - from;
-            chunk = Objects.requireNonNull(chunk(head, chunk.number() + 1));
+            Outputs.Chunk next = chunk(head, chunk.number() + 1);
+            // The output's sink has just let it go. The reader's next slice tells of the gap.
+            if (next == null) break;
+            chunk = next;
         }
         long complete = chunk.number() < head.number() ? chunk.epoch() - 1 : at.epoch();
         return new Slice(complete, first, head.first(), lost ? start.previousEpoch() : 0, batches);
@@ -60,7 +63,8 @@ public record OutputShard(Function<byte[], byte @Nullable []> rows, int shard, C
         if (offset >= head.first()) return head;
         long later = search(head, chunk -> chunk.epoch() >= fromEpoch && chunk.first() > offset);
         Outputs.Chunk holder = later == 0 ? null : chunk(head, later - 1);
-        return holder != null && holder.epoch() >= fromEpoch ? holder : Objects.requireNonNull(chunk(head, later));
+        Outputs.Chunk found = holder != null && holder.epoch() >= fromEpoch ? holder : chunk(head, later);
+        return found != null ? found : firstAtOrAfter(head, fromEpoch, offset);
     }
 
     /** The number of the first kept chunk that passes, or the head's. Most readers are near the head, so it starts there. */

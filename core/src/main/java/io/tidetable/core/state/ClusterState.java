@@ -34,6 +34,7 @@ public final class ClusterState implements ControlLog.Machine {
     List<CommittedEpoch> recent = new ArrayList<>(List.of(new CommittedEpoch(0, 0)));
     List<JobVersion> jobs = new ArrayList<>();
     List<OutputClock.Stop> stops = List.of();
+    List<OutputClock.Hold> outputHolds = List.of();
     UncountedEpochs uncounted = UncountedEpochs.NONE;
     final Streams streams = new Streams();
     final Nodes nodes = new Nodes();
@@ -134,7 +135,7 @@ public final class ClusterState implements ControlLog.Machine {
     }
 
     public OutputClock outputClock() {
-        return new OutputClock(stops, recent.getLast().timeMillis());
+        return new OutputClock(stops, outputHolds, recent.getLast().timeMillis());
     }
 
     /** Whether the last commit left batch time where it was, as those of pieces do. A step of 1 ms only tells epochs apart. */

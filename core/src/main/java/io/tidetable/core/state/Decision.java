@@ -1,5 +1,6 @@
 package io.tidetable.core.state;
 
+import io.tidetable.core.port.OutputClock;
 import io.tidetable.core.port.Peer;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.ErasureState;
@@ -120,6 +121,10 @@ public sealed interface Decision {
     /** Outputs could not be read from the last commit until that batch time, which the {@link Commit} that follows has. */
     @Tag(0xb44d)
     record Resume(long timeMillis) implements Decision {}
+
+    /** Goes before a {@link Commit}, and replaces all earlier holds; see {@link Sinks}. */
+    @Tag(0x51c0)
+    record HoldOutputs(List<OutputClock.Hold> holds) implements Decision {}
 
     /** Goes before a {@link Commit}: the numbers from the last commit up to that one are {@link UncountedEpochs}. */
     @Tag(0xd961)

@@ -1,5 +1,7 @@
 package io.tidetable.core.state;
 
+import io.tidetable.wire.Since;
+import io.tidetable.wire.Format;
 import io.tidetable.core.port.OutputClock;
 import io.tidetable.core.port.Peer;
 import io.tidetable.wire.MalformedException;
@@ -39,6 +41,7 @@ record StateImage(
         List<Arrears.Image> arrears,
         List<StoredBatch> stored,
         List<OutputClock.Stop> stops,
+        @Since(Format.V6) List<OutputClock.Hold> outputHolds,
         List<UncountedEpochs.Gap> uncounted) {
     /** The last of the formats in which the image counted its own growth. It now grows as any stored record does. */
     static final int FORMAT = 8;
@@ -80,6 +83,7 @@ record StateImage(
                 state.arrears.image(),
                 state.arrears.batch().stream().toList(),
                 state.stops,
+                state.outputHolds,
                 state.uncounted.gaps());
     }
 
@@ -95,6 +99,7 @@ record StateImage(
         state.recent = new ArrayList<>(recent);
         state.jobs = new ArrayList<>(jobs);
         state.stops = stops;
+        state.outputHolds = outputHolds;
         state.uncounted = new UncountedEpochs(uncounted);
         state.streams.restore(streams);
         state.nodes.restore(this);

@@ -1,12 +1,16 @@
 package io.tidetable.core.state;
 
+import io.tidetable.wire.SinkState;
 import io.tidetable.wire.Catalog;
 
 /** A stream of one source. R4 folds streams in this order. */
 public record StreamId(int source, String name) implements Comparable<StreamId> {
-    /** Whether it carries dead letters that are sent again. They leave memory as they are taken. */
-    public boolean resendsLetters(Catalog catalog) {
-        return name.startsWith(Catalog.RESEND_STREAM + "-") && source == catalog.sourceIndex(Catalog.LETTER_SOURCE);
+    /**
+     * Whether its batches free memory, and so are taken at the memory limit too. Dead letters that are sent again leave memory as
+     * they are taken, and a sink's dead letter lets that sink go on with its backlog.
+     */
+    public boolean freesMemory(Catalog catalog) {
+        return (name.startsWith(Catalog.RESEND_STREAM + "-") || SinkState.isStream(name)) && source == catalog.sourceIndex(Catalog.LETTER_SOURCE);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidetable.core.state;
 
+import io.tidetable.wire.SinkState;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Request;
 import java.util.ArrayList;
@@ -32,7 +33,7 @@ final class Streams {
 
     private boolean underClosure(StreamId stream) {
         String name = stream.name();
-        if (name.startsWith(Catalog.RESEND_PREFIX)) return false;
+        if (name.startsWith(Catalog.RESEND_PREFIX) || SinkState.isStream(name)) return false;
         return prefixLengths.stream()
                 .takeWhile(length -> length <= name.length())
                 .mapToObj(

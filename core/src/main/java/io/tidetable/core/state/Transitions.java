@@ -58,6 +58,7 @@ final class Transitions {
             case Decision.Checkpoint checkpoint -> state.partitions.checkpoint(checkpoint);
             case Decision.Defer defer -> state.arrears.defer(state.nextEpoch, state.recent.getLast(), defer);
             case Decision.Stored stored -> state.arrears.stored(stored.batch());
+            case Decision.HoldOutputs hold -> state.outputHolds = hold.holds();
             case Decision.Resume resume -> resume(resume.timeMillis());
             case Decision.Discount discount ->
                 state.uncounted = state.uncounted.with(state.committed(), discount.through());
@@ -106,7 +107,7 @@ final class Transitions {
             // Records from before a deploy that shortened the time have until the floor.
             long untilFloor =
                     OutputFloors.of(state.job().catalog(), tables.get(table).name())
-                            - state.outputClock().millis(table, timeMillis - length);
+                            - state.outputClock().withoutStops(table, timeMillis - length);
             state.stops = state.outputClock()
                     .with(new OutputClock.Stop(table, timeMillis, length, Math.max(kept, untilFloor)));
         }

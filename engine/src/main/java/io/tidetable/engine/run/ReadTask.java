@@ -1,6 +1,9 @@
 package io.tidetable.engine.run;
 
 import io.tidetable.api.IntegerField;
+import io.tidetable.wire.SinkState;
+import io.tidetable.wire.Outputs;
+import java.util.Optional;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.engine.job.Plan;
@@ -169,7 +172,9 @@ final class ReadTask {
         if (Rejected.isAt(batch, from, end)) {
             Rejected bad = Rejected.unpack(batch, from, end);
             String source = bad.input().length == 0 ? "" : Catalog.UNDECODED_PREFIX + sourceName(input);
-            post(input, offset, letters.of(bad.cause(), Resent.DECODING, source, bad.input(), 0, bad.input().length));
+            Optional<String> output = SinkState.refusedOutput(input.stream()).map(Outputs.PREFIX::concat);
+            String stage = output.isPresent() ? SinkState.STAGE : Resent.DECODING;
+            post(input, offset, letters.of(bad.cause(), stage, output.orElse(source), bad.input(), 0, bad.input().length));
             return true;
         }
         Plan.Stage restoring = restoringBySource.get(sourceName(input));
