@@ -1,5 +1,9 @@
 package io.tidetable.kafka;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.TopicCollection;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -30,58 +34,56 @@ final class Brokers implements AutoCloseable {
     private static final int CHECK_FETCH_BYTES = 1 << 20;
 
     private final SourceSettings settings;
+    private final KnownBrokers known;
     private final Admin admin;
 
     Brokers(SourceSettings settings) {
+        this(settings, new KnownBrokers());
+    }
+
+    /** @param known brokers to start from, which learn of those that have the topic */
+    Brokers(SourceSettings settings, KnownBrokers known) {
         this.settings = settings;
-        this.admin = Admin.create(settings.kafkaConfig());
+        this.known = known;
+        this.admin = Admin.create(settings.through(known).adminConfig());
     }
 
-    Topic describe() throws ExecutionException, InterruptedException {
+    /** @param last the topic as it was described before, if it was. A question by its id takes one round trip, and one by name two. */
+    Topic describe(@Nullable Topic last) throws ExecutionException, InterruptedException {
         var options = new DescribeTopicsOptions().timeoutMs(TIMEOUT_MILLIS);
-        var topics = admin.describeTopics(List.of(settings.topic()), options)
-                .allTopicNames()
-                .get();
-        TopicDescription topic = topics.values().iterator().next();
-        return new Topic(
-                topic.name(), topic.topicId().toString(), topic.partitions().size());
-    }
-
-    /** Whether the topic is certainly not compacted. False too if the brokers do not say, as for want of the right. */
-    static boolean keepsAll(SourceSettings settings) {
-        var topic = new ConfigResource(ConfigResource.Type.TOPIC, settings.topic());
-        try (var brokers = new Brokers(settings)) {
-            ConfigEntry policy = brokers.admin
-                    .describeConfigs(List.of(topic), new DescribeConfigsOptions().timeoutMs(TIMEOUT_MILLIS))
-                    .all()
-                    .get()
-                    .getOrDefault(topic, new Config(List.of()))
-                    .get(TopicConfig.CLEANUP_POLICY_CONFIG);
-            return policy != null && TopicConfig.CLEANUP_POLICY_DELETE.equals(policy.value());
+        Uuid id = last == null ? Uuid.ZERO_UUID : Uuid.fromString(last.id());
+        try {
+            if (!id.equals(Uuid.ZERO_UUID))
+                return only(admin.describeTopics(TopicCollection.ofTopicIds(List.of(id)), options).allTopicIds().get());
         } catch (ExecutionException e) {
-            return false;
-        } catch (InterruptedException e) {
-            throw new InterruptException(e);
+            if (e.getCause() instanceof TimeoutException) throw e;
         }
+        return only(admin.describeTopics(List.of(settings.topic()), options).allTopicNames().get());
     }
 
-    /** Whether the log has a record from the dates' first offset to the mark that is newer than they say. */
-    static boolean hasNewer(SourceSettings settings, TopicPartition partition, ReadDates dates, Mark mark) {
+    private Topic only(Map<?, TopicDescription> topics) {
+        TopicDescription topic = topics.values().iterator().next();
+        known.learn(topic.partitions().stream().flatMap(partition -> partition.isr().stream()));
+        return new Topic(topic.name(), topic.topicId().toString(), topic.partitions().size());
+    }
+
+    /** Whether the log has a record that the tail {@link ReadTail#excludes excludes}. The log must reach past the tail. */
+    static boolean hasExcluded(SourceSettings settings, TopicPartition partition, ReadTail tail) {
         var bytes = new PollBudget();
         Duration patience = Duration.ofMillis(TIMEOUT_MILLIS);
         try (var consumer = new KafkaConsumer<>(settings.consumerConfig(CHECK_FETCH_BYTES), bytes, bytes)) {
-            OffsetAndTimestamp first = consumer.offsetsForTimes(
-                            Map.of(partition, dates.firstExcludedMillis()), patience)
-                    .get(partition);
-            if (first == null) return false;
+            long next = tail.recent().getFirst().offset();
+            OffsetAndTimestamp newer = tail.datedFrom() >= next || tail.newestMillis() == Long.MAX_VALUE
+                    ? null
+                    : consumer.offsetsForTimes(Map.of(partition, tail.newestMillis() + 1), patience).get(partition);
             // That may be a transaction's marker, an aborted record, or one from before the reading began.
-            long next = Math.max(first.offset(), dates.fromOffset());
+            if (newer != null) next = Math.clamp(newer.offset(), tail.datedFrom(), next);
+            next = Math.max(next, Objects.requireNonNull(consumer.beginningOffsets(List.of(partition), patience).get(partition)));
             consumer.assign(List.of(partition));
             consumer.seek(partition, next);
-            while (next < mark.offset()) {
+            while (next <= tail.recent().getLast().offset()) {
                 bytes.renew();
-                for (var record : consumer.poll(patience))
-                    if (record.offset() < mark.offset() && dates.exclude(record)) return true;
+                for (var record : consumer.poll(patience)) if (tail.excludes(record)) return true;
                 long reached = consumer.position(partition);
                 if (reached == next) throw new TimeoutException("the leader of " + partition + " sends no records");
                 next = reached;

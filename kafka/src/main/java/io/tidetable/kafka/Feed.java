@@ -1,5 +1,6 @@
 package io.tidetable.kafka;
 
+import io.tidetable.wire.Reply;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.tidetable.client.ClientOptions;
@@ -41,17 +42,17 @@ final class Feed implements AutoCloseable {
             int pendingBytes,
             long kafkaFormat,
             Sources.Positions positions) {
-        /** The stream's committed offset, or one a moment old. */
-        CompletableFuture<Long> position(String stream) {
-            var position = new CompletableFuture<Long>();
-            positions.ask(settings.sourceNumber(), stream, at -> position.complete(at.nextOffset()));
+        /** The stream's committed offset and state, or those of a moment ago. */
+        CompletableFuture<Reply.StreamOffset> position(String stream) {
+            var position = new CompletableFuture<Reply.StreamOffset>();
+            positions.ask(settings.sourceNumber(), stream, position::complete);
             return position;
         }
 
         /** The same, for each stream whose name starts so. */
-        CompletableFuture<Map<String, Long>> streams(String prefix) {
-            var streams = new CompletableFuture<Map<String, Long>>();
-            positions.list(settings.sourceNumber(), prefix, all -> { Map<String, Long> offsets = new java.util.TreeMap<>(); all.forEach((name, at) -> offsets.put(name, at.nextOffset())); streams.complete(offsets); });
+        CompletableFuture<Map<String, Reply.StreamOffset>> streams(String prefix) {
+            var streams = new CompletableFuture<Map<String, Reply.StreamOffset>>();
+            positions.list(settings.sourceNumber(), prefix, streams::complete);
             return streams;
         }
     }
@@ -59,7 +60,7 @@ final class Feed implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
     private static final Duration PROBE = Duration.ofMillis(250);
     private static final Duration RETRY = Duration.ofSeconds(1);
-    private static final Duration SURVEY = Duration.ofMillis(400);
+    
     private static final int MAX_PROBLEMS = 8;
 
     private final Task task;
@@ -77,16 +78,8 @@ final class Feed implements AutoCloseable {
     /** When Kafka was last asked for the topic's partitions, and answered. */
     private volatile long describedNanos = createdNanos;
 
-    private @Nullable Brokers brokers;
-
-    /** The brokers that this feed's clients are kept away from, or null before the first survey. */
-    private @Nullable Set<Integer> avoided;
-
-    /** Whether they start from other brokers, since those that the settings name have gone. */
-    private boolean pastNamed;
-
-    /** The settings that steer them so. */
-    private SourceSettings steered;
+    private final KnownBrokers brokers = new KnownBrokers();
+    private final StreamUpgrade upgrade;
 
     /** A reading that a reader has found it cannot follow. */
     private volatile @Nullable Topic lost;
@@ -97,7 +90,7 @@ final class Feed implements AutoCloseable {
     Feed(Task task, ClientOptions clientOptions, FieldCensus fields, MeterRegistry registry) {
         this.task = task;
         this.settings = task.settings();
-        this.steered = settings;
+        upgrade = new StreamUpgrade(task);
         HomeNode home = clientOptions.home();
         this.clientOptions = home == null ? clientOptions : clientOptions.withHome(home.packingAs(task.kafkaFormat()));
         this.fields = fields;
@@ -192,8 +185,8 @@ final class Feed implements AutoCloseable {
         try {
             while (!closed) {
                 try (Tidetable cluster = Tidetable.connect(clientOptions);
-                        var survey = new BrokerSurvey(settings.kafkaConfig(), settings.topic())) {
-                    watch(cluster, survey);
+                        var probes = new Probes(settings, brokers)) {
+                    watch(cluster, probes);
                 } catch (RuntimeException e) {
                     report("cannot start", e);
                     Thread.sleep(RETRY);
@@ -205,17 +198,18 @@ final class Feed implements AutoCloseable {
     }
 
     /** Readers go on through a failed probe: Kafka's consumer finds its way back by itself. */
-    private void watch(Tidetable cluster, BrokerSurvey survey) throws InterruptedException {
+    private void watch(Tidetable cluster, Probes probes) throws InterruptedException {
         try {
             while (!closed) {
                 long beganNanos = System.nanoTime();
                 try {
-                    probe(cluster, survey);
+                    upgrade.run(cluster);
+                    probe(cluster, probes);
                     trouble = null;
                 } catch (ExecutionException | RuntimeException e) {
                     report("cannot follow topic " + settings.topic(), e);
                     // Kafka's admin client would wait for minutes on a connection whose other end is gone.
-                    if (e.getCause() instanceof TimeoutException) disconnect();
+                    if (e.getCause() instanceof TimeoutException) probes.close();
                 }
                 meters.show(fields);
                 // The round trips to a distant broker count as part of the pause, or its answers would grow too old.
@@ -223,48 +217,24 @@ final class Feed implements AutoCloseable {
             }
         } finally {
             stopReading();
-            disconnect();
             // Whoever reads next goes on from the committed offsets, so nothing is worth waiting for.
             cluster.abort();
             var _ = Thread.interrupted();
         }
     }
 
-    /** The ends are asked for during the survey, so that a round takes one round trip. */
-    private void probe(Tidetable cluster, BrokerSurvey survey) throws ExecutionException, InterruptedException {
-        EndsProbe ends =
-                brokers == null || partitions == null ? null : new EndsProbe(brokers, partitions, task.inEventTime());
-        Brokers connected = connect(survey);
-        follow(cluster, connected, survey);
+    /** The ends are asked for while the topic is described. */
+    private void probe(Tidetable cluster, Probes probes) throws ExecutionException, InterruptedException {
+        Map<TopicPartition, Progress> before = partitions;
+        Probes.Clients clients = probes.clients(before == null ? Set.of() : before.keySet());
+        EndsProbe ends = before == null ? null : new EndsProbe(clients.ends(), before, task.inEventTime());
+        follow(cluster, clients.topic());
         Map<TopicPartition, Progress> own = Objects.requireNonNull(partitions);
-        if (ends == null || !ends.isOf(connected, own)) ends = new EndsProbe(connected, own, task.inEventTime());
+        if (ends == null || !ends.isOf(own)) ends = new EndsProbe(clients.ends(), own, task.inEventTime());
         ends.await();
-        if (survey.last().mayBeOutdated())
-            throw new IllegalStateException(survey.last().doubt());
     }
 
-    /** A client that knows a deposed broker stays with it, so all of them are made anew when the brokers' dispute changes. */
-    private Brokers connect(BrokerSurvey survey) throws InterruptedException {
-        BrokerSurvey.Verdict verdict = survey.ask(avoided == null ? BrokerSurvey.TIMEOUT : SURVEY);
-        if (!verdict.disputed().equals(avoided) || survey.hasOutlivedNamed() != pastNamed) {
-            stopReading();
-            disconnect();
-            steered = settings.steeredBy(survey);
-            pastNamed = survey.hasOutlivedNamed();
-            avoided = verdict.disputed();
-            if (!avoided.isEmpty()) LOG.warn("{} avoids the brokers {}, which others do not list", settings, avoided);
-        }
-        if (brokers == null) brokers = new Brokers(steered);
-        return brokers;
-    }
-
-    private void disconnect() {
-        if (brokers != null) brokers.close();
-        brokers = null;
-    }
-
-    private void follow(Tidetable cluster, Brokers brokers, BrokerSurvey survey)
-            throws ExecutionException, InterruptedException {
+    private void follow(Tidetable cluster, Brokers admin) throws ExecutionException, InterruptedException {
         var starter = new Starter(task, cluster);
         Topic ending = lost;
         if (ending != null) {
@@ -272,8 +242,8 @@ final class Feed implements AutoCloseable {
             starter.end(ending);
             lost = null;
         }
-        BrokerSurvey.Sighting seen = describe(brokers, survey);
-        Topic now = starter.current(seen.topic());
+        long askedNanos = System.nanoTime();
+        Topic now = starter.current(admin.describe(topic));
         if (!now.equals(topic)) {
             stopReading();
             Map<TopicPartition, Progress> own = new LinkedHashMap<>();
@@ -285,23 +255,16 @@ final class Feed implements AutoCloseable {
                 topic = now;
             }
         }
-        if (!survey.last().mayBeOutdated()) describedNanos = seen.askedNanos();
+        describedNanos = askedNanos;
         Map<TopicPartition, Progress> own = partitions;
         if (share != null || own == null) return;
         if (cluster.map().catalog().sources().size() <= settings.sourceNumber())
             cluster.refresh().get();
-        if (own.isEmpty() || starter.start(now, own.containsKey(new TopicPartition(now.name(), 0)), brokers))
-            share = new Share(task, steered, now, own, cluster, fields, () -> lost = now);
+        if (own.isEmpty() || starter.start(now, own.containsKey(new TopicPartition(now.name(), 0)), admin))
+            share = new Share(task, brokers, now, own, cluster, fields, () -> lost = now);
     }
 
-    /** Where the survey has no answer, the admin client tries other brokers, or gives the reason. */
-    private static BrokerSurvey.Sighting describe(Brokers brokers, BrokerSurvey survey)
-            throws ExecutionException, InterruptedException {
-        Optional<BrokerSurvey.Sighting> surveyed = survey.sighting();
-        if (surveyed.isPresent()) return surveyed.get();
-        long askedNanos = System.nanoTime();
-        return new BrokerSurvey.Sighting(brokers.describe(), askedNanos);
-    }
+    
 
     private void stopReading() {
         Share reading = share;

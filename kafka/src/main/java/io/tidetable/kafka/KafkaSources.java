@@ -45,7 +45,7 @@ public final class KafkaSources implements Sources, AutoCloseable {
 
     /** As {@link #check}, for a caller that has no node yet. */
     public static void checkParameters(List<JobSpec.Parameter> parameters, Catalog catalog) {
-        SourceSettings.parseAll(parameters, catalog);
+        SourceSettings.parseAll(parameters, catalog).forEach(SourceSettings::requireValid);
     }
 
     @Override

@@ -1,122 +1,88 @@
 package io.tidetable.kafka;
-
-import java.nio.ByteBuffer;
-import java.util.List;
+import java.util.function.Predicate;
 import java.util.OptionalLong;
-import java.util.function.BiPredicate;
-import java.util.function.BooleanSupplier;
+import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.jspecify.annotations.Nullable;
+import java.nio.ByteBuffer;
 
 /**
- * Finds out whether a partition's log is still the one that was read, by fetching the {@link Mark}'s record again. It does so
+ * Finds out whether a partition's log is still the one that was read, by fetching the last record that was read again. It does so
  * whenever the log may have been replaced: at a start, after a silence of the broker, and under a new leader. One thread.
  */
 final class LogCheck {
     enum State {
-        /** Or there is no telling, since the record has expired or been compacted away. */
+        /** Or nothing speaks against it, since the records that were read have expired or been compacted away. */
         SAME,
         DUE,
-        /** The consumer is back at the mark. */
+        /** The consumer is back at the last record that was read. */
         FETCHING,
         DIFFERENT
     }
 
     private static final int UNSEEN = -2;
 
-    private final BooleanSupplier keepsAll;
-    private final BiPredicate<ReadDates, Mark> hasNewer;
-
+    private final Predicate<ReadTail> hasExcluded;
     private State state = State.SAME;
-    private @Nullable Mark mark;
-    private ReadDates dates = ReadDates.UNKNOWN;
-
-    /** Whether the dates are those of all records from their first offset to where the reading stands. */
-    private boolean datesContinue;
+    private ReadTail tail = ReadTail.NONE;
 
     /** That of the records which may follow without another check. */
     private int leaderEpoch = UNSEEN;
 
     private long silences;
 
-    /**
-     * @param keepsAll asks the brokers whether the topic is certainly not compacted
-     * @param hasNewer asks them whether the log has a record before the mark that the dates exclude
-     */
-    LogCheck(BooleanSupplier keepsAll, BiPredicate<ReadDates, Mark> hasNewer) {
-        this.hasNewer = hasNewer;
-        this.keepsAll = keepsAll;
+    /** @param hasExcluded asks the brokers whether the log has a record that the tail {@link ReadTail#excludes excludes} */
+    LogCheck(Predicate<ReadTail> hasExcluded) {
+        this.hasExcluded = hasExcluded;
     }
 
     State state() {
         return state;
     }
 
-    @Nullable
-    Mark mark() {
-        return mark;
+    void startFrom(ReadTail stored) {
+        tail = stored;
+        state = stored.last().isEmpty() ? State.SAME : State.DUE;
     }
 
-    ReadDates dates() {
-        return dates;
-    }
-
-    /** An earlier reader may have got further than its mark, and then left no dates of the records between. */
-    void resume(@Nullable Mark stored, ReadDates storedDates, long nextOffset) {
-        startFrom(stored);
-        dates = storedDates;
-        datesContinue = stored != null && stored.offset() + 1 == nextOffset && dates.fromOffset() <= nextOffset;
-    }
-
-    /** Call for each record that is sent. */
-    void onRecord(ConsumerRecord<?, ?> record) {
-        if (!datesContinue) dates = new ReadDates(record.offset(), dates.newestSecond());
-        datesContinue = true;
-        dates = dates.with(record);
-    }
-
-    void startFrom(@Nullable Mark stored) {
-        mark = stored;
-        state = stored == null ? State.SAME : State.DUE;
-    }
-
-    void onRead(ConsumerRecord<ByteBuffer, ByteBuffer> last) {
-        mark = Mark.of(last);
+    /** @param read ends with that record */
+    void onRead(ReadTail read, ConsumerRecord<?, ?> last) {
+        tail = read;
         leaderEpoch = epochOf(last);
     }
 
     /** The offset that the consumer must go back to, if a check begins now. */
     OptionalLong begin(long silencesSoFar) {
-        if (state == State.SAME && mark != null && silencesSoFar != silences) state = State.DUE;
+        if (state == State.SAME && silencesSoFar != silences) startFrom(tail);
         silences = silencesSoFar;
-        if (state != State.DUE || mark == null) return OptionalLong.empty();
+        if (state != State.DUE) return OptionalLong.empty();
         state = State.FETCHING;
-        return OptionalLong.of(mark.offset());
+        return OptionalLong.of(tail.last().orElseThrow().offset());
     }
 
-    /** Whether what was fetched may be applied. If not, the consumer must go back to where the reading stands. */
-    boolean admits(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
+    /** What to do with a fetch. */
+    enum Verdict {
+        APPLY,
+        /** It brought nothing, as when other partitions filled the answer, or a new leader has yet to show all of its log. */
+        FETCH_ON,
+        /** The consumer must go back to where the reading stands. */
+        GO_BACK
+    }
+
+    /** @param nextOffset where the consumer stands after those records */
+    Verdict judge(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, long nextOffset) {
+        if (isFetching(nextOffset)) return Verdict.FETCH_ON;
         if (state == State.FETCHING) {
-            if (!records.isEmpty() && isFetching(records.getFirst().offset())) compare(records.getFirst());
-            // A transaction's marker or an aborted record is where the mark was, or else compaction has been there.
-            else if (keepsAll.getAsBoolean() || hasNewerBeforeMark()) state = State.DIFFERENT;
-            else startFrom(null);
-            return false;
+            boolean found = !records.isEmpty() && isFetching(records.getFirst().offset());
+            // If it is gone, compaction has been there, or else the log is another one with a marker or an aborted record there.
+            state = (found ? tail.excludes(records.getFirst()) : hasExcluded.test(tail)) ? State.DIFFERENT : State.SAME;
+            if (leaderEpoch == UNSEEN && !records.isEmpty()) leaderEpoch = epochOf(records.getFirst());
+            return Verdict.GO_BACK;
         }
-        if (state == State.SAME && mark != null && !records.isEmpty() && epochOf(records.getFirst()) != leaderEpoch) {
+        if (state == State.SAME && !records.isEmpty() && epochOf(records.getFirst()) != leaderEpoch) {
             leaderEpoch = epochOf(records.getFirst());
-            state = State.DUE;
+            startFrom(tail);
         }
-        return state == State.SAME;
-    }
-
-    private boolean hasNewerBeforeMark() {
-        return mark != null && dates.fromOffset() < mark.offset() && hasNewer.test(dates, mark);
-    }
-
-    private void compare(ConsumerRecord<ByteBuffer, ByteBuffer> atMark) {
-        state = Mark.of(atMark).equals(mark) ? State.SAME : State.DIFFERENT;
-        if (leaderEpoch == UNSEEN) leaderEpoch = epochOf(atMark);
+        return state == State.SAME ? Verdict.APPLY : Verdict.GO_BACK;
     }
 
     private static int epochOf(ConsumerRecord<?, ?> record) {
@@ -124,10 +90,15 @@ final class LogCheck {
     }
 
     boolean isFetching(long offset) {
-        return state == State.FETCHING && mark != null && mark.offset() == offset;
+        return state == State.FETCHING && tail.last().orElseThrow().offset() == offset;
     }
 
-    /** The log ends before the mark. */
+    /** The last record that was read has expired. */
+    void onExpired() {
+        state = State.SAME;
+    }
+
+    /** The log ends before the last record that was read. */
     void onTooShort() {
         state = State.DIFFERENT;
     }

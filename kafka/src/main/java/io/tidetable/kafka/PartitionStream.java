@@ -1,5 +1,7 @@
 package io.tidetable.kafka;
 
+import java.util.function.Supplier;
+import java.util.Optional;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
@@ -33,81 +35,84 @@ final class PartitionStream {
     final TopicPartition partition;
     final Progress progress;
     final LogCheck check;
-    final EpochHistory history = new EpochHistory();
+    
 
     private final Tidetable cluster;
-    private final Function<String, CompletableFuture<Long>> positions;
-    private final Bookmarks bookmarks;
+    private final Supplier<CompletableFuture<Optional<PartitionState>>> committed;
     private final ProducerOptions options;
 
     /** Whether the cluster may refuse this partition until another has caught up, which the same thread may have to read. */
     private final boolean inEventTime;
 
-    private record Stored(long position, Bookmarks.Stored bookmarks) {}
+    
 
-    private record Jump(Position to, String why) {}
+    private record Jump(PartitionState to, String why) {}
 
     /** A move in the log that waits for room in the producer. */
     private @Nullable Jump jump;
 
-    private @Nullable CompletableFuture<Stored> position;
+    private @Nullable CompletableFuture<Optional<PartitionState>> position;
     private @Nullable Producer producer;
+    /** As of the last batch that the producer was given. Null while the partition is not being read. */
+    private @Nullable PartitionState handed;
+
     private long resumeNanos = System.nanoTime();
     private AtomicBoolean broken = new AtomicBoolean();
     private volatile @Nullable String problem;
 
+    /** @param committed asks the cluster where the partition stands. The answer is empty if its stream has been closed. */
     PartitionStream(
-            TopicPartition partition,
+ TopicPartition partition,
             Progress progress,
             Tidetable cluster,
-            Function<String, CompletableFuture<Long>> positions,
-            LogCheck check,
-            Bookmarks bookmarks,
+            Supplier<CompletableFuture<Optional<PartitionState>>> committed, LogCheck check,
             ProducerOptions options,
             boolean inEventTime) {
         this.inEventTime = inEventTime;
         this.partition = partition;
         this.progress = progress;
         this.cluster = cluster;
-        this.positions = positions;
+        this.committed = committed;
         this.check = check;
-        this.bookmarks = bookmarks;
+        
         this.options = options;
     }
 
     /** Takes the next step towards reading, without blocking. Whether the partition may be fetched now. */
     boolean prepare(Consumer<Position> seek, RecordDecoder events) {
-        bookmarks.store();
+        
         if (producer != null && broken.get()) rewindAfter(RETRY);
         if (producer != null) return finishJump(events) && !(inEventTime && progress.stalled(System.nanoTime()));
         if (System.nanoTime() - resumeNanos < 0) return false;
-        if (position == null) position = load();
+        if (position == null) position = committed.get();
         if (!position.isDone()) return false;
-        Stored stored = position.resultNow();
-        long offset = stored.position();
+        CompletableFuture<Optional<PartitionState>> answer = position;
         position = null;
-        if (offset == Request.Produce.CLOSED) {
+        PartitionState stored = answer.join().orElse(null);
+        if (stored == null) {
             stop("stream " + options.stream() + " has been closed for good", RETRY_CLOSED);
             return false;
         }
-        Position at = Position.of(offset);
+        long offset = stored.next().streamOffset();
         broken = new AtomicBoolean();
         producer = cluster.producer(options.withStream(options.stream(), offset));
-        progress.onRewound(offset);
-        check.resume(Mark.stored(stored.bookmarks.mark(), at), stored.bookmarks.dates(), at.offset());
-        history.startFrom(at, stored.bookmarks.history());
-        seek.accept(at);
+        progress.onRewound(offset, System.nanoTime());
+        handed = stored;
+        check.startFrom(stored.tail());
+        seek.accept(stored.next());
         return true;
     }
 
-    private CompletableFuture<Stored> load() {
-        return positions.apply(options.stream()).thenCombine(bookmarks.load(), Stored::new);
+    /** Null while the partition is not being read. */
+    @Nullable
+    PartitionState state() {
+        return handed;
     }
 
     /** How far records have been handed over, or null while the partition is not being read. */
     @Nullable
     Position handed() {
-        return producer == null ? null : Position.of(producer.nextOffset());
+        return handed == null ? null : handed.next();
     }
 
     /**
@@ -119,33 +124,35 @@ final class PartitionStream {
             throws InterruptedException {
         Position from = handed();
         if (from == null) return true;
-        for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
+        int first = 0;
+        for (int end = 1; end <= records.size(); end++) {
+            ConsumerRecord<ByteBuffer, ByteBuffer> record = records.get(end - 1);
             events.add(record);
-            check.onRecord(record);
-            history.onRecord(record.leaderEpoch().orElse(-1), record.offset());
-            if (events.batch().sizeBytes() >= BATCH_BYTES
-                    && !handUnlessStalled(events, from.advance(record.offset() + 1, record.leaderEpoch()), record))
-                return false;
+            if (events.batch().sizeBytes() < BATCH_BYTES) continue;
+            if (!handUnlessStalled(events, records.subList(first, end), from.advance(record.offset() + 1, record.leaderEpoch()))) return false;
+            first = end;
         }
-        return handUnlessStalled(
-                events, from.advance(next.offset(), next.leaderEpoch()), records.isEmpty() ? null : records.getLast());
+        return handUnlessStalled(events, records.subList(first, records.size()), from.advance(next.offset(), next.leaderEpoch()));
     }
 
-    private boolean handUnlessStalled(
-            RecordDecoder events, Position next, @Nullable ConsumerRecord<ByteBuffer, ByteBuffer> last)
+    /** @param records those that the events were decoded from */
+    private boolean handUnlessStalled(RecordDecoder events, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, Position next)
             throws InterruptedException {
         Producer sender = Objects.requireNonNull(producer);
-        boolean goesOn = !inEventTime || progress.awaitCommits(() -> sender.hasRoomFor(events.batch()));
-        if (goesOn && last != null) check.onRead(last);
-        if (goesOn) hand(events, next);
-        else events.clear();
-        return goesOn;
+        if (inEventTime && !progress.awaitCommits(() -> sender.hasRoomFor(events.batch()))) {
+            events.clear();
+            return false;
+        }
+        PartitionState after = Objects.requireNonNull(handed).after(records, next);
+        if (!records.isEmpty()) check.onRead(after.tail(), records.getLast());
+        hand(events, after);
+        return true;
     }
 
     /** Goes on elsewhere in the log. The dead letter that says why commits with the move, so exactly once. */
-    void jump(Position to, String why, RecordDecoder events) {
+    void jump(PartitionState to, String why, RecordDecoder events) {
         LOG.warn("Kafka source '{}': {}", options.source(), why);
-        check.startFrom(null);
+        check.startFrom(to.tail());
         jump = new Jump(to, why);
         var _ = finishJump(events);
     }
@@ -163,19 +170,15 @@ final class PartitionStream {
         return true;
     }
 
-    private void hand(RecordDecoder events, Position next) {
-        long to = next.streamOffset();
+    private void hand(RecordDecoder events, PartitionState after) {
+        long to = after.next().streamOffset();
         if (producer != null && to > producer.nextOffset()) {
             AtomicBoolean flag = broken;
-            Mark mark = check.mark();
-            ReadDates dates = check.dates();
-            bookmarks.onHanded(dates);
-            long past = history.streamOffset();
-            CompletableFuture<Long> committed = producer.send(events.batch(), to);
+            CompletableFuture<Long> sent = producer.send(events.batch(), to, after.toStreamState());
+            handed = after;
             progress.onHanded(to, System.nanoTime());
-            var _ = committed.whenComplete((epoch, failure) -> {
-                if (failure == null && mark != null) bookmarks.onMarkCommitted(mark.streamOffset(next), dates);
-                if (failure == null) bookmarks.onHistoryCommitted(past);
+            var _ = sent.whenComplete((epoch, failure) -> {
+                
                 if (failure == null) progress.onCommitted(to, System.nanoTime());
                 else if (!flag.getAndSet(true))
                     LOG.debug("Stream {} rewinds: {}", options.stream(), failure.getMessage());
@@ -218,6 +221,7 @@ final class PartitionStream {
     void rewindAfter(Duration pause) {
         if (producer != null) producer.abort();
         producer = null;
+        handed = null;
         jump = null;
         position = null;
         resumeNanos = System.nanoTime() + pause.toNanos();

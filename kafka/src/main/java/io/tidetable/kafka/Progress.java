@@ -43,6 +43,11 @@ final class Progress {
     /** When the oldest uncommitted batch became the oldest. */
     private long awaitedNanos;
 
+    /** When Kafka's end last got ahead of the reader, and when the reader last moved or started. */
+    private long unreadSinceNanos;
+
+    private long movedNanos;
+
     private long silences;
     private long end = -1;
     private long written = -1;
@@ -61,6 +66,7 @@ final class Progress {
     synchronized void onEnd(long offset, long askedNanos) {
         end = offset;
         answeredNanos = askedNanos;
+        if (ends.isEmpty()) unreadSinceNanos = askedNanos;
         // An end goes back if Kafka loses records, and reading would then not reach the higher ones.
         while (!ends.isEmpty() && (ends.size() == MAX_SAMPLES || ends.getLast().offset() >= offset)) ends.removeLast();
         ends.add(new Sample(offset, askedNanos));
@@ -90,7 +96,8 @@ final class Progress {
     }
 
     /** Reading starts, or starts again, from the stream's committed offset. */
-    synchronized void onRewound(long offset) {
+    synchronized void onRewound(long offset, long now) {
+        movedNanos = now;
         onCommitted(offset);
         horizonNanos = committedHorizonNanos();
         uncommitted.clear();
@@ -100,6 +107,7 @@ final class Progress {
     }
 
     synchronized void onHanded(long offset, long now) {
+        movedNanos = now;
         handed = offset;
         if (uncommitted.isEmpty()) awaitedNanos = now;
         uncommitted.add(new Batch(offset, now, horizonNanos));
@@ -134,6 +142,11 @@ final class Progress {
             TimeUnit.NANOSECONDS.timedWait(this, patienceNanos);
         }
         return true;
+    }
+
+    /** For how long Kafka has been known to hold records that this reader has not handed over. */
+    synchronized long unreadNanos(long now) {
+        return ends.isEmpty() ? 0 : now - Math.max(unreadSinceNanos, movedNanos);
     }
 
     /** The consumer has handed over all that it knows of. */

@@ -30,7 +30,11 @@ final class Reader implements Runnable {
     /** The wait after catching up, so that fetches and batches are not made for a handful of records each. */
     private static final Duration LINGER = Duration.ofMillis(20);
 
+    /** A consumer that sees no records for this long, though the partition's leader is known to have some, is made anew. */
+    private static final Duration STUCK = Duration.ofSeconds(5);
+
     private final SourceSettings settings;
+    private final KnownBrokers brokers;
     private final Map<TopicPartition, PartitionStream> streams = new LinkedHashMap<>();
     private final RecordDecoder events;
     private final Runnable endReading;
@@ -41,14 +45,14 @@ final class Reader implements Runnable {
 
     /** @param endReading stops the whole topic until an operator says where to go on */
     Reader(
-            SourceSettings settings,
-            Topic topic,
+            SourceSettings settings, KnownBrokers brokers, Topic topic,
             List<PartitionStream> streams,
             FieldCensus fields,
             int fetchBytes,
             Runnable endReading) {
         this.fetchBytes = fetchBytes;
         this.settings = settings;
+        this.brokers = brokers;
         this.topic = topic;
         this.events = new RecordDecoder(settings.format(), fields);
         this.endReading = endReading;
@@ -86,8 +90,9 @@ final class Reader implements Runnable {
     }
 
     private void consume() throws InterruptedException {
-        var watch = new TopicWatch(topic);
-        var consumer = watch.openConsumer(settings.consumerConfig(fetchBytes));
+        SourceSettings reaching = settings.through(brokers);
+        var watch = new TopicIdCheck(topic, reaching);
+        var consumer = new KafkaConsumer<ByteBuffer, ByteBuffer>(reaching.consumerConfig(fetchBytes), watch, watch);
         try {
             consumer.assign(streams.keySet());
             // Polling needs a position for each, though none is fetched until the cluster has given the real one.
@@ -104,7 +109,7 @@ final class Reader implements Runnable {
     }
 
     /** Whether it read records, and with them caught up everywhere. */
-    private boolean readOnce(KafkaConsumer<ByteBuffer, ByteBuffer> consumer, TopicWatch watch)
+    private boolean readOnce(KafkaConsumer<ByteBuffer, ByteBuffer> consumer, TopicIdCheck watch)
             throws InterruptedException {
         List<PartitionStream> ready = new ArrayList<>();
         for (PartitionStream stream : streams.values()) {
@@ -135,8 +140,11 @@ final class Reader implements Runnable {
             if (at == null) continue;
             var fetched = records.records(stream.partition);
             if (stream.check.state() == LogCheck.State.DIFFERENT) onLostTrack(stream, at.offset());
-            else if (stream.check.admits(fetched) && stream.send(fetched, next.getValue(), events)) continue;
-            else seekToHanded(consumer, stream);
+            else {
+                LogCheck.Verdict verdict = stream.check.judge(fetched, next.getValue().offset());
+                if (verdict == LogCheck.Verdict.APPLY && stream.send(fetched, next.getValue(), events)) continue;
+                if (verdict != LogCheck.Verdict.FETCH_ON) seekToHanded(consumer, stream);
+            }
             ready.remove(stream);
         }
 
@@ -148,7 +156,14 @@ final class Reader implements Runnable {
             if (caughtUp || !records.isEmpty()) problem = null;
             allCaughtUp &= caughtUp;
         }
+        if (allCaughtUp) ready.forEach(Reader::requireProgress);
         return allCaughtUp && !records.isEmpty();
+    }
+
+    /** A leader that is cut off from Kafka's controller goes on saying that it has no new records, and a consumer stays with it. */
+    private static void requireProgress(PartitionStream stream) {
+        if (stream.progress.unreadNanos(System.nanoTime()) > STUCK.toNanos())
+            throw new IllegalStateException("the broker of " + stream.partition + " lacks records that another broker has, so it may be cut off");
     }
 
     private static void seekToHanded(KafkaConsumer<?, ?> consumer, PartitionStream stream) {
@@ -156,7 +171,7 @@ final class Reader implements Runnable {
     }
 
     /** Where the last record read is gone, the leader is first asked where the logs part. If it can say, this throws that. */
-    private void stopIfReplaced(KafkaConsumer<?, ?> consumer, TopicWatch watch, PartitionStream stream) {
+    private void stopIfReplaced(KafkaConsumer<?, ?> consumer, TopicIdCheck watch, PartitionStream stream) throws InterruptedException {
         if (stream.check.state() != LogCheck.State.DIFFERENT) return;
         try {
             long accepted = consumer.position(stream.partition, Duration.ZERO);
@@ -174,25 +189,23 @@ final class Reader implements Runnable {
 
     private void onMissing(
             KafkaConsumer<?, ?> consumer, PartitionStream stream, long offset, OffsetOutOfRangeException failure) {
-        Position at = stream.handed();
+        PartitionState at = stream.state();
         if (at != null && stream.check.isFetching(offset)) {
-            if (offset < earliest(consumer, stream)) stream.check.startFrom(null);
+            if (offset < earliest(consumer, stream)) stream.check.onExpired();
             else stream.check.onTooShort();
             seekToHanded(consumer, stream);
             return;
         }
         // The consumer may report on a position that it has left since.
-        if (at == null || at.offset() != offset) return;
+        if (at == null || at.next().offset() != offset) return;
         if (failure instanceof LogTruncationException truncation) {
             OffsetAndMetadata divergent = truncation.divergentOffsets().get(stream.partition);
-            if (divergent == null
-                    || !stream.history.partsAt(
-                            new Position(divergent.leaderEpoch().orElse(-1), divergent.offset())))
-                onLostTrack(stream, offset);
+            Optional<PartitionState> parted = divergent == null ? Optional.empty() : at.partingAt(new Position(divergent.leaderEpoch().orElse(-1), divergent.offset()));
+            if (parted.isEmpty()) onLostTrack(stream, offset);
             else {
-                String lost = offsets(stream, divergent.offset(), offset)
+                String lost = offsets(stream, parted.get().next().offset(), offset)
                         + " were lost by Kafka after they had been read. They stay applied, and the records that take their offsets are read too";
-                jump(consumer, stream, at.divergeAt(divergent.offset()), lost);
+                jump(consumer, stream, parted.get(), lost);
             }
             return;
         }
@@ -200,7 +213,7 @@ final class Reader implements Runnable {
         String expired = offsets(stream, offset, earliest) + " expired before they were read";
         if (offset >= earliest) onLostTrack(stream, offset);
         else if (settings.skipExpired())
-            jump(consumer, stream, at.advance(earliest, Optional.empty()), expired + ", and were skipped");
+            jump(consumer, stream, at.skippingTo(earliest), expired + ", and were skipped");
         else {
             String cure = "; to go on without them, deploy with kafka."
                     + settings.source().name() + ".expired=skip";
@@ -208,9 +221,9 @@ final class Reader implements Runnable {
         }
     }
 
-    private void jump(KafkaConsumer<?, ?> consumer, PartitionStream stream, Position to, String why) {
+    private void jump(KafkaConsumer<?, ?> consumer, PartitionStream stream, PartitionState to, String why) {
         stream.jump(to, why, events);
-        consumer.seek(stream.partition, to.forSeek());
+        consumer.seek(stream.partition, to.next().forSeek());
     }
 
     /**

@@ -41,13 +41,8 @@ public final class Rewind {
 
     private static Topic next(SourceSettings settings, List<Reply.StreamOffset> streams) {
         Topic named = new Topic(settings.topic(), "", 0);
-        Set<String> own = Set.copyOf(named.ofThisName(
-                streams.stream().map(Reply.StreamOffset::stream).toList()));
-        Topic next = streams.stream()
-                .filter(at -> at.source() == settings.sourceNumber()
-                        && own.contains(at.stream())
-                        && named.isStartStream(at.stream())
-                        && at.nextOffset() == Starter.STARTED)
+        Topic next = named.readingsAmong(streams.stream().filter(at -> at.source() == settings.sourceNumber()).toList()).stream()
+.filter(ReadingState::isUnderWay)
                 .findFirst()
                 .map(at -> named.withReading(
                                 at.stream().substring(named.namePrefix().length()))

@@ -1,5 +1,10 @@
 package io.tidetable.kafka;
 
+import io.tidetable.wire.Request;
+import java.util.Optional;
+import org.apache.kafka.common.IsolationLevel;
+import java.util.concurrent.CompletableFuture;
+import io.tidetable.kafka.upgrade.ReleasedMarks;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
 import java.util.ArrayList;
@@ -15,33 +20,30 @@ final class Share implements AutoCloseable {
     private final List<PartitionStream> streams = new ArrayList<>();
     private final Map<Reader, Thread> readers = new LinkedHashMap<>();
 
-    /** @param settings the task's, with the brokers to start from */
+    
     Share(
             Feed.Task task,
-            SourceSettings settings,
-            Topic topic,
+            KnownBrokers brokers, Topic topic,
             Map<TopicPartition, Progress> partitions,
             Tidetable cluster,
             FieldCensus fields,
             Runnable endReading) {
+        SourceSettings settings = task.settings();
         var options = ProducerOptions.of(settings.source().name())
                 .withPendingBytes(task.pendingBytes() / Math.max(1, partitions.size()));
         partitions.forEach((partition, progress) -> streams.add(new PartitionStream(
                 partition,
                 progress,
                 cluster,
-                task::position,
-                new LogCheck(
-                        () -> Brokers.keepsAll(settings),
-                        (dates, mark) -> Brokers.hasNewer(settings, partition, dates, mark)),
-                new Bookmarks(task, cluster, topic, partition.partition()),
+                () -> committed(task, topic, partition.partition()),
+ new LogCheck(tail -> Brokers.hasExcluded(settings.through(brokers), partition, tail)),
                 options.withStream(topic.stream(partition.partition()), 0),
                 task.inEventTime())));
         int threads = Math.min(settings.readers(), streams.size());
         for (int i = 0; i < threads; i++) {
             List<PartitionStream> own = new ArrayList<>();
             for (int at = i; at < streams.size(); at += threads) own.add(streams.get(at));
-            var reader = new Reader(settings, topic, own, fields, task.pendingBytes() / 2, endReading);
+            var reader = new Reader(settings, brokers, topic, own, fields, task.pendingBytes() / 2, endReading);
             readers.put(
                     reader,
                     Thread.ofPlatform()
@@ -49,6 +51,17 @@ final class Share implements AutoCloseable {
                             .daemon()
                             .start(reader));
         }
+    }
+
+    /** Empty if the partition's stream has been closed. */
+    private static CompletableFuture<Optional<PartitionState>> committed(Feed.Task task, Topic topic, int partition) {
+        boolean withAborted = task.settings().isolation() == IsolationLevel.READ_UNCOMMITTED;
+        return task.position(topic.stream(partition)).thenCompose(stream -> {
+            if (stream.nextOffset() == Request.Produce.CLOSED) return CompletableFuture.completedFuture(Optional.empty());
+            if (!stream.state().isEmpty()) return CompletableFuture.completedFuture(Optional.of(PartitionState.resume(stream, withAborted)));
+            return ReleasedMarks.load(topic.startStream(), partition, task::position)
+                    .thenApply(marks -> Optional.of(PartitionState.begin(topic.id(), Position.of(stream.nextOffset()), withAborted, marks)));
+        });
     }
 
     /** Any thread. */

@@ -1,5 +1,7 @@
 package io.tidetable.kafka;
 
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.DroppedFields;
 import io.tidetable.wire.JobSpec;
@@ -152,9 +154,19 @@ record SourceSettings(
                 && passedOn.equals(other.passedOn);
     }
 
-    SourceSettings steeredBy(BrokerSurvey survey) {
-        return new SourceSettings(
-                format, topic, ownStart, start, startFor, skipExpired, readers, survey.steer(passedOn));
+    /** For clients that may start from any broker that is known. */
+    SourceSettings through(KnownBrokers brokers) {
+        return new SourceSettings(format, topic, ownStart, start, startFor, skipExpired, readers, brokers.addTo(passedOn));
+    }
+
+    /** @throws IllegalArgumentException naming the source and the cause, if Kafka's clients turn a setting down */
+    void requireValid() {
+        try {
+            var _ = new ConsumerConfig(kafkaConfig());
+            var _ = new AdminClientConfig(adminConfig());
+        } catch (KafkaException e) {
+            throw new IllegalArgumentException(this + ": " + explain(e));
+        }
     }
 
     Catalog.Source source() {
@@ -174,6 +186,13 @@ record SourceSettings(
         Map<String, Object> config = new HashMap<>(DEFAULTS);
         config.putAll(passedOn);
         config.putAll(FIXED);
+        return config;
+    }
+
+    /** Each call has a time limit of its own, and the admin client would turn down some defaults that a consumer takes. */
+    Map<String, Object> adminConfig() {
+        Map<String, Object> config = kafkaConfig();
+        config.remove(ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG);
         return config;
     }
 

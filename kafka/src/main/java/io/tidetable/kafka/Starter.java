@@ -1,5 +1,7 @@
 package io.tidetable.kafka;
 
+import io.tidetable.wire.StreamState;
+import io.tidetable.wire.Reply;
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Tidetable;
@@ -15,27 +17,25 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Starts and ends the readings of a topic. A reading's state is the offset of its {@link Topic#startStream}:
+ * Starts and ends the readings of a topic. Each has a {@link ReadingState}:
  *
  * <pre>
- * NEW -> STARTED      every partition has been moved to its start
- * STARTED -> ENDED    another reading of this name is started, or Kafka's log has gone back to a point that it cannot name
+ * new -> started      every partition has been moved to its start
+ * started -> ended    another reading of this name is started, or Kafka's log has gone back to a point that it cannot name
  * </pre>
  *
  * Only the first reading of a name starts by itself. Any other may hold records that have been applied, as a mirror does, so
  * it waits until {@code start} names it.
  */
 record Starter(Feed.Task task, Tidetable cluster) {
-    private static final long NEW = 0;
-    static final long STARTED = 1;
-    private static final long ENDED = 2;
+    
 
     /** The topic's first reading that has not ended, or the one after it if an operator has asked for that. */
     Topic current(Topic described) throws ExecutionException, InterruptedException {
         Topic topic = described;
-        while (task.position(topic.startStream()).get() == ENDED) topic = topic.next();
+        while (ReadingState.of(startStream(topic)).filter(ReadingState::ended).isPresent()) topic = topic.next();
         boolean rewound = topic.next().reading().equals(task.settings().startFor())
-                && task.position(topic.startStream()).get() == STARTED;
+                && ReadingState.isUnderWay(startStream(topic));
         return rewound ? topic.next() : topic;
     }
 
@@ -46,29 +46,20 @@ record Starter(Feed.Task task, Tidetable cluster) {
      */
     boolean start(Topic topic, boolean readsFirstPartition, Brokers brokers)
             throws ExecutionException, InterruptedException {
-        long state = task.position(topic.startStream()).get();
-        if (state == NEW && readsFirstPartition)
-            state = cluster.position(task.settings().source().name(), topic.startStream())
-                    .get();
-        if (state == Request.Produce.CLOSED) throw new IllegalStateException("its streams have been closed for good");
-        if (readsFirstPartition
-                && topic.sharesPrefix()
-                && task.position(topic.nameStream()).get() == NEW)
-            move(topic.nameStream(), NEW, STARTED).get();
-        if (state != NEW || !readsFirstPartition) return state == STARTED;
-
-        Map<String, Long> earlier = task.streams(topic.namePrefix()).get();
-        earlier.keySet().retainAll(new HashSet<>(topic.ofThisName(earlier.keySet())));
-        earlier.keySet().removeIf(topic::owns);
+        Reply.StreamOffset own = startStream(topic);
+        if (own.nextOffset() == 0 && readsFirstPartition)
+            own = cluster.stream(task.settings().source().name(), topic.startStream()).get();
+        if (own.nextOffset() == Request.Produce.CLOSED) throw new IllegalStateException("its streams have been closed for good");
+        if (own.nextOffset() != 0 || !readsFirstPartition) return ReadingState.isUnderWay(own);
+        Map<String, Reply.StreamOffset> streams = task.streams(topic.namePrefix()).get();
+        streams.remove(topic.startStream());
+        List<Reply.StreamOffset> earlier = topic.readingsAmong(streams.values());
         boolean startIsSpent = earlier.isEmpty() && namesAnotherTopicsReading(topic);
-        if (!startIsSpent) requireConsent(topic, earlier);
+        if (!startIsSpent) requireConsent(topic, earlier, streams);
         Map<TopicPartition, Position> starts = brokers.starts(
                 topic, startIsSpent ? new Start.Earliest() : task.settings().start());
         // Going back to an earlier topic would apply again what this one has brought meanwhile.
-        for (Map.Entry<String, Long> stream : earlier.entrySet()) {
-            if (topic.isStartStream(stream.getKey()) && stream.getValue() == STARTED)
-                move(stream.getKey(), STARTED, ENDED).get();
-        }
+        for (Reply.StreamOffset reading : earlier) end(topic, reading);
         if (topic.attempt() > 1) fence(topic.attempt(topic.attempt() - 1));
         commit(topic, starts);
         return true;
@@ -77,7 +68,8 @@ record Starter(Feed.Task task, Tidetable cluster) {
     /** Moves an ended reading's streams past the batches that are still on their way, which would land among the next reading's. */
     private void fence(Topic ended) throws ExecutionException, InterruptedException {
         List<CompletableFuture<?>> moves = new ArrayList<>();
-        task.streams(ended.startStream() + ":").get().forEach((stream, offset) -> {
+        task.streams(ended.startStream() + ":").get().forEach((stream, position) -> {
+            long offset = position.nextOffset();
             if (offset == Request.Produce.CLOSED) return;
             Position at = Position.of(offset);
             moves.add(move(stream, offset, new Position(at.leaderEpoch() + 1, at.offset()).streamOffset()));
@@ -97,7 +89,7 @@ record Starter(Feed.Task task, Tidetable cluster) {
     }
 
     /** Parameters carry over, so a start that does not name this reading was meant for another. */
-    private void requireConsent(Topic topic, Map<String, Long> earlier) {
+    private void requireConsent(Topic topic, List<Reply.StreamOffset> earlier, Map<String, Reply.StreamOffset> streams) {
         boolean nameIsKnown = !earlier.isEmpty();
         String meantFor = task.settings().startFor();
         if (meantFor == null ? !nameIsKnown : meantFor.equals(topic.reading())) return;
@@ -108,20 +100,18 @@ record Starter(Feed.Task task, Tidetable cluster) {
                         : "it has a new id, as a mirror or a topic that was made again has, and its records may have been applied";
         throw new IllegalStateException(("%s. To go on, deploy with %s=WHERE@%s,"
                         + " where WHERE is earliest, latest, a time or offsets%s")
-                .formatted(why, task.settings().startParameter(), topic.reading(), lastOffsets(topic, earlier)));
+                .formatted(why, task.settings().startParameter(), topic.reading(), lastOffsets(topic, earlier, streams)));
     }
 
     /** Where the reading before this one stands, in the form that {@code start} takes. */
-    private static String lastOffsets(Topic topic, Map<String, Long> earlier) {
-        String last = earlier.entrySet().stream()
-                .filter(stream -> topic.isStartStream(stream.getKey()) && stream.getValue() == STARTED)
-                .map(Map.Entry::getKey)
+    private static String lastOffsets(Topic topic, List<Reply.StreamOffset> earlier, Map<String, Reply.StreamOffset> streams) {
+        String last = earlier.stream().filter(ReadingState::isUnderWay).map(Reply.StreamOffset::stream)
                 .findFirst()
                 .orElse(topic.attempt(topic.attempt() - 1).startStream());
-        String offsets = earlier.entrySet().stream()
+        String offsets = streams.entrySet().stream()
                 .filter(stream -> stream.getKey().startsWith(last + ":"))
                 .map(stream ->
-                        stream.getKey().substring(last.length() + 1) + ":" + Position.offsetIn(stream.getValue()))
+                        stream.getKey().substring(last.length() + 1) + ":" + Position.offsetIn(stream.getValue().nextOffset()))
                 .collect(Collectors.joining(","));
         return offsets.isEmpty() ? "" : ". The last reading stands at " + offsets;
     }
@@ -139,13 +129,25 @@ record Starter(Feed.Task task, Tidetable cluster) {
                 if (!(e.getCause() instanceof ConflictException)) throw e;
             }
         }
-        move(topic.startStream(), NEW, STARTED).get();
+        set(new Reply.StreamOffset(task.settings().sourceNumber(), topic.startStream(), 0), ReadingState.started(topic.name()));
     }
 
     /** Stops the reading on every node, and through restarts. */
     void end(Topic topic) throws ExecutionException, InterruptedException {
-        if (task.position(topic.startStream()).get() == STARTED)
-            move(topic.startStream(), STARTED, ENDED).get();
+        end(topic, startStream(topic));
+    }
+
+    private void end(Topic named, Reply.StreamOffset reading) throws ExecutionException, InterruptedException {
+        if (ReadingState.isUnderWay(reading)) set(reading, ReadingState.ended(named.name()));
+    }
+
+    private void set(Reply.StreamOffset reading, StreamState state) throws ExecutionException, InterruptedException {
+        if (!StreamStates.replace(cluster, reading, state, new EventBatch(task.settings().format().schema())).get())
+            throw new IllegalStateException("another node has just started or ended the reading");
+    }
+
+    private Reply.StreamOffset startStream(Topic topic) throws ExecutionException, InterruptedException {
+        return task.position(topic.startStream()).get();
     }
 
     private CompletableFuture<?> move(String stream, long from, long to) {

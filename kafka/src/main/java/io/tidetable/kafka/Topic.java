@@ -1,5 +1,6 @@
 package io.tidetable.kafka;
 
+import io.tidetable.wire.Reply;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Partitioning;
 import java.nio.charset.StandardCharsets;
@@ -16,7 +17,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 record Topic(String name, String id, int partitions, int attempt) {
     private static final int NAME_CHARS_IN_STREAM = 200;
-    private static final String NAME_TAG = "#name:";
+    
 
     Topic(String name, String id, int partitions) {
         this(name, id, partitions, 1);
@@ -44,72 +45,22 @@ record Topic(String name, String id, int partitions, int attempt) {
         return startStream() + ":" + partition;
     }
 
-    /** See {@link MarkStream}. */
-    String markStream(int partition) {
-        return startStream() + "#" + partition + ":mark";
-    }
-
-    /** See {@link EpochHistory}. */
-    String historyStream(int partition) {
-        return startStream() + "#" + partition + ":past";
-    }
-
-    /** See {@link ReadDates}. */
-    String datedFromStream(int partition) {
-        return startStream() + "#" + partition + ":from";
-    }
-
-    /** See {@link ReadDates}. */
-    String newestSecondStream(int partition) {
-        return startStream() + "#" + partition + ":date";
-    }
-
-    /** A stream with no events, whose offset is the reading's state. */
+    /** A stream with no events, which has the {@link ReadingState}. */
     String startStream() {
         return namePrefix() + reading();
     }
 
-    /** Of the streams of every topic that has had this name. */
+    /** Of the streams of every topic that has had this name. Topics with long names may share it. */
     String namePrefix() {
         return Catalog.KAFKA_STREAM_PREFIX + name.substring(0, Math.min(name.length(), NAME_CHARS_IN_STREAM)) + ":";
     }
 
-    /** Whether other topics may have the same {@link #namePrefix}. */
-    boolean sharesPrefix() {
-        return name.length() >= NAME_CHARS_IN_STREAM;
-    }
-
-    /** A stream with no events, which says whose id this is among the topics that {@link #sharesPrefix share a prefix}. */
-    String nameStream() {
-        return namePrefix() + id + NAME_TAG + nameHash();
-    }
-
-    /** Those of the streams that are of a topic with this whole name. */
-    List<String> ofThisName(Collection<String> streams) {
-        List<String> others = streams.stream()
-                .filter(stream -> stream.contains(NAME_TAG) && !stream.endsWith(NAME_TAG + nameHash()))
-                .map(stream -> stream.substring(0, stream.indexOf(NAME_TAG)))
-                .toList();
+    /** The start streams, among those, of the readings that topics with this name have had. */
+    List<Reply.StreamOffset> readingsAmong(Collection<Reply.StreamOffset> streams) {
         return streams.stream()
-                .filter(stream ->
-                        stream.startsWith(namePrefix()) && others.stream().noneMatch(stream::startsWith))
+                .filter(at -> at.stream().startsWith(namePrefix()) && at.stream().indexOf(':', namePrefix().length()) < 0)
+                .filter(at -> ReadingState.of(at).filter(state -> state.topic().equals(name)).isPresent())
                 .toList();
-    }
-
-    private String nameHash() {
-        byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
-        return Long.toHexString(Partitioning.hash(bytes, 0, bytes.length));
-    }
-
-    /** For a stream under {@link #namePrefix}. */
-    boolean isStartStream(String stream) {
-        return stream.indexOf(':', namePrefix().length()) < 0;
-    }
-
-    boolean owns(String stream) {
-        return stream.equals(startStream())
-                || stream.startsWith(startStream() + ":")
-                || stream.startsWith(startStream() + "#");
     }
 
     List<TopicPartition> all() {

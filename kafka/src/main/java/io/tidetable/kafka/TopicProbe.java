@@ -1,5 +1,10 @@
 package io.tidetable.kafka;
 
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import java.net.InetSocketAddress;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +49,21 @@ final class TopicProbe {
     }
 
     private static Optional<String> objection(SourceSettings source) {
+        return unusableSetting(source).or(() -> brokersObjection(source));
+    }
+
+    /** Some settings fail only as a client is made, such as a trust store that is missing. Making a consumer asks no broker. */
+    private static Optional<String> unusableSetting(SourceSettings source) {
+        try {
+            new KafkaConsumer<>(source.kafkaConfig()).close(CloseOptions.timeout(Duration.ZERO));
+            return Optional.empty();
+        } catch (KafkaException e) {
+            // A name that cannot be looked up may be an outage too.
+            return namesKnownHost(source) ? Optional.of(source.explain(e)) : Optional.empty();
+        }
+    }
+
+    private static Optional<String> brokersObjection(SourceSettings source) {
         try (var brokers = new Brokers(source)) {
             Topic topic = describe(brokers);
             String reading = source.startFor();
@@ -64,13 +84,19 @@ final class TopicProbe {
         }
     }
 
+    private static boolean namesKnownHost(SourceSettings source) {
+        return Stream.of(source.passedOn().getOrDefault(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, "").split(","))
+                .map(address -> address.strip().replaceAll("^\\w+://|:[^:\\]]*$", ""))
+                .anyMatch(host -> !new InetSocketAddress(host, 0).isUnresolved());
+    }
+
     private static Topic describe(Brokers brokers) throws ExecutionException, InterruptedException {
         try {
-            return brokers.describe();
+            return brokers.describe(null);
         } catch (ExecutionException e) {
             if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) throw e;
             Thread.sleep(NEWS_DELAY);
-            return brokers.describe();
+            return brokers.describe(null);
         }
     }
 }

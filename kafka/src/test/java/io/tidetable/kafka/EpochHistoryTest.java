@@ -5,28 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** What was read has epoch 2 up to offset 50, and epoch 3 from there to 150. Another reader then takes over. */
+/** What was read has epoch 2 up to offset 50, and epoch 3 from there to 150.  */
 class EpochHistoryTest {
-    private final EpochHistory history = new EpochHistory();
+    private EpochHistory history = new EpochHistory(3, Position.of(0));
 
     @BeforeEach
     void read() {
-        var first = new EpochHistory();
-        first.startFrom(new Position(3, 0), 0);
-        for (int offset = 0; offset < 150; offset++) first.onRecord(offset < 50 ? 2 : 3, offset);
-        history.startFrom(new Position(3, 150), first.streamOffset());
+        for (int offset = 0; offset < 150; offset++) history = history.with(offset < 50 ? 2 : 3, offset);
     }
 
     @Test
     void aLostTailIsLocatedInEitherEpoch() {
-        assertThat(history.partsAt(new Position(3, 100))).isTrue();
-        assertThat(history.partsAt(new Position(2, 50))).isTrue();
-        assertThat(history.partsAt(new Position(2, 20))).isTrue();
+        assertThat(history.partingAt(new Position(3, 100))).isPresent();
+        assertThat(history.partingAt(new Position(2, 50))).isPresent();
+        assertThat(history.partingAt(new Position(2, 20))).isPresent();
     }
 
     @Test
     void theEndOfAnEarlierLeaderThatComesBackIsNotWhereTheLogsPart() {
-        assertThat(history.partsAt(new Position(2, 100))).isFalse();
-        assertThat(history.partsAt(new Position(1, 30))).isFalse();
+        assertThat(history.partingAt(new Position(2, 100))).isEmpty();
+        assertThat(history.partingAt(new Position(1, 30))).isEmpty();
     }
 }

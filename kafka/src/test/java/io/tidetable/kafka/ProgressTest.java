@@ -42,7 +42,7 @@ class ProgressTest {
 
     @Test
     void anIdlePartitionHasNoBacklog() {
-        progress.onRewound(7);
+        progress.onRewound(7, 0);
         progress.onEnd(7, millis(5000));
         progress.onCaughtUp(millis(5100));
         assertThat(progress.backlogNanos(millis(5100))).isZero();
@@ -51,7 +51,7 @@ class ProgressTest {
 
     @Test
     void aBacklogIsAsOldAsTheLastEndThatWasReached() {
-        progress.onRewound(0);
+        progress.onRewound(0, 0);
         for (int second = 1; second <= 5; second++) progress.onEnd(second * 100L, millis(second * 1000L));
         progress.onHanded(250, millis(5000));
         progress.onCaughtUp(millis(5000));
@@ -62,7 +62,7 @@ class ProgressTest {
 
     @Test
     void aSilentBrokerIsNotAnIdleOne() {
-        progress.onRewound(0);
+        progress.onRewound(0, 0);
         progress.onEnd(0, 0);
         progress.onCaughtUp(millis(3000));
         assertThat(progress.backlogNanos(millis(3000))).isEqualTo(millis(3000));
@@ -70,7 +70,7 @@ class ProgressTest {
 
     @Test
     void aBacklogKeepsItsAgeUntilItIsCommitted() {
-        progress.onRewound(0);
+        progress.onRewound(0, 0);
         progress.onEnd(0, 0);
         progress.onEnd(10, millis(3000));
         progress.onHanded(10, millis(3000));
@@ -93,14 +93,14 @@ class ProgressTest {
 
     @Test
     void whatIsHandedOverIsABacklogOnlyOnceItIsLateOrTakenBack() {
-        progress.onRewound(0);
+        progress.onRewound(0, 0);
         progress.onEnd(0, 0);
         progress.onHanded(10, 0);
         progress.onEnd(10, millis(600));
         assertThat(progress.backlogNanos(millis(600))).isZero();
         progress.onEnd(10, millis(1500));
         assertThat(progress.backlogNanos(millis(1500))).isEqualTo(millis(1500));
-        progress.onRewound(0);
+        progress.onRewound(0, 0);
         assertThat(progress.backlogNanos(millis(1600))).isEqualTo(millis(1600));
     }
 }

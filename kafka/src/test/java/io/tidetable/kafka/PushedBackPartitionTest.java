@@ -1,5 +1,7 @@
 package io.tidetable.kafka;
 
+import java.util.Optional;
+import io.tidetable.kafka.upgrade.ReleasedMarks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.client.Producer;
@@ -32,6 +34,8 @@ class PushedBackPartitionTest {
                     new Catalog(1, List.of(), List.of(new Catalog.Source("events", FIELDS, true))))
             .getFirst();
 
+    private static final PartitionState START = PartitionState.begin("id", Position.of(0), false, ReleasedMarks.NONE);
+
     private final RecordDecoder events = new RecordDecoder(SETTINGS.format(), new FieldCensus(FIELDS));
     private final List<CompletableFuture<Long>> sent = new ArrayList<>();
     private long nextOffset;
@@ -57,28 +61,22 @@ class PushedBackPartitionTest {
             }
         });
         Tidetable cluster = fake(Tidetable.class, (_, _, _) -> producer);
-        Sources.Positions atTheStart = fake(Sources.Positions.class, (_, _, arguments) -> {
-            @SuppressWarnings("unchecked") var answer = (java.util.function.Consumer<io.tidetable.wire.Reply.StreamOffset>) arguments[2]; answer.accept(new io.tidetable.wire.Reply.StreamOffset(0, "", 0));
-            return null;
-        });
-        var task = new Feed.Task(SETTINGS, true, List.of("n1"), "n1", 0, 1 << 20, 0, atTheStart);
+        
         stream = new PartitionStream(
                 new TopicPartition("clicks", 0),
                 new Progress(System.nanoTime(), Duration.ofDays(1).toNanos()),
                 cluster,
-                _ -> CompletableFuture.completedFuture(0L),
-                new LogCheck(() -> false, (_, _) -> false),
-                new Bookmarks(task, cluster, new Topic("clicks", "id", 1), 0),
+                () -> CompletableFuture.completedFuture(Optional.of(START)), new LogCheck(_ -> false),
                 ProducerOptions.of("events").withStream("clicks-0", 0),
                 true);
         assertThat(mayFetch()).isTrue();
-        stream.jump(new Position(-1, 10), "the first gap", events);
+        stream.jump(START.skippingTo(10), "the first gap", events);
         full = true;
     }
 
     @Test
     void aSkipWaitsForRoomWithoutItsThread() {
-        stream.jump(new Position(-1, 20), "the second gap", events);
+        stream.jump(START.skippingTo(20), "the second gap", events);
         assertThat(mayFetch()).isFalse();
 
         full = false;

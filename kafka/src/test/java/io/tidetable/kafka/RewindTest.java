@@ -36,6 +36,6 @@ class RewindTest {
                 "earliest",
                 RUNNING,
                 CATALOG,
-                List.of(new Reply.StreamOffset(0, stream, Starter.STARTED)));
+                List.of(new Reply.StreamOffset(0, stream, 1, ReadingState.started("clicks"))));
     }
 }

@@ -1,5 +1,7 @@
 package io.tidetable.kafka;
 
+import java.util.stream.Stream;
+import org.apache.kafka.common.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -63,6 +65,34 @@ class SourceSettingsTest {
     })
     void namesAMistake(String name, String value, String message) {
         assertThatThrownBy(() -> parse(with(name, value))).hasMessageContaining(message);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"isolation.level, READ_COMMITTED", "max.poll.records, many", "retries, -1"})
+    void aValueThatKafkasClientsTurnDownIsRefused(String name, String value) {
+        assertThatThrownBy(() -> KafkaSources.checkParameters(with("kafka.events." + name, value), CATALOG))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContainingAll("Kafka source 'events'", name);
+    }
+
+    @Test
+    void soIsATrustStoreThatIsMissing() {
+        SourceSettings settings = parse(with("kafka.events.security.protocol", "SSL", "kafka.events.ssl.truststore.location", "no-such-file"));
+        assertThatThrownBy(() -> TopicProbe.requireReadable(List.of(settings))).hasMessageContaining("no-such-file");
+    }
+
+    @Test
+    void theAdminClientIsNotGivenATimeLimitThatOnlyAConsumerTakes() {
+        SourceSettings settings = parse(with("kafka.events.default.api.timeout.ms", "20000"));
+        assertThat(settings.consumerConfig(1)).containsKey("default.api.timeout.ms");
+        assertThat(settings.adminConfig()).doesNotContainKey("default.api.timeout.ms");
+    }
+
+    @Test
+    void newClientsOutliveTheOnlyBrokerThatIsNamed() {
+        var known = new KnownBrokers();
+        known.learn(Stream.of(new Node(2, "::1", 2), Node.noNode()));
+        assertThat(parse(with()).through(known).kafkaConfig()).containsEntry("bootstrap.servers", "127.0.0.1:1,[::1]:2");
     }
 
     @Test

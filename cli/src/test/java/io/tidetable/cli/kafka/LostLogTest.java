@@ -123,10 +123,7 @@ class LostLogTest extends KafkaFixture {
         deploy();
         awaitEvents(0, LongStream.rangeClosed(1, 10));
         String id = broker.topicId(topic);
-        soon().until(() -> client.position("events", "kafka:" + topic + ":" + id + "#0:mark")
-                                .join()
-                        / 900_000
-                == 10);
+        
         stopReading();
 
         whileBrokerIsDown(() -> {

@@ -1,5 +1,6 @@
 package io.tidetable.cli.kafka;
 
+import io.tidetable.client.Snapshot;
 import java.time.Duration;
 import static io.tidetable.cli.kafka.KafkaFixture.soon;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -90,6 +91,8 @@ class ReleasedKafkaDataTest {
                 assertThat(client.session().get("counts", key).row().getLong("count"))
                         .isEqualTo(RECORDS_PER_KEY);
             }
+            // The streams that the release used as registers have gone.
+            soon().until(() -> client.withSnapshot(Snapshot::streams).stream().noneMatch(at -> at.stream().matches(".*#\\d+:.*")));
         }
     }
 }
