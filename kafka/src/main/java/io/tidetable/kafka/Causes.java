@@ -1,5 +1,7 @@
 package io.tidetable.kafka;
 
+import org.apache.kafka.clients.producer.ProducerConfig;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -24,7 +26,8 @@ final class Causes {
             return "no broker answers at " + passedOn.get(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG)
                     + ", or a partition has no leader";
         String text = Objects.requireNonNullElse(root.getMessage(), root.toString());
-        Map<String, ConfigDef.ConfigKey> known = ConsumerConfig.configDef().configKeys();
+        Map<String, ConfigDef.ConfigKey> known = new HashMap<>(ConsumerConfig.configDef().configKeys());
+        known.putAll(ProducerConfig.configDef().configKeys());
         for (var setting : passedOn.entrySet()) {
             ConfigDef.ConfigKey key = known.get(setting.getKey());
             if (key != null && key.type != ConfigDef.Type.PASSWORD) continue;

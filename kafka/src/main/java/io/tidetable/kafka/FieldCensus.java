@@ -54,23 +54,32 @@ final class FieldCensus {
                 .toList();
     }
 
+    /** Empty until some field has arrived. */
     synchronized List<String> absent() {
+        return counted ? lacking() : List.of();
+    }
+
+    synchronized List<String> lacking() {
         return IntStream.range(0, declared.size())
-                .filter(field -> counted && !arrived.get(field))
+                .filter(field -> !arrived.get(field))
                 .mapToObj(field -> declared.get(field).name())
                 .toList();
     }
 
-    /** Either list alone is usual. Both together are how a misnamed field looks. */
-    Optional<String> note() {
+    /**
+     * Either list alone is usual. Both together are how a misnamed field looks.
+     *
+     * @param onPurpose the fields that are known to be missing
+     */
+    Optional<String> note(Set<String> onPurpose) {
         List<String> extra = unread();
-        List<String> absent = absent();
+        List<String> absent = absent().stream().filter(field -> !onPurpose.contains(field)).toList();
         if (extra.isEmpty() || absent.isEmpty()) return Optional.empty();
         return Optional.of("fields " + some(extra) + " arrive and are not read, while " + some(absent)
                 + " have not arrived since");
     }
 
-    private static String some(List<String> names) {
+    static String some(List<String> names) {
         int more = names.size() - NAMES_IN_NOTE;
         return more <= 0 ? names.toString() : names.subList(0, NAMES_IN_NOTE) + " and " + more + " more";
     }

@@ -34,6 +34,7 @@ public final class KafkaSources implements Sources, AutoCloseable {
     private final Map<SourceSettings, FieldCensus> running = new ConcurrentHashMap<>();
 
     private volatile boolean fetches;
+    private volatile boolean restoring;
     private boolean closed;
 
     /** Starts no thread and opens no connection until a plan names a topic. */
@@ -53,12 +54,17 @@ public final class KafkaSources implements Sources, AutoCloseable {
         checkParameters(parameters, catalog);
     }
 
-    /** A source that stays as it is must not hold up a deploy, which may be the cure for something else. */
+    /** For a cluster's first job. Blocks, and refuses only a misnamed field. */
+    public static void probeFields(List<JobSpec.Parameter> parameters, Catalog catalog) {
+        TopicProbe.requireFields(SourceSettings.parseAll(parameters, catalog));
+    }
+
+    /** The job that ends a restore has been running with its fields, and nobody could give it another parameter. */
     @Override
     public void probe(List<JobSpec.Parameter> parameters, Catalog catalog) {
-        TopicProbe.requireReadable(SourceSettings.parseAll(parameters, catalog).stream()
-                .filter(source -> running.keySet().stream().noneMatch(source::readsAs))
-                .toList());
+        List<SourceSettings> sources = SourceSettings.parseAll(parameters, catalog);
+        if (restoring) TopicProbe.requireReadable(sources);
+        else TopicProbe.requireFit(sources, List.copyOf(running.keySet()));
     }
 
     @Override
@@ -69,6 +75,7 @@ public final class KafkaSources implements Sources, AutoCloseable {
         List<SourceSettings> sources = SourceSettings.parseAll(plan.parameters(), plan.catalog());
         int pendingBytes = Math.min(TOPIC_BYTES, NODE_BYTES / Math.max(1, sources.size()));
         fetches = !sources.isEmpty();
+        restoring = plan.parameters().stream().anyMatch(parameter -> parameter.name().equals(JobSpec.RESTORING));
         running.keySet().retainAll(sources);
         sources.forEach(this::fieldsOf);
         if (plan.nodes().contains(self)) {
@@ -121,7 +128,7 @@ public final class KafkaSources implements Sources, AutoCloseable {
                 feed.problems().forEach(problem -> problems.add(feed.task().settings() + ": " + problem)));
         running.forEach((settings, fields) -> {
             if (feeds.containsKey(settings))
-                fields.note().ifPresent(note -> problems.add(Status.NOTE + settings + ": " + note));
+                fields.note(settings.missing()).ifPresent(note -> problems.add(Status.NOTE + settings + ": " + note));
         });
         return problems;
     }

@@ -32,10 +32,7 @@ record RecordFormat(
         if (path != null && !path.matches("[^.\\s]+(\\.[^.\\s]+)*"))
             throw new IllegalArgumentException(
                     "envelope is a path such as payload or payload.after, not '" + path + "'");
-        // An envelope says that the value is still JSON, whatever fields are left.
-        var format = path == null
-                ? new RecordFormat(source, number, dropped, parts, "")
-                : new RecordFormat(source, number, Set.of(), parts, path + ".");
+        var format = new RecordFormat(source, number, dropped, parts, path == null ? "" : path + ".");
         if (path != null && format.rawField() >= 0)
             throw new IllegalArgumentException("a single bytes field takes the whole value, so envelope cannot be set");
         return format;
@@ -66,11 +63,19 @@ record RecordFormat(
         return !parts.isEmpty() && declaredInValue().length == 0;
     }
 
+    /** An envelope says that the value is still JSON, whatever fields are left. So with one, the dropped fields count too. */
     private int[] declaredInValue() {
         return IntStream.range(0, source.fields().size())
-                .filter(field -> inValue(field)
-                        && !dropped.contains(source.fields().get(field).name()))
+                .filter(field -> inValue(field) && (!envelope.isEmpty() || !dropped.contains(source.fields().get(field).name())))
                 .toArray();
+    }
+
+    /** The names of the fields that come from the value, with those that the job has dropped. */
+    List<String> valueFields() {
+        return IntStream.range(0, source.fields().size())
+                .filter(this::inValue)
+                .mapToObj(field -> source.fields().get(field).name())
+                .toList();
     }
 
     boolean takesTombstones() {

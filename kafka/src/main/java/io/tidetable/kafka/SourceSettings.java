@@ -1,5 +1,8 @@
 package io.tidetable.kafka;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Collection;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import io.tidetable.wire.Catalog;
@@ -22,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param ownStart whether the topic's start has a parameter of its own, as it must among several topics to name offsets or an id
  * @param startFor the {@link Topic#reading} that the start is meant for, if it names one
  * @param skipExpired whether to go on past offsets that Kafka has deleted, instead of stopping
- * @param readers the most threads that read this topic on one node
+  * @param readers the most threads that read this topic on one node
+ * @param missing the fields that the records lack on purpose
  */
 record SourceSettings(
         RecordFormat format,
@@ -32,10 +36,12 @@ record SourceSettings(
         @Nullable String startFor,
         boolean skipExpired,
         int readers,
-        Map<String, String> passedOn) {
+ Set<String> missing,
+ Map<String, String> passedOn) {
     private static final String PREFIX = "kafka.";
     private static final String START = "start";
-    private static final List<String> OWN = List.of("topic", START, "expired", "readers", RecordFormat.ENVELOPE);
+    static final String MISSING = "missing";
+    private static final List<String> OWN = List.of("topic", START, "expired", "readers", MISSING, RecordFormat.ENVELOPE);
 
     /** Each has connections and threads of its own on every node. */
     private static final int MOST_TOPICS = 32;
@@ -122,9 +128,17 @@ record SourceSettings(
                     words.length > 1 ? words[1] : null,
                     expired.equals("skip"),
                     Math.ceilDiv(Integer.parseInt(readers), topics.size()),
-                    passedOn));
+ missing(values, format.source()), passedOn));
         }
         return all;
+    }
+
+    private static Set<String> missing(Map<String, String> values, Catalog.Source source) {
+        if (!values.containsKey(MISSING)) return Set.of();
+        List<String> names = List.of(values.getOrDefault(MISSING, "").strip().split("\\s*,\\s*", -1));
+        for (String name : names)
+            require(source.fields().stream().anyMatch(field -> field.name().equals(name)), MISSING + " names '" + name + "', which is no field of the source");
+        return Set.copyOf(names);
     }
 
     private static List<String> topics(Map<String, String> values) {
@@ -154,9 +168,24 @@ record SourceSettings(
                 && passedOn.equals(other.passedOn);
     }
 
+    /**
+     * The fields that a deploy of these settings must find in the topic's values. A field that the running job looks for in the same
+     * place has been accepted already, and may just be rare.
+     */
+    Set<String> newFields(Collection<SourceSettings> running) {
+        Set<String> names = new HashSet<>(format.valueFields());
+        names.removeAll(missing);
+        names.removeAll(format.dropped());
+        for (SourceSettings other : running) {
+            if (other.sourceNumber() == sourceNumber() && other.topic.equals(topic) && other.format.envelope().equals(format.envelope()))
+                other.format.valueFields().forEach(names::remove);
+        }
+        return format.rawField() < 0 ? names : Set.of();
+    }
+
     /** For clients that may start from any broker that is known. */
     SourceSettings through(KnownBrokers brokers) {
-        return new SourceSettings(format, topic, ownStart, start, startFor, skipExpired, readers, brokers.addTo(passedOn));
+        return new SourceSettings(format, topic, ownStart, start, startFor, skipExpired, readers, missing, brokers.addTo(passedOn));
     }
 
     /** @throws IllegalArgumentException naming the source and the cause, if Kafka's clients turn a setting down */

@@ -1,5 +1,6 @@
 package io.tidetable.kafka;
 
+import java.util.Collection;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import java.net.InetSocketAddress;
@@ -22,22 +23,49 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  * refuses a deploy. Their silence does not, as it may be an outage that the source will outlast.
  */
 final class TopicProbe {
-    /** Inside the time for which the controller waits for a job to define itself. */
-    private static final Duration PATIENCE = Duration.ofSeconds(3);
+    /** For all questions together, and inside the time for which the controller waits for a job to define itself. */
+    private static final Duration PATIENCE = Duration.ofSeconds(7);
+
+    /** For one answer, so that silent brokers hold a deploy up for no longer. */
+    private static final Duration SILENCE = Duration.ofSeconds(3);
 
     /** A broker hears of a topic a moment after its creation has been acknowledged. */
     private static final Duration NEWS_DELAY = Duration.ofSeconds(1);
+
+    private interface Question {
+        Optional<String> objection(SourceSettings source);
+    }
 
     private TopicProbe() {}
 
     /** @throws IllegalArgumentException naming the source and the cause, and no secret */
     static void requireReadable(List<SourceSettings> sources) {
+        require(sources, TopicProbe::objection);
+    }
+
+    /**
+     * As {@link #requireReadable}, and also refuses a {@link FieldSample misnamed field}.
+     *
+     * @param running the sources of the job that the deploy replaces. One that stays as it is must not hold up a deploy, which may be
+     *     the cure for something else.
+     */
+    static void requireFit(List<SourceSettings> sources, Collection<SourceSettings> running) {
+        require(sources, source -> running.stream().anyMatch(source::readsAs) ? Optional.empty() : objection(source), source -> FieldSample.objection(source, source.newFields(running), SILENCE));
+    }
+
+    /** For a cluster's first job, whose topics may be set up later.  */
+    static void requireFields(List<SourceSettings> sources) {
+        require(sources, source -> FieldSample.objection(source, source.newFields(List.of()), SILENCE));
+    }
+
+    /** Asks all questions at once. One that has no answer in time counts for nothing. */
+    private static void require(List<SourceSettings> sources, Question... questions) {
         var threads = Executors.newVirtualThreadPerTaskExecutor();
         try {
-            List<CompletableFuture<Optional<String>>> answers = sources.stream()
-                    .map(source -> CompletableFuture.supplyAsync(
-                                    () -> objection(source).map(why -> source + ": " + why), threads)
-                            .completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS))
+            List<CompletableFuture<Optional<String>>> answers = Stream.of(questions)
+                    .flatMap(question -> sources.stream().map(source -> CompletableFuture.supplyAsync(
+                                    () -> question.objection(source).map(why -> source + ": " + why), threads)
+                            .completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)))
                     .toList();
             for (var answer : answers) {
                 if (answer.join().isPresent())

@@ -31,10 +31,10 @@ class FieldCensusTest {
     @Test
     void aFieldThatItsProducerRenamesIsNamedUntilItArrivesAgain() {
         read("{\"cents\": 1, \"unit_price\": 2}", "{\"cents\": 1, \"unitPrice\": 2}");
-        assertThat(census.note())
+        assertThat(census.note(Set.of()))
                 .hasValue("fields [unitPrice] arrive and are not read, while [unit_price] have not arrived since");
         read("{\"unit_price\": 0, \"unitPrice\": 2}");
-        assertThat(census.note()).isEmpty();
+        assertThat(census.note(Set.of())).isEmpty();
         assertThat(census.unread()).containsExactly("unitPrice");
     }
 
@@ -44,7 +44,7 @@ class FieldCensusTest {
         assertThat(census.absent()).isEmpty();
         read("{\"cents\": 1, \"unit_price\": null}");
         assertThat(census.absent()).containsExactly("unit_price");
-        assertThat(census.note()).isEmpty();
+        assertThat(census.note(Set.of())).isEmpty();
     }
 
     @Test
@@ -53,6 +53,6 @@ class FieldCensusTest {
                 .mapToObj(i -> "{\"cents\": 1, \"\\n" + i + "x".repeat(200) + "\": 1}")
                 .toArray(String[]::new));
         assertThat(census.unread()).hasSize(100).allMatch(name -> name.length() == 64 && name.startsWith("?"));
-        assertThat(census.note().orElseThrow()).contains("and 80 more");
+        assertThat(census.note(Set.of()).orElseThrow()).contains("and 80 more");
     }
 }

@@ -9,7 +9,7 @@ import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.junit.jupiter.api.Test;
 
 class PollBudgetTest {
-    private final PollBudget budget = new TopicWatch(new Topic("clicks", "id", 1));
+    private final PollBudget budget = new PollBudget();
 
     @Test
     void aPollEndsOnceItHasInflatedEnoughButAlwaysTakesItsFirstRecord() {

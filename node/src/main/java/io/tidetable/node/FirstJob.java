@@ -25,11 +25,17 @@ public final class FirstJob {
     }
 
     /** @throws IllegalArgumentException with the cause, if this release would not deploy the job */
-    public static void checkDeploys(JobSpec job) {
+    public static void checkDeploysAndFitsInput(JobSpec job) {
+        KafkaSources.probeFields(job.parameters(), checkDeploys(job));
+    }
+
+    /** Asks nothing of Kafka. */
+    private static Catalog checkDeploys(JobSpec job) {
         try (OffHeapEngine engine = new OffHeapEngine()) {
             Catalog catalog = engine.describe(job, null);
             KafkaSources.checkParameters(job.parameters(), catalog);
             KafkaSinks.checkParameters(job.parameters(), catalog);
+            return catalog;
         }
     }
 

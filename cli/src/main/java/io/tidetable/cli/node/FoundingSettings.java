@@ -69,7 +69,7 @@ final class FoundingSettings {
             switch (check) {
                 case NONE -> {}
                 case LOADS -> FirstJob.checkLoads(spec);
-                case DEPLOYS -> FirstJob.checkDeploys(spec);
+                case DEPLOYS -> FirstJob.checkDeploysAndFitsInput(spec);
             }
         } catch (IllegalArgumentException e) {
             String name = job.map(Path::toString).orElse("Tidewater");

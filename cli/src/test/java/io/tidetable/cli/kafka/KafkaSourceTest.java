@@ -214,6 +214,18 @@ class KafkaSourceTest extends KafkaFixture {
     }
 
     @Test
+    void aDeployIsRefusedForAMisnamedFieldUnlessThatIsMissingOnPurpose() throws Exception {
+        broker.createTopic(topic, 2);
+        producer.send(new ProducerRecord<>(topic, event(0, 1).value().replace("watch_ms", "watchMs"))).get();
+        
+
+        assertThatThrownBy(this::deploy).hasMessageContainingAll("[extra, watchMs]", "kafka.events.missing=watch_ms");
+        assertThat(client.session().get("viewers", topic + "-0").row()).isNull();
+        deploy("missing", "watch_ms");
+        soon().until(() -> client.session().get("viewers", topic + "-0").row() != null);
+    }
+
+    @Test
     void aMisnamedFieldIsNamedInStatusAndMetrics() throws Exception {
         broker.createTopic(topic, 1);
         deploy();

@@ -63,7 +63,6 @@ class SinkOutageTest extends KafkaFixture {
         String large = "x".repeat(200);
         for (String video : List.of("before", large, "after")) Futures.await(send(1, video));
 
-        Thread.sleep(8000); System.out.println("DBG " + client.status().join().problems() + deadLetters());//DBG
  assertThat(broker.consume(topic, 2)).noneMatch(record -> record.value().contains(large));
         assertThat(deadLetters()).singleElement().matches(letter -> letter.getString("stage").equals("(sink)"));
         assertThat(Run.on(cluster, "dead-letters", "list").json().toString()).contains(large);

@@ -58,7 +58,7 @@ public interface Sources {
     default void check(List<JobSpec.Parameter> parameters, Catalog catalog) {}
 
     /**
-     * Asks the outside about a deploy that has passed {@link #check}. This one call blocks, for three seconds at most.
+     * Asks the outside about a deploy that has passed {@link #check}. This one call blocks, for seven seconds at most.
      *
      * @throws IllegalArgumentException with the cause, if the answer is that the input cannot be read
      */
