@@ -1,4 +1,4 @@
-# A topic that is no longer compacted can be taken for a restored one (open)
+# A topic that is no longer compacted can be taken for a restored one 
 
 Found by a model testing the connectors.
 
@@ -6,7 +6,9 @@ Found by a model testing the connectors.
 
 **Cause:** [the check of the log](kafka-restored-log-skipped.md) takes a gap in a topic that is not compacted for a marker in a restored log. The brokers give only the present policy.
 
-**Why it stays:** a consumer sees neither a marker nor a compacted record, so both logs give the same answers. Going on at every gap would skip records of a restored log unseen, which is worse than a stop.
+**Why it stayed:** a consumer sees neither a marker nor a compacted record, so both logs give the same answers. Going on at every gap would skip records of a restored log unseen, which is worse than a stop.
 Storing the policy with each mark would tell most cases apart. That has not been built.
 
-**Test:** `LogCheckTest.expectedToFailATopicThatWasOnceCompactedIsReadOn`.
+**Fix:** the source [no longer asks for the policy](../kafka-positions-and-sinks.md), and compares the last few records instead.
+
+**Test:** `LogCheckTest`.

@@ -41,11 +41,11 @@ final class Brokers implements AutoCloseable {
         this(settings, new KnownBrokers());
     }
 
-    /** @param known brokers to start from, which learn of those that have the topic */
+    /** @param known learns of the brokers that have the topic */
     Brokers(SourceSettings settings, KnownBrokers known) {
         this.settings = settings;
         this.known = known;
-        this.admin = Admin.create(settings.through(known).adminConfig());
+        this.admin = Admin.create(settings.adminConfig());
     }
 
     /** @param last the topic as it was described before, if it was. A question by its id takes one round trip, and one by name two. */

@@ -1,4 +1,5 @@
 package io.tidetable.kafka;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.TopicPartition;
 import java.util.Set;
 import java.util.Optional;
@@ -15,7 +16,7 @@ import java.util.concurrent.CompletionException;
  * round takes one round trip.
  *
  * <p>A broker that is cut off from Kafka's controller goes on answering with old data, and a client that knows it stays with it.
- * So the clients are replaced now and then by new ones, which start from any broker. One thread.
+ * So the clients are replaced now and then by new ones, which start from each broker in turn. One thread.
  */
 final class Probes implements AutoCloseable {
     private static final Duration RENEWAL = Duration.ofSeconds(15);
@@ -34,6 +35,9 @@ final class Probes implements AutoCloseable {
     /** Completes with the next clients once they have connected, or with none if they know less than the present ones. */
     private @Nullable CompletableFuture<Optional<Clients>> successors;
 
+    /** It starts anywhere, so that the nodes do not all turn to one broker. */
+    private int turn = ThreadLocalRandom.current().nextInt();
+
     private long renewedNanos = System.nanoTime();
 
     Probes(SourceSettings settings, KnownBrokers known) {
@@ -51,22 +55,23 @@ final class Probes implements AutoCloseable {
                 clients = next;
             }
         }
-        if (clients == null) clients = open();
+        if (clients == null) clients = open(known);
         Clients present = clients;
         if (successors == null && System.nanoTime() - renewedNanos > RENEWAL.toNanos()) {
             renewedNanos = System.nanoTime();
-            successors = CompletableFuture.supplyAsync(() -> succeed(present, partitions), Thread::startVirtualThread)
+            KnownBrokers start = known.inTurn(turn++);
+            successors = CompletableFuture.supplyAsync(() -> succeed(present, open(start), partitions), Thread::startVirtualThread)
                     .exceptionally(_ -> Optional.empty());
         }
         return present;
     }
 
-    private Clients open() {
-        return new Clients(new Brokers(settings, known), new Brokers(settings, known));
+    private Clients open(KnownBrokers start) {
+        SourceSettings reaching = settings.through(start);
+        return new Clients(new Brokers(reaching, known), new Brokers(reaching, known));
     }
 
-    private Optional<Clients> succeed(Clients present, Set<TopicPartition> partitions) {
-        Clients next = open();
+    private static Optional<Clients> succeed(Clients present, Clients next, Set<TopicPartition> partitions) {
         boolean fit = false;
         try {
             Map<TopicPartition, Position> before = present.ends.offsets(partitions, OffsetSpec.latest());

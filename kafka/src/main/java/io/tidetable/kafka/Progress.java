@@ -43,7 +43,7 @@ final class Progress {
     /** When the oldest uncommitted batch became the oldest. */
     private long awaitedNanos;
 
-    /** When Kafka's end last got ahead of the reader, and when the reader last moved or started. */
+    /** When Kafka's end last got ahead of the reader, and when the reader last started, handed over or committed. */
     private long unreadSinceNanos;
 
     private long movedNanos;
@@ -123,6 +123,7 @@ final class Progress {
     synchronized void onCommitted(long offset, long now) {
         onCommitted(offset);
         awaitedNanos = now;
+        movedNanos = now;
         notifyAll();
     }
 

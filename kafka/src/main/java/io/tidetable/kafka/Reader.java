@@ -40,6 +40,8 @@ final class Reader implements Runnable {
     private final Runnable endReading;
     private final Topic topic;
     private final int fetchBytes;
+    private long polledNanos = System.nanoTime();
+    private long pollingSinceNanos = polledNanos;
     private volatile boolean stopped;
     private volatile @Nullable String problem;
 
@@ -156,14 +158,20 @@ final class Reader implements Runnable {
             if (caughtUp || !records.isEmpty()) problem = null;
             allCaughtUp &= caughtUp;
         }
-        if (allCaughtUp) ready.forEach(Reader::requireProgress);
+        requireProgress(allCaughtUp ? ready : List.of());
         return allCaughtUp && !records.isEmpty();
     }
 
     /** A leader that is cut off from Kafka's controller goes on saying that it has no new records, and a consumer stays with it. */
-    private static void requireProgress(PartitionStream stream) {
-        if (stream.progress.unreadNanos(System.nanoTime()) > STUCK.toNanos())
-            throw new IllegalStateException("the broker of " + stream.partition + " lacks records that another broker has, so it may be cut off");
+    private void requireProgress(List<PartitionStream> caughtUp) {
+        long now = System.nanoTime();
+        // While this thread waited for the cluster, the consumer could learn nothing.
+        if (now - polledNanos > RETRY.toNanos()) pollingSinceNanos = now;
+        polledNanos = now;
+        for (PartitionStream stream : caughtUp) {
+            if (Math.min(now - pollingSinceNanos, stream.progress.unreadNanos(now)) > STUCK.toNanos())
+                throw new IllegalStateException("the broker of " + stream.partition + " lacks records that another broker has, so it may be cut off");
+        }
     }
 
     private static void seekToHanded(KafkaConsumer<?, ?> consumer, PartitionStream stream) {

@@ -1,5 +1,9 @@
 package io.tidetable.kafka;
 
+import org.apache.kafka.common.TopicPartition;
+import java.util.Set;
+import java.time.Duration;
+import org.apache.kafka.clients.consumer.Consumer;
 import io.tidetable.client.OutputCursor;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.ProducerFencedException;
@@ -40,6 +44,7 @@ record SinkTransactions(
     /** A record that failed, and its place among those of its transaction. */
     record Refusal(int index, Exception cause) {}
 
+    private static final Duration MIN_PROOF = Duration.ofMillis(500), MAX_PROOF = Duration.ofSeconds(5);
     private static final String EPOCH_HEADER = "tidetable-epoch";
 
     /** Commits the records together with the place after them, or else says which of them the brokers refuse. */
@@ -88,8 +93,28 @@ record SinkTransactions(
         }
     }
 
+    /**
+     * A broker that is cut off from Kafka's controller goes on answering as the group's coordinator, with an old cursor. Only the
+     * real coordinator learns of an open transaction's offset, and holds back its answers for as long as that is open.
+     */
+    void requireRealCoordinator(Consumer<?, ?> consumer) {
+        Set<TopicPartition> bookmark = Set.of(SinkSettings.bookmark(settings.topic()));
+        long beganNanos = System.nanoTime();
+        consumer.committed(bookmark);
+        // That call also had to find the coordinator and to connect, so an answer takes well under this.
+        Duration answerTime = Duration.ofNanos(Math.clamp(System.nanoTime() - beganNanos, MIN_PROOF.toNanos(), MAX_PROOF.toNanos()));
+        whileCursorIsPending(() -> {
+            try {
+                consumer.committed(bookmark, answerTime);
+            } catch (TimeoutException e) {
+                return;
+            }
+            throw new IllegalStateException("the broker that keeps the sink's cursor is cut off from the other brokers");
+        });
+    }
+
     /** Runs that in a transaction which offers the group an offset, and is then aborted. */
-    void whileCursorIsPending(Runnable action) {
+    private void whileCursorIsPending(Runnable action) {
         producer.beginTransaction();
         try {
             offer(SinkProgress.at(OutputCursor.oldest(), 0), group);

@@ -21,7 +21,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  */
 final class SinkWriter implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
-    private static final Duration PROOF = Duration.ofMillis(500);
+    
 
     private final SinkSettings settings;
     private final SinkStreams streams;
@@ -87,7 +87,7 @@ final class SinkWriter implements AutoCloseable {
     private SinkProgress resume(KafkaConsumer<?, ?> consumer, SinkSettings reaching) {
         var chooser = new SinkStart(
                 settings, streams, inheritance, (predecessor, topic) -> progressOf(predecessor, topic, reaching));
-        requireRealCoordinator(consumer);
+        transactions.requireRealCoordinator(consumer);
         SinkProgress found = committed(consumer, settings.topic())
                 // One that was saved while this cluster was still empty knows nothing of the backup that it has taken
                 // since.
@@ -102,25 +102,6 @@ final class SinkWriter implements AutoCloseable {
         return found;
     }
 
-    /**
-     * A broker that is cut off from Kafka's controller goes on answering as the group's coordinator, with an old cursor. Only the
-     * real coordinator learns of an open transaction's offset, and holds back its answers for as long as that is open.
-     */
-    private void requireRealCoordinator(KafkaConsumer<?, ?> consumer) {
-        Set<TopicPartition> bookmark = Set.of(SinkSettings.bookmark(settings.topic()));
-        long beganNanos = System.nanoTime();
-        consumer.committed(bookmark);
-        // That call also had to find the coordinator and to connect, so an answer takes well under this.
-        Duration answerTime = Duration.ofNanos(Math.clamp(System.nanoTime() - beganNanos, PROOF.toNanos(), PATIENCE.toNanos()));
-        transactions.whileCursorIsPending(() -> {
-            try {
-                consumer.committed(bookmark, answerTime);
-            } catch (TimeoutException e) {
-                return;
-            }
-            throw new IllegalStateException("the broker that keeps the sink's cursor is cut off from the other brokers");
-        });
-    }
 
     /** It needs no fence. That sink has ended, and the brokers answer only once its last commit has gone one way or the other. */
     private Optional<SinkProgress> progressOf(Predecessor predecessor, String topic, SinkSettings reaching) {

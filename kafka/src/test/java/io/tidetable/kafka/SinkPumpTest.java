@@ -1,5 +1,11 @@
 package io.tidetable.kafka;
 
+import org.apache.kafka.common.TopicPartition;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import java.time.Duration;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.clients.consumer.MockConsumer;
 import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -178,6 +184,23 @@ class SinkPumpTest {
                     .map(OutputCursor::cluster)
                     .hasValue((restoredFrom == 0 ? first : spare).cluster());
         }
+    }
+
+    @Test
+    void aCoordinatorThatAnswersWhileTheCursorIsPendingIsNotBelieved() {
+        var transactions = new SinkTransactions(SETTINGS, producer, group("id"), Optional.empty());
+        try (var deposed = new MockConsumer<>("none");
+                var real = new MockConsumer<>("none") {
+                    @Override
+                    public Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions, Duration timeout) {
+                        if (producer.transactionInFlight()) throw new TimeoutException("unstable");
+                        return Map.of();
+                    }
+                }) {
+            assertThatThrownBy(() -> transactions.requireRealCoordinator(deposed)).hasMessageContaining("cut off");
+            transactions.requireRealCoordinator(real);
+        }
+        assertThat(committed("id")).isEmpty();
     }
 
     private static ConsumerGroupMetadata group(String id) {

@@ -89,10 +89,10 @@ class SourceSettingsTest {
     }
 
     @Test
-    void newClientsOutliveTheOnlyBrokerThatIsNamed() {
+    void newClientsStartFromTheBrokersThatWereLastHeardOf() {
         var known = new KnownBrokers();
         known.learn(Stream.of(new Node(2, "::1", 2), Node.noNode()));
-        assertThat(parse(with()).through(known).kafkaConfig()).containsEntry("bootstrap.servers", "127.0.0.1:1,[::1]:2");
+        assertThat(parse(with()).through(known).kafkaConfig()).containsEntry("bootstrap.servers", "[::1]:2");
     }
 
     @Test

@@ -27,19 +27,27 @@ final class Broker implements AutoCloseable {
 
     private final Path folder;
     private final Path settings;
+    private final Uuid clusterId;
     private final int port;
     private final int securedPort;
+    private final int controllerPort;
     private final Admin admin;
     private Process process;
 
     /** It goes on with the records in the folder's subfolder "data", if there is one. */
     Broker(Path folder) throws Exception {
+        this(folder, Uuid.randomUuid(), "");
+    }
+
+    /** @param overrides lines of settings */
+    private Broker(Path folder, Uuid clusterId, String overrides) throws Exception {
+        this.clusterId = clusterId;
         this.folder = Files.createDirectories(folder);
         settings = folder.resolve("server.properties");
         // While the broker is down, an outgoing connection could take a port that the system had chosen.
         port = PortBlocks.findFree(1);
         securedPort = port + 1;
-        int controllerPort = port + 2;
+        controllerPort = port + 2;
         Files.writeString(
                 settings, """
                 process.roles=broker,controller
@@ -60,7 +68,7 @@ final class Broker implements AutoCloseable {
                 transaction.state.log.num.partitions=1
                 broker.session.timeout.ms=3000
                 broker.heartbeat.interval.ms=300
-                """.formatted(address(), securedAddress(), controllerPort, PASSWORD, folder.resolve("data")));
+                """.formatted(address(), securedAddress(), controllerPort, PASSWORD, folder.resolve("data")) + overrides.formatted(address()));
         if (!Files.exists(data())) format();
         start();
         admin = Admin.create(Map.of("bootstrap.servers", address(), "enable.metrics.push", false));
@@ -68,7 +76,7 @@ final class Broker implements AutoCloseable {
 
     private void format() throws IOException, InterruptedException {
         Process format = java(
-                "kafka.tools.StorageTool", "format", "-c", settings.toString(), "--cluster-id=" + Uuid.randomUuid());
+                "kafka.tools.StorageTool", "format", "-c", settings.toString(), "--cluster-id=" + clusterId);
         if (format.waitFor() != 0) throw new IOException(Files.readString(folder.resolve("log")));
     }
 
@@ -80,6 +88,19 @@ final class Broker implements AutoCloseable {
         var builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Redirect.appendTo(log));
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         return builder.start();
+    }
+
+    /** Starts broker 2 of this one's cluster, which reaches the controller at that address. */
+    Broker addSecond(Path home, String controller) throws Exception {
+        return new Broker(home, clusterId, """
+                process.roles=broker
+                node.id=2
+                listeners=PLAINTEXT://%s
+                controller.quorum.voters=1@""" + controller);
+    }
+
+    String controllerAddress() {
+        return "127.0.0.1:" + controllerPort;
     }
 
     String address() {
