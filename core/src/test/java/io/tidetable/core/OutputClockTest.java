@@ -31,7 +31,8 @@ class OutputClockTest {
 
     @Test
     void anEpochThatMayEndAStopFreesNothingNew() {
-        assertThat(new OutputClock(STOPS, List.of(), 2115).certainMillis(1, 9000)).isEqualTo(115);
+        assertThat(new OutputClock(STOPS, List.of(), 2115).certainMillis(1, 9000))
+                .isEqualTo(115);
     }
 
     @Test

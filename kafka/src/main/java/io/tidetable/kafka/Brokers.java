@@ -1,20 +1,14 @@
 package io.tidetable.kafka;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.TopicCollection;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.Config;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -22,11 +16,11 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** What a source asks Kafka, apart from records. The calls block. */
 final class Brokers implements AutoCloseable {
@@ -54,17 +48,22 @@ final class Brokers implements AutoCloseable {
         Uuid id = last == null ? Uuid.ZERO_UUID : Uuid.fromString(last.id());
         try {
             if (!id.equals(Uuid.ZERO_UUID))
-                return only(admin.describeTopics(TopicCollection.ofTopicIds(List.of(id)), options).allTopicIds().get());
+                return only(admin.describeTopics(TopicCollection.ofTopicIds(List.of(id)), options)
+                        .allTopicIds()
+                        .get());
         } catch (ExecutionException e) {
             if (e.getCause() instanceof TimeoutException) throw e;
         }
-        return only(admin.describeTopics(List.of(settings.topic()), options).allTopicNames().get());
+        return only(admin.describeTopics(List.of(settings.topic()), options)
+                .allTopicNames()
+                .get());
     }
 
     private Topic only(Map<?, TopicDescription> topics) {
         TopicDescription topic = topics.values().iterator().next();
         known.learn(topic.partitions().stream().flatMap(partition -> partition.isr().stream()));
-        return new Topic(topic.name(), topic.topicId().toString(), topic.partitions().size());
+        return new Topic(
+                topic.name(), topic.topicId().toString(), topic.partitions().size());
     }
 
     /** Whether the log has a record that the tail {@link ReadTail#excludes excludes}. The log must reach past the tail. */
@@ -75,10 +74,14 @@ final class Brokers implements AutoCloseable {
             long next = tail.recent().getFirst().offset();
             OffsetAndTimestamp newer = tail.datedFrom() >= next || tail.newestMillis() == Long.MAX_VALUE
                     ? null
-                    : consumer.offsetsForTimes(Map.of(partition, tail.newestMillis() + 1), patience).get(partition);
+                    : consumer.offsetsForTimes(Map.of(partition, tail.newestMillis() + 1), patience)
+                            .get(partition);
             // That may be a transaction's marker, an aborted record, or one from before the reading began.
             if (newer != null) next = Math.clamp(newer.offset(), tail.datedFrom(), next);
-            next = Math.max(next, Objects.requireNonNull(consumer.beginningOffsets(List.of(partition), patience).get(partition)));
+            next = Math.max(
+                    next,
+                    Objects.requireNonNull(consumer.beginningOffsets(List.of(partition), patience)
+                            .get(partition)));
             consumer.assign(List.of(partition));
             consumer.seek(partition, next);
             while (next <= tail.recent().getLast().offset()) {

@@ -1,6 +1,5 @@
 package io.tidetable.kafka;
 
-import org.apache.kafka.clients.producer.ProducerConfig;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -8,6 +7,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.errors.TimeoutException;
 
@@ -26,7 +26,8 @@ final class Causes {
             return "no broker answers at " + passedOn.get(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG)
                     + ", or a partition has no leader";
         String text = Objects.requireNonNullElse(root.getMessage(), root.toString());
-        Map<String, ConfigDef.ConfigKey> known = new HashMap<>(ConsumerConfig.configDef().configKeys());
+        Map<String, ConfigDef.ConfigKey> known =
+                new HashMap<>(ConsumerConfig.configDef().configKeys());
         known.putAll(ProducerConfig.configDef().configKeys());
         for (var setting : passedOn.entrySet()) {
             ConfigDef.ConfigKey key = known.get(setting.getKey());

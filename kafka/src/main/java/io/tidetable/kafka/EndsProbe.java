@@ -11,12 +11,11 @@ import org.apache.kafka.common.TopicPartition;
 final class EndsProbe {
     private record Answer(Map<TopicPartition, Position> written, Map<TopicPartition, Position> ends, long askedNanos) {}
 
-    
     private final Map<TopicPartition, Progress> partitions;
     private final FutureTask<Answer> answer;
 
     EndsProbe(Brokers brokers, Map<TopicPartition, Progress> partitions, boolean inEventTime) {
-        
+
         this.partitions = partitions;
         answer = new FutureTask<>(() -> {
             Map<TopicPartition, Position> written = inEventTime ? brokers.writtenEnds(partitions.keySet()) : Map.of();
@@ -28,8 +27,8 @@ final class EndsProbe {
 
     /** Whether it asked about this very reading of the partitions. */
     @SuppressWarnings("ReferenceEquality")
-    boolean isOf( Map<TopicPartition, Progress> reading) {
-        return  partitions == reading;
+    boolean isOf(Map<TopicPartition, Progress> reading) {
+        return partitions == reading;
     }
 
     /** Tells each partition's progress of the answer. */

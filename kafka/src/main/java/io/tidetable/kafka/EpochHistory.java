@@ -1,4 +1,5 @@
 package io.tidetable.kafka;
+
 import java.util.Optional;
 
 /**
@@ -10,7 +11,6 @@ import java.util.Optional;
  * @param ended its leader epoch is -1 if no epoch is known to have ended
  */
 record EpochHistory(int epoch, Position ended) {
-    
 
     EpochHistory with(int leaderEpoch, long offset) {
         if (leaderEpoch == epoch) return this;

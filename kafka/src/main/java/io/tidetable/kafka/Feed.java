@@ -1,6 +1,5 @@
 package io.tidetable.kafka;
 
-import io.tidetable.wire.Reply;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.tidetable.client.ClientOptions;
@@ -8,6 +7,7 @@ import io.tidetable.client.HomeNode;
 import io.tidetable.client.Tidetable;
 import io.tidetable.core.port.Sources;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -60,7 +59,7 @@ final class Feed implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
     private static final Duration PROBE = Duration.ofMillis(250);
     private static final Duration RETRY = Duration.ofSeconds(1);
-    
+
     private static final int MAX_PROBLEMS = 8;
 
     private final Task task;
@@ -263,8 +262,6 @@ final class Feed implements AutoCloseable {
         if (own.isEmpty() || starter.start(now, own.containsKey(new TopicPartition(now.name(), 0)), admin))
             share = new Share(task, brokers, now, own, cluster, fields, () -> lost = now);
     }
-
-    
 
     private void stopReading() {
         Share reading = share;

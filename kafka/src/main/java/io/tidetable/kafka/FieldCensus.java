@@ -73,7 +73,8 @@ final class FieldCensus {
      */
     Optional<String> note(Set<String> onPurpose) {
         List<String> extra = unread();
-        List<String> absent = absent().stream().filter(field -> !onPurpose.contains(field)).toList();
+        List<String> absent =
+                absent().stream().filter(field -> !onPurpose.contains(field)).toList();
         if (extra.isEmpty() || absent.isEmpty()) return Optional.empty();
         return Optional.of("fields " + some(extra) + " arrive and are not read, while " + some(absent)
                 + " have not arrived since");

@@ -1,19 +1,20 @@
 package io.tidetable.kafka;
-import org.apache.kafka.common.TopicPartition;
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import java.util.HashMap;
-import java.time.Duration;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import java.util.stream.Collectors;
-import org.apache.kafka.clients.consumer.CloseOptions;
+
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Looks for a misnamed field in a topic's newest records, before a deploy lets the job apply that field's default for good. A
@@ -43,31 +44,39 @@ final class FieldSample {
         }
     }
 
-    static Optional<String> judge(SourceSettings source, Set<String> doubted, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
+    static Optional<String> judge(
+            SourceSettings source, Set<String> doubted, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
         var census = new FieldCensus(source.source().fields());
         var decoder = new RecordDecoder(source.format(), census);
+        boolean anyEvent = false;
         // The census starts again at each unknown name that is new to it, and in the second pass none is.
         for (int pass = 0; pass < 2; pass++) {
             for (var record : records) {
-                decoder.add(record);
+                anyEvent |= decoder.add(record);
                 decoder.clear();
             }
         }
-        List<String> missing = census.lacking().stream().filter(doubted::contains).toList();
+        // Records of another shape altogether become dead letters, which say what to set and can be sent again.
+        if (!anyEvent && census.lacking().containsAll(source.format().valueFields())) return Optional.empty();
+        List<String> missing =
+                census.lacking().stream().filter(doubted::contains).toList();
         if (missing.isEmpty() || census.unread().isEmpty()) return Optional.empty();
-        return Optional.of(("none of the %d newest records of topic %s has the fields %s, and the job does not know their %s. If a field is"
-                        + " misnamed, mend the job. If it is missing on purpose, and is to have its default, deploy with %s=%s")
-                .formatted(
-                        records.size(),
-                        source.topic(),
-                        FieldCensus.some(missing),
-                        FieldCensus.some(census.unread()),
-                        source.format().parameter(SourceSettings.MISSING),
-                        Stream.concat(source.missing().stream(), missing.stream()).sorted().collect(Collectors.joining(","))));
+        return Optional.of(
+                ("none of the %d newest records of topic %s has the fields %s, and the job does not know their %s. If a field is"
+                                + " misnamed, mend the job. If it is missing on purpose, and is to have its default, deploy with %s=%s")
+                        .formatted(
+                                records.size(),
+                                source.topic(),
+                                FieldCensus.some(missing),
+                                FieldCensus.some(census.unread()),
+                                source.format().parameter(SourceSettings.MISSING),
+                                Stream.concat(source.missing().stream(), missing.stream())
+                                        .sorted()
+                                        .collect(Collectors.joining(","))));
     }
 
     private static List<ConsumerRecord<ByteBuffer, ByteBuffer>> newest(SourceSettings source, Duration patience) {
-        
+
         var bytes = new PollBudget();
         var consumer = new KafkaConsumer<>(source.consumerConfig(FETCH_BYTES), bytes, bytes);
         try {
@@ -77,19 +86,29 @@ final class FieldSample {
             Map<TopicPartition, Long> starts = consumer.beginningOffsets(all, patience);
             Map<TopicPartition, Long> ends = new HashMap<>(consumer.endOffsets(all, patience));
             ends.entrySet().removeAll(starts.entrySet());
-            List<TopicPartition> sampled = ends.keySet().stream().limit(PARTITIONS).toList();
+            List<TopicPartition> sampled =
+                    ends.keySet().stream().limit(PARTITIONS).toList();
             long deadlineNanos = System.nanoTime() + patience.toNanos();
             consumer.assign(sampled);
             for (TopicPartition partition : sampled)
-                consumer.seek(partition, Math.max(starts.getOrDefault(partition, 0L), ends.getOrDefault(partition, 0L) - RECORDS / sampled.size()));
+                consumer.seek(
+                        partition,
+                        Math.max(
+                                starts.getOrDefault(partition, 0L),
+                                ends.getOrDefault(partition, 0L) - RECORDS / sampled.size()));
             List<ConsumerRecord<ByteBuffer, ByteBuffer>> records = new ArrayList<>();
-            for (long size = 0; size < BYTES && System.nanoTime() - deadlineNanos < 0 && !consumer.paused().containsAll(sampled); ) {
+            for (long size = 0;
+                    size < BYTES
+                            && System.nanoTime() - deadlineNanos < 0
+                            && !consumer.paused().containsAll(sampled); ) {
                 bytes.renew();
                 for (var record : consumer.poll(POLL)) {
                     records.add(record);
                     size += record.serializedValueSize();
                 }
-                consumer.pause(sampled.stream().filter(each -> consumer.position(each) >= ends.getOrDefault(each, 0L)).toList());
+                consumer.pause(sampled.stream()
+                        .filter(each -> consumer.position(each) >= ends.getOrDefault(each, 0L))
+                        .toList());
             }
             return records;
         } finally {

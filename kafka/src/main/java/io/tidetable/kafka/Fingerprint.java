@@ -1,9 +1,9 @@
 package io.tidetable.kafka;
 
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import java.util.zip.CRC32C;
-import java.nio.ByteBuffer;
 import io.tidetable.kafka.upgrade.ReleasedMarks;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
  * The offset and a checksum of a record that was read. While Kafka has that record there, its log is the one that was read. A

@@ -1,6 +1,5 @@
 package io.tidetable.kafka;
 
-import io.tidetable.wire.Catalog;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
@@ -11,6 +10,7 @@ import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.core.serve.OutputShard;
 import io.tidetable.core.state.CommittedEpoch;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Predecessor;
 import io.tidetable.wire.Reply;
@@ -27,11 +27,12 @@ import org.jspecify.annotations.Nullable;
  * a predecessor's sink says exactly which of them are in Kafka. A sink reads on from there, and then turns to the next
  * cluster's records, and at last to its own cluster's. The calls block.
  *
-  * @param cluster this cluster
-  * @param output its number is that of its table
+ * @param cluster this cluster
+ * @param output its number is that of its table
  * @param rows gives the log's packed row of a key, or null
  */
-record Inheritance(long cluster, Schema output, List<Predecessor> predecessors, Function<String, byte @Nullable []> rows) {
+record Inheritance(
+        long cluster, Schema output, List<Predecessor> predecessors, Function<String, byte @Nullable []> rows) {
     private static final int SLICE_BYTES = 256 << 10;
 
     static Inheritance of(Tidetable cluster, String name) {
@@ -45,8 +46,12 @@ record Inheritance(long cluster, Schema output, List<Predecessor> predecessors, 
         };
         byte[] list = rows.apply(Predecessor.LIST_KEY);
         Catalog catalog = cluster.map().catalog();
-        var output = new Schema(log, catalog.tableIndex(log), catalog.sources().get(catalog.sourceIndex(log)).fields());
-        return new Inheritance(cluster.map().cluster(), output, list == null ? List.of() : Predecessor.list(list), rows);
+        var output = new Schema(
+                log,
+                catalog.tableIndex(log),
+                catalog.sources().get(catalog.sourceIndex(log)).fields());
+        return new Inheritance(
+                cluster.map().cluster(), output, list == null ? List.of() : Predecessor.list(list), rows);
     }
 
     /** The cluster whose backup this one was restored from, or 0. */
@@ -87,7 +92,8 @@ record Inheritance(long cluster, Schema output, List<Predecessor> predecessors, 
         return predecessors.stream()
                 .filter(each -> each.cluster() == cursor.cluster())
                 .anyMatch(each -> IntStream.range(0, Outputs.SHARDS)
-                        .anyMatch(shard -> cursor.offset(shard) > slice(each, shard, cursor, 1).end()));
+                        .anyMatch(shard -> cursor.offset(shard)
+                                > slice(each, shard, cursor, 1).end()));
     }
 
     /** Before the first record that the restore loaded, if it loaded any. */
@@ -109,7 +115,9 @@ record Inheritance(long cluster, Schema output, List<Predecessor> predecessors, 
                 .toList();
         OutputPage page = new OutputSlices(cursor.cluster(), output, cursor, slices).page(limit);
         if (!page.records().isEmpty() || page.missed().isPresent()) return page;
-        OutputCursor next = bound(OutputCursor.fromEpoch(1), place + 1 < predecessors.size() ? predecessors.get(place + 1).cluster() : cluster);
+        OutputCursor next = bound(
+                OutputCursor.fromEpoch(1),
+                place + 1 < predecessors.size() ? predecessors.get(place + 1).cluster() : cluster);
         return new OutputPage(List.of(), Optional.empty(), next, 0, false);
     }
 

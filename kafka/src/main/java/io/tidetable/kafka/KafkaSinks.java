@@ -1,14 +1,13 @@
 package io.tidetable.kafka;
 
-import io.tidetable.wire.Outputs;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.core.port.Sources;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Partitioning;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +48,11 @@ public final class KafkaSinks implements AutoCloseable {
         if (closed) return;
         List<Sink.Task> own = SinkSettings.parseAll(plan.parameters(), plan.catalog()).stream()
                 .filter(settings -> writerOf(settings.output(), plan.nodes()).equals(Optional.of(self)))
-.map(settings -> new Sink.Task(settings, keepMillis(settings.output(), plan.catalog()), settings.budgetBytes().orElse(defaultBudgetBytes), positions))
+                .map(settings -> new Sink.Task(
+                        settings,
+                        keepMillis(settings.output(), plan.catalog()),
+                        settings.budgetBytes().orElse(defaultBudgetBytes),
+                        positions))
                 .toList();
         running.forEach((task, sink) -> {
             if (own.contains(task)) return;

@@ -75,7 +75,8 @@ public final class KafkaSources implements Sources, AutoCloseable {
         List<SourceSettings> sources = SourceSettings.parseAll(plan.parameters(), plan.catalog());
         int pendingBytes = Math.min(TOPIC_BYTES, NODE_BYTES / Math.max(1, sources.size()));
         fetches = !sources.isEmpty();
-        restoring = plan.parameters().stream().anyMatch(parameter -> parameter.name().equals(JobSpec.RESTORING));
+        restoring = plan.parameters().stream()
+                .anyMatch(parameter -> parameter.name().equals(JobSpec.RESTORING));
         running.keySet().retainAll(sources);
         sources.forEach(this::fieldsOf);
         if (plan.nodes().contains(self)) {

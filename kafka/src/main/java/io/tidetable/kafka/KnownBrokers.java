@@ -1,12 +1,13 @@
 package io.tidetable.kafka;
+
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.stream.Stream;
-import java.util.Map;
-import java.util.List;
 import java.util.HashMap;
-import org.apache.kafka.common.Node;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.common.Node;
 
 /**
  * The brokers that a source or a sink last heard of. Its clients are made anew after trouble, and must find Kafka then, even if
@@ -21,8 +22,10 @@ final class KnownBrokers {
 
     void learn(Stream<Node> brokers) {
         List<String> found = brokers.filter(broker -> broker != null && !broker.isEmpty())
-                .map(broker -> (broker.host().contains(":") ? "[%s]:%s" : "%s:%s").formatted(broker.host(), broker.port()))
-                .distinct().sorted()
+                .map(broker ->
+                        (broker.host().contains(":") ? "[%s]:%s" : "%s:%s").formatted(broker.host(), broker.port()))
+                .distinct()
+                .sorted()
                 .toList();
         if (found.isEmpty()) return;
         learntNanos = System.nanoTime();
@@ -32,7 +35,8 @@ final class KnownBrokers {
     /** The settings, with the known brokers in place of those that they name, or beside those once the news is old. */
     Map<String, String> addTo(Map<String, String> settings) {
         List<String> all = new ArrayList<>(addresses);
-        if (all.isEmpty() || System.nanoTime() - learntNanos > FRESH.toNanos()) all.add(settings.get(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG));
+        if (all.isEmpty() || System.nanoTime() - learntNanos > FRESH.toNanos())
+            all.add(settings.get(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG));
         Map<String, String> changed = new HashMap<>(settings);
         changed.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, String.join(",", all));
         return changed;

@@ -1,9 +1,10 @@
 package io.tidetable.kafka;
-import java.util.function.Predicate;
-import java.util.OptionalLong;
-import java.util.List;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
  * Finds out whether a partition's log is still the one that was read, by fetching the last record that was read again. It does so
@@ -73,7 +74,8 @@ final class LogCheck {
         if (isFetching(nextOffset)) return Verdict.FETCH_ON;
         if (state == State.FETCHING) {
             boolean found = !records.isEmpty() && isFetching(records.getFirst().offset());
-            // If it is gone, compaction has been there, or else the log is another one with a marker or an aborted record there.
+            // If it is gone, compaction has been there, or else the log is another one with a marker or an aborted
+            // record there.
             state = (found ? tail.excludes(records.getFirst()) : hasExcluded.test(tail)) ? State.DIFFERENT : State.SAME;
             if (leaderEpoch == UNSEEN && !records.isEmpty()) leaderEpoch = epochOf(records.getFirst());
             return Verdict.GO_BACK;

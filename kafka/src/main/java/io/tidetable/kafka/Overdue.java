@@ -1,12 +1,13 @@
 package io.tidetable.kafka;
-import io.tidetable.client.OutputRecord;
-import io.tidetable.client.OutputPage;
-import io.tidetable.client.OutputCursor;
+
 import io.tidetable.client.Futures;
-import java.time.Duration;
-import java.util.Deque;
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputPage;
+import io.tidetable.client.OutputRecord;
 import io.tidetable.core.state.CommittedEpoch;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * Counts the records that are past their output's time, and are kept only because the sink has yet to write them. It reads each
@@ -44,7 +45,9 @@ final class Overdue {
     long count(OutputCursor written, CommittedEpoch now) {
         OutputPage next = read(written, 1);
         boolean any = !next.records().isEmpty() && isDue(next.records().getFirst(), now);
-        while (!runs.isEmpty() && (!any || runs.getFirst().lastEpoch < next.records().getFirst().epoch())) {
+        while (!runs.isEmpty()
+                && (!any
+                        || runs.getFirst().lastEpoch < next.records().getFirst().epoch())) {
             Run gone = runs.removeFirst();
             records -= gone.records;
             bytes -= gone.bytes;
@@ -66,7 +69,8 @@ final class Overdue {
     /** Whether more records may be due. */
     private boolean countPage(CommittedEpoch now) {
         OutputPage page = read(counted, PAGE_RECORDS);
-        OutputPage due = page.first((int) page.records().stream().takeWhile(record -> isDue(record, now)).count());
+        OutputPage due = page.first((int)
+                page.records().stream().takeWhile(record -> isDue(record, now)).count());
         counted = due.next();
         if (due.records().isEmpty()) return false;
         long size = due.records().stream()

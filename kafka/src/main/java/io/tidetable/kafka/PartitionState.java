@@ -1,13 +1,13 @@
 package io.tidetable.kafka;
 
-import io.tidetable.wire.StreamState;
-import io.tidetable.wire.StoredCodec;
-import io.tidetable.wire.Reply;
-import java.util.Optional;
-import java.util.List;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import java.nio.ByteBuffer;
 import io.tidetable.kafka.upgrade.ReleasedMarks;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.StoredCodec;
+import io.tidetable.wire.StreamState;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
  * Where the reading of a partition stands, and all that its next reader needs to recognise the log. It is the state of the
@@ -23,15 +23,21 @@ record PartitionState(String topicId, Position next, boolean withAborted, ReadTa
         PartitionState stored = CODEC.decode(stream.state().bytes());
         Position at = Position.of(stream.nextOffset());
         boolean continues = stored.next.equals(at) && stored.withAborted == withAborted;
-        return new PartitionState(stored.topicId, at, withAborted, continues ? stored.tail : stored.tail.onlyLast(), stored.history);
+        return new PartitionState(
+                stored.topicId, at, withAborted, continues ? stored.tail : stored.tail.onlyLast(), stored.history);
     }
 
     /** For a stream that has no state, because nothing has been read yet, or nothing since release 0.6.0. */
     static PartitionState begin(String topicId, Position at, boolean withAborted, ReleasedMarks marks) {
         ReadTail tail = marks.lastRecord(at.leaderEpoch(), at.offset())
-                .map(last -> new ReadTail(List.of(new Fingerprint(last.offset(), last.checksum(), true)), marks.datedFrom(), marks.newestMillis(), false))
+                .map(last -> new ReadTail(
+                        List.of(new Fingerprint(last.offset(), last.checksum(), true)),
+                        marks.datedFrom(),
+                        marks.newestMillis(),
+                        false))
                 .orElse(ReadTail.NONE);
-        return new PartitionState(topicId, at, withAborted, tail, new EpochHistory(at.leaderEpoch(), Position.of(marks.epochEnd())));
+        return new PartitionState(
+                topicId, at, withAborted, tail, new EpochHistory(at.leaderEpoch(), Position.of(marks.epochEnd())));
     }
 
     /** @param records all between this state's position and that one */
@@ -49,7 +55,8 @@ record PartitionState(String topicId, Position next, boolean withAborted, ReadTa
     /** Back where the leader says that its log parts from what was read, unless {@link EpochHistory#partingAt that is in doubt}. */
     Optional<PartitionState> partingAt(Position end) {
         return history.partingAt(end)
-                .map(epochs -> new PartitionState(topicId, next.divergeAt(end.offset()), withAborted, ReadTail.NONE, epochs));
+                .map(epochs ->
+                        new PartitionState(topicId, next.divergeAt(end.offset()), withAborted, ReadTail.NONE, epochs));
     }
 
     StreamState toStreamState() {

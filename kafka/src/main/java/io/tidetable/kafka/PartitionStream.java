@@ -1,20 +1,18 @@
 package io.tidetable.kafka;
 
-import java.util.function.Supplier;
-import java.util.Optional;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
-import io.tidetable.wire.Request;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -35,7 +33,6 @@ final class PartitionStream {
     final TopicPartition partition;
     final Progress progress;
     final LogCheck check;
-    
 
     private final Tidetable cluster;
     private final Supplier<CompletableFuture<Optional<PartitionState>>> committed;
@@ -43,8 +40,6 @@ final class PartitionStream {
 
     /** Whether the cluster may refuse this partition until another has caught up, which the same thread may have to read. */
     private final boolean inEventTime;
-
-    
 
     private record Jump(PartitionState to, String why) {}
 
@@ -62,10 +57,11 @@ final class PartitionStream {
 
     /** @param committed asks the cluster where the partition stands. The answer is empty if its stream has been closed. */
     PartitionStream(
- TopicPartition partition,
+            TopicPartition partition,
             Progress progress,
             Tidetable cluster,
-            Supplier<CompletableFuture<Optional<PartitionState>>> committed, LogCheck check,
+            Supplier<CompletableFuture<Optional<PartitionState>>> committed,
+            LogCheck check,
             ProducerOptions options,
             boolean inEventTime) {
         this.inEventTime = inEventTime;
@@ -74,13 +70,13 @@ final class PartitionStream {
         this.cluster = cluster;
         this.committed = committed;
         this.check = check;
-        
+
         this.options = options;
     }
 
     /** Takes the next step towards reading, without blocking. Whether the partition may be fetched now. */
     boolean prepare(Consumer<Position> seek, RecordDecoder events) {
-        
+
         if (producer != null && broken.get()) rewindAfter(RETRY);
         if (producer != null) return finishJump(events) && !(inEventTime && progress.stalled(System.nanoTime()));
         if (System.nanoTime() - resumeNanos < 0) return false;
@@ -129,14 +125,18 @@ final class PartitionStream {
             ConsumerRecord<ByteBuffer, ByteBuffer> record = records.get(end - 1);
             events.add(record);
             if (events.batch().sizeBytes() < BATCH_BYTES) continue;
-            if (!handUnlessStalled(events, records.subList(first, end), from.advance(record.offset() + 1, record.leaderEpoch()))) return false;
+            if (!handUnlessStalled(
+                    events, records.subList(first, end), from.advance(record.offset() + 1, record.leaderEpoch())))
+                return false;
             first = end;
         }
-        return handUnlessStalled(events, records.subList(first, records.size()), from.advance(next.offset(), next.leaderEpoch()));
+        return handUnlessStalled(
+                events, records.subList(first, records.size()), from.advance(next.offset(), next.leaderEpoch()));
     }
 
     /** @param records those that the events were decoded from */
-    private boolean handUnlessStalled(RecordDecoder events, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, Position next)
+    private boolean handUnlessStalled(
+            RecordDecoder events, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, Position next)
             throws InterruptedException {
         Producer sender = Objects.requireNonNull(producer);
         if (inEventTime && !progress.awaitCommits(() -> sender.hasRoomFor(events.batch()))) {
@@ -178,7 +178,6 @@ final class PartitionStream {
             handed = after;
             progress.onHanded(to, System.nanoTime());
             var _ = sent.whenComplete((epoch, failure) -> {
-                
                 if (failure == null) progress.onCommitted(to, System.nanoTime());
                 else if (!flag.getAndSet(true))
                     LOG.debug("Stream {} rewinds: {}", options.stream(), failure.getMessage());

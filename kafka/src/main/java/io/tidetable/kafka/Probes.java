@@ -1,15 +1,16 @@
 package io.tidetable.kafka;
-import java.util.concurrent.ThreadLocalRandom;
-import org.apache.kafka.common.TopicPartition;
-import java.util.Set;
-import java.util.Optional;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.concurrent.ExecutionException;
+
 import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The two admin clients with which a feed watches its topic. One describes the topic while the other asks for its ends, so that a
@@ -60,7 +61,8 @@ final class Probes implements AutoCloseable {
         if (successors == null && System.nanoTime() - renewedNanos > RENEWAL.toNanos()) {
             renewedNanos = System.nanoTime();
             KnownBrokers start = known.inTurn(turn++);
-            successors = CompletableFuture.supplyAsync(() -> succeed(present, open(start), partitions), Thread::startVirtualThread)
+            successors = CompletableFuture.supplyAsync(
+                            () -> succeed(present, open(start), partitions), Thread::startVirtualThread)
                     .exceptionally(_ -> Optional.empty());
         }
         return present;
@@ -78,7 +80,9 @@ final class Probes implements AutoCloseable {
             next.topic.describe(null);
             Map<TopicPartition, Position> after = next.ends.offsets(partitions, OffsetSpec.latest());
             fit = before.entrySet().stream()
-                    .allMatch(end -> after.getOrDefault(end.getKey(), end.getValue()).leaderEpoch() >= end.getValue().leaderEpoch());
+                    .allMatch(end ->
+                            after.getOrDefault(end.getKey(), end.getValue()).leaderEpoch()
+                                    >= end.getValue().leaderEpoch());
             return fit ? Optional.of(next) : Optional.empty();
         } catch (ExecutionException | InterruptedException e) {
             throw new CompletionException(e);

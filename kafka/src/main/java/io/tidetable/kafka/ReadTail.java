@@ -1,9 +1,10 @@
 package io.tidetable.kafka;
-import java.util.Optional;
-import java.util.List;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
  * What is remembered of the records that were read from a partition, to recognise its log by. Compaction may remove any of them,
@@ -29,7 +30,8 @@ record ReadTail(List<Fingerprint> recent, long datedFrom, long newestMillis, boo
         for (var record : lastOf(records)) all.add(Fingerprint.of(record));
         long newest = whole ? newestMillis : 0;
         for (var record : records) newest = Math.max(newest, record.timestamp());
-        return new ReadTail(List.copyOf(lastOf(all)), whole ? datedFrom : records.getFirst().offset(), newest, true);
+        return new ReadTail(
+                List.copyOf(lastOf(all)), whole ? datedFrom : records.getFirst().offset(), newest, true);
     }
 
     /** For a reader that may see other records than the one before it did. Only the last record still says anything. */

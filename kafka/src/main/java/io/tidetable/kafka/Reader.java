@@ -47,7 +47,9 @@ final class Reader implements Runnable {
 
     /** @param endReading stops the whole topic until an operator says where to go on */
     Reader(
-            SourceSettings settings, KnownBrokers brokers, Topic topic,
+            SourceSettings settings,
+            KnownBrokers brokers,
+            Topic topic,
             List<PartitionStream> streams,
             FieldCensus fields,
             int fetchBytes,
@@ -143,7 +145,8 @@ final class Reader implements Runnable {
             var fetched = records.records(stream.partition);
             if (stream.check.state() == LogCheck.State.DIFFERENT) onLostTrack(stream, at.offset());
             else {
-                LogCheck.Verdict verdict = stream.check.judge(fetched, next.getValue().offset());
+                LogCheck.Verdict verdict =
+                        stream.check.judge(fetched, next.getValue().offset());
                 if (verdict == LogCheck.Verdict.APPLY && stream.send(fetched, next.getValue(), events)) continue;
                 if (verdict != LogCheck.Verdict.FETCH_ON) seekToHanded(consumer, stream);
             }
@@ -170,7 +173,8 @@ final class Reader implements Runnable {
         polledNanos = now;
         for (PartitionStream stream : caughtUp) {
             if (Math.min(now - pollingSinceNanos, stream.progress.unreadNanos(now)) > STUCK.toNanos())
-                throw new IllegalStateException("the broker of " + stream.partition + " lacks records that another broker has, so it may be cut off");
+                throw new IllegalStateException("the broker of " + stream.partition
+                        + " lacks records that another broker has, so it may be cut off");
         }
     }
 
@@ -179,7 +183,8 @@ final class Reader implements Runnable {
     }
 
     /** Where the last record read is gone, the leader is first asked where the logs part. If it can say, this throws that. */
-    private void stopIfReplaced(KafkaConsumer<?, ?> consumer, TopicIdCheck watch, PartitionStream stream) throws InterruptedException {
+    private void stopIfReplaced(KafkaConsumer<?, ?> consumer, TopicIdCheck watch, PartitionStream stream)
+            throws InterruptedException {
         if (stream.check.state() != LogCheck.State.DIFFERENT) return;
         try {
             long accepted = consumer.position(stream.partition, Duration.ZERO);
@@ -208,7 +213,9 @@ final class Reader implements Runnable {
         if (at == null || at.next().offset() != offset) return;
         if (failure instanceof LogTruncationException truncation) {
             OffsetAndMetadata divergent = truncation.divergentOffsets().get(stream.partition);
-            Optional<PartitionState> parted = divergent == null ? Optional.empty() : at.partingAt(new Position(divergent.leaderEpoch().orElse(-1), divergent.offset()));
+            Optional<PartitionState> parted = divergent == null
+                    ? Optional.empty()
+                    : at.partingAt(new Position(divergent.leaderEpoch().orElse(-1), divergent.offset()));
             if (parted.isEmpty()) onLostTrack(stream, offset);
             else {
                 String lost = offsets(stream, parted.get().next().offset(), offset)

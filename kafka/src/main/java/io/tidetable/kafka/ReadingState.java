@@ -1,7 +1,8 @@
 package io.tidetable.kafka;
-import io.tidetable.wire.StreamState;
-import io.tidetable.wire.StoredCodec;
+
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.StoredCodec;
+import io.tidetable.wire.StreamState;
 import java.util.Optional;
 
 /**
@@ -21,7 +22,9 @@ record ReadingState(String topic, boolean ended) {
     }
 
     static Optional<ReadingState> of(Reply.StreamOffset stream) {
-        return stream.state().isEmpty() ? Optional.empty() : Optional.of(CODEC.decode(stream.state().bytes()));
+        return stream.state().isEmpty()
+                ? Optional.empty()
+                : Optional.of(CODEC.decode(stream.state().bytes()));
     }
 
     static boolean isUnderWay(Reply.StreamOffset stream) {

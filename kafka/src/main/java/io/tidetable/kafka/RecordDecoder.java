@@ -64,12 +64,15 @@ public final class RecordDecoder {
         }
     }
 
-    void add(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+    /** Whether the record became an event, and not a dead letter. */
+    boolean add(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         try {
             decode(record);
+            return true;
         } catch (RefusedException e) {
             batch.discardEvent();
             reject(KeptRecord.of(record), String.valueOf(e.getMessage()));
+            return false;
         }
     }
 

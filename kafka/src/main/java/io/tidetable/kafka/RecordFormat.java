@@ -66,7 +66,9 @@ record RecordFormat(
     /** An envelope says that the value is still JSON, whatever fields are left. So with one, the dropped fields count too. */
     private int[] declaredInValue() {
         return IntStream.range(0, source.fields().size())
-                .filter(field -> inValue(field) && (!envelope.isEmpty() || !dropped.contains(source.fields().get(field).name())))
+                .filter(field -> inValue(field)
+                        && (!envelope.isEmpty()
+                                || !dropped.contains(source.fields().get(field).name())))
                 .toArray();
     }
 

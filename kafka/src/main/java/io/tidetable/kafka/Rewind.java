@@ -4,7 +4,6 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Works out the parameters that move a source to another place in its topics. Each names a new reading, and so acts once. */
@@ -41,14 +40,19 @@ public final class Rewind {
 
     private static Topic next(SourceSettings settings, List<Reply.StreamOffset> streams) {
         Topic named = new Topic(settings.topic(), "", 0);
-        Topic next = named.readingsAmong(streams.stream().filter(at -> at.source() == settings.sourceNumber()).toList()).stream()
-.filter(ReadingState::isUnderWay)
-                .findFirst()
-                .map(at -> named.withReading(
-                                at.stream().substring(named.namePrefix().length()))
-                        .next())
-                .orElseThrow(() -> new IllegalArgumentException(
-                        "topic " + settings.topic() + " is not being read yet, or waits for a start: see status"));
+        Topic next =
+                named
+                        .readingsAmong(streams.stream()
+                                .filter(at -> at.source() == settings.sourceNumber())
+                                .toList())
+                        .stream()
+                        .filter(ReadingState::isUnderWay)
+                        .findFirst()
+                        .map(at -> named.withReading(
+                                        at.stream().substring(named.namePrefix().length()))
+                                .next())
+                        .orElseThrow(() -> new IllegalArgumentException("topic " + settings.topic()
+                                + " is not being read yet, or waits for a start: see status"));
         // A reading starts once. That one may start at any moment, and would then ignore the new place.
         if (next.reading().equals(settings.startFor()))
             throw new IllegalArgumentException("an earlier rewind of topic " + settings.topic()

@@ -1,18 +1,18 @@
 package io.tidetable.kafka;
 
-import io.tidetable.wire.Request;
-import java.util.Optional;
-import org.apache.kafka.common.IsolationLevel;
-import java.util.concurrent.CompletableFuture;
-import io.tidetable.kafka.upgrade.ReleasedMarks;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
+import io.tidetable.kafka.upgrade.ReleasedMarks;
+import io.tidetable.wire.Request;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
 /** The partitions of a topic that this node reads, and the threads that read them. */
@@ -20,10 +20,10 @@ final class Share implements AutoCloseable {
     private final List<PartitionStream> streams = new ArrayList<>();
     private final Map<Reader, Thread> readers = new LinkedHashMap<>();
 
-    
     Share(
             Feed.Task task,
-            KnownBrokers brokers, Topic topic,
+            KnownBrokers brokers,
+            Topic topic,
             Map<TopicPartition, Progress> partitions,
             Tidetable cluster,
             FieldCensus fields,
@@ -36,7 +36,7 @@ final class Share implements AutoCloseable {
                 progress,
                 cluster,
                 () -> committed(task, topic, partition.partition()),
- new LogCheck(tail -> Brokers.hasExcluded(settings.through(brokers), partition, tail)),
+                new LogCheck(tail -> Brokers.hasExcluded(settings.through(brokers), partition, tail)),
                 options.withStream(topic.stream(partition.partition()), 0),
                 task.inEventTime())));
         int threads = Math.min(settings.readers(), streams.size());
@@ -57,10 +57,13 @@ final class Share implements AutoCloseable {
     private static CompletableFuture<Optional<PartitionState>> committed(Feed.Task task, Topic topic, int partition) {
         boolean withAborted = task.settings().isolation() == IsolationLevel.READ_UNCOMMITTED;
         return task.position(topic.stream(partition)).thenCompose(stream -> {
-            if (stream.nextOffset() == Request.Produce.CLOSED) return CompletableFuture.completedFuture(Optional.empty());
-            if (!stream.state().isEmpty()) return CompletableFuture.completedFuture(Optional.of(PartitionState.resume(stream, withAborted)));
+            if (stream.nextOffset() == Request.Produce.CLOSED)
+                return CompletableFuture.completedFuture(Optional.empty());
+            if (!stream.state().isEmpty())
+                return CompletableFuture.completedFuture(Optional.of(PartitionState.resume(stream, withAborted)));
             return ReleasedMarks.load(topic.startStream(), partition, task::position)
-                    .thenApply(marks -> Optional.of(PartitionState.begin(topic.id(), Position.of(stream.nextOffset()), withAborted, marks)));
+                    .thenApply(marks -> Optional.of(
+                            PartitionState.begin(topic.id(), Position.of(stream.nextOffset()), withAborted, marks)));
         });
     }
 

@@ -1,15 +1,13 @@
 package io.tidetable.kafka;
 
-import io.tidetable.core.port.Sources;
-import java.util.Objects;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
+import io.tidetable.core.port.Sources;
 import io.tidetable.wire.Status;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

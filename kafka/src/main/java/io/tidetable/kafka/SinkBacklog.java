@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a sink has yet to write, for status and metrics. The gauges go with the sink, which may move to another node. */
 final class SinkBacklog implements AutoCloseable {
-    
+
     private static final Duration WORTH_TELLING = Duration.ofSeconds(5);
     private static final long UNKNOWN = -1;
 
@@ -79,7 +79,8 @@ final class SinkBacklog implements AutoCloseable {
                 ? "an unknown number of"
                 : String.format(Locale.ROOT, "%,d", written.missedRecords());
         return Optional.of(
-                count + " records were dropped by the output while it had no sink, or were refused by the brokers and became dead letters");
+                count
+                        + " records were dropped by the output while it had no sink, or were refused by the brokers and became dead letters");
     }
 
     @Override

@@ -20,8 +20,7 @@ interface SinkPages {
     static SinkPages of(Tidetable cluster, String output) {
         var known = new AtomicReference<@Nullable Inheritance>();
         return (cursor, limit, wait) -> {
-            if (isOwn(cursor, cluster))
-                return cluster.readOutputAsync(output, cursor, limit, wait);
+            if (isOwn(cursor, cluster)) return cluster.readOutputAsync(output, cursor, limit, wait);
             return CompletableFuture.supplyAsync(
                     () -> {
                         Inheritance inheritance = known.get();

@@ -2,7 +2,6 @@ package io.tidetable.kafka;
 
 import io.tidetable.client.OutputPage;
 import java.time.Duration;
-import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,7 +70,8 @@ final class SinkPump {
      */
     private boolean write(OutputPage page) {
         SinkProgress after = progress.after(page, 0);
-        SinkTransactions.Refusal refusal = transactions.write(page.records(), after).orElse(null);
+        SinkTransactions.Refusal refusal =
+                transactions.write(page.records(), after).orElse(null);
         if (refusal == null) moveOn(page, after);
         else if (page.records().size() > 1) write(page.first(Math.max(1, refusal.index())));
         else {
@@ -94,7 +94,7 @@ final class SinkPump {
         queue.remove(page);
         progress = after;
         writtenNanos = System.nanoTime();
-        
+
         backlog.moved(after);
     }
 }

@@ -1,15 +1,16 @@
 package io.tidetable.kafka;
-import io.tidetable.client.RefusedException;
-import io.tidetable.client.OutputRecord;
-import io.tidetable.client.OutputPage;
-import io.tidetable.client.OutputCursor;
-import java.util.Optional;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
+
 import io.tidetable.client.Futures;
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputPage;
+import io.tidetable.client.OutputRecord;
+import io.tidetable.client.RefusedException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The page that a sink has read and not yet written. The next page is fetched while this one is written.
@@ -44,10 +45,13 @@ final class SinkQueue {
     void remove(OutputPage written) {
         Held whole = Objects.requireNonNull(held);
         OutputPage page = whole.page;
-        List<OutputRecord> rest = page.records().subList(written.records().size(), page.records().size());
+        List<OutputRecord> rest =
+                page.records().subList(written.records().size(), page.records().size());
         held = rest.isEmpty()
                 ? null
-                : new Held(new OutputPage(rest, Optional.empty(), page.next(), page.backlog(), page.stale()), whole.askedNanos);
+                : new Held(
+                        new OutputPage(rest, Optional.empty(), page.next(), page.backlog(), page.stale()),
+                        whole.askedNanos);
     }
 
     private Held take() {

@@ -1,11 +1,12 @@
 package io.tidetable.kafka;
-import io.tidetable.wire.SinkState;
-import io.tidetable.client.OutputCursor;
-import org.jspecify.annotations.Nullable;
-import java.util.Locale;
+
 import io.tidetable.client.Futures;
-import java.util.concurrent.CompletableFuture;
+import io.tidetable.client.OutputCursor;
 import io.tidetable.core.state.CommittedEpoch;
+import io.tidetable.wire.SinkState;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the cluster how far a sink has got, so that the output keeps what the sink has yet to write and nothing more. It needs
@@ -33,7 +34,8 @@ final class SinkReporter {
         SinkState last = stored.about(topic);
         // A sink that writes a backup's records has all of this cluster's records before it.
         OutputCursor own = written != null && SinkPages.isOwn(written, streams.cluster()) ? written : null;
-        OutputCursor from = own != null ? own : last.cursor().isEmpty() ? OutputCursor.oldest() : OutputCursor.parse(last.cursor());
+        OutputCursor from =
+                own != null ? own : last.cursor().isEmpty() ? OutputCursor.oldest() : OutputCursor.parse(last.cursor());
         var now = new CompletableFuture<CommittedEpoch>();
         task.positions().committed(now::complete);
         long reachedMillis = overdue.count(from, Futures.await(now));
@@ -42,10 +44,12 @@ final class SinkReporter {
         boolean isNews = !stored.topic().equals(topic)
                 || overdue.isFull() != last.full()
                 || overdue.records() != last.overdueRecords()
-                || writtenMillis - last.writtenMillis() >= Math.min(REPORT_MILLIS, task.keepMillis() / REPORTS_PER_KEEP);
+                || writtenMillis - last.writtenMillis()
+                        >= Math.min(REPORT_MILLIS, task.keepMillis() / REPORTS_PER_KEEP);
         String cursor = own == null ? last.cursor() : own.toString();
         if (isNews)
-            streams.change(state -> new SinkState(topic, cursor, writtenMillis, overdue.records(), overdue.isFull(), state.startsUsed()));
+            streams.change(state -> new SinkState(
+                    topic, cursor, writtenMillis, overdue.records(), overdue.isFull(), state.startsUsed()));
     }
 
     private String describe() {

@@ -1,18 +1,18 @@
 package io.tidetable.kafka;
 
-import io.tidetable.wire.SinkState;
-import java.util.regex.Pattern;
-import java.util.OptionalLong;
-import java.util.regex.Matcher;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Outputs;
+import io.tidetable.wire.SinkState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.TopicPartition;
@@ -78,7 +78,9 @@ record SinkSettings(String output, String topic, String start, String budget, Ma
         require(
                 start.isEmpty() || start.matches("(oldest|now|[0-9]{1,18})(\\+repeat)?@[0-9a-f]+\\.[0-9]+"),
                 "start is oldest, now or an epoch, followed by the @ID that status gives while the sink waits for one");
-        require(budget.isEmpty() || SIZE.matcher(budget).matches(), "budget is a size such as 512KiB, 64MiB or 2GiB, not '" + budget + "'");
+        require(
+                budget.isEmpty() || SIZE.matcher(budget).matches(),
+                "budget is a size such as 512KiB, 64MiB or 2GiB, not '" + budget + "'");
         require(passedOn.containsKey(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG), "bootstrap.servers is missing");
         for (String name : passedOn.keySet()) {
             require(

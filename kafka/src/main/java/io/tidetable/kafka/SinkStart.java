@@ -1,10 +1,7 @@
 package io.tidetable.kafka;
 
-import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
-import io.tidetable.client.Tidetable;
-import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Predecessor;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -35,13 +32,15 @@ record SinkStart(
         long used = streams.startsUsed();
         String named = isNamed(used) ? settings.start().split("@", 2)[0] : "";
         if (!topicIsNew && !named.endsWith(REPEAT) && predecessorWentPastBackup())
-            throw new IllegalStateException(("the cluster that was backed up wrote records to it after the backup, and this cluster"
-                            + " makes those again when it gets the same input. To go on, name a new topic, or accept that they come twice:"
-                            + " deploy with %s=oldest%s%s")
-                    .formatted(settings.startParameter(), REPEAT, id(used)));
+            throw new IllegalStateException(
+                    ("the cluster that was backed up wrote records to it after the backup, and this cluster"
+                                    + " makes those again when it gets the same input. To go on, name a new topic, or accept that they come twice:"
+                                    + " deploy with %s=oldest%s%s")
+                            .formatted(settings.startParameter(), REPEAT, id(used)));
         String where = named.replace(REPEAT, "");
         if (where.equals("oldest")) return inherited().orElse(OutputCursor.oldest());
-        if (!where.isEmpty()) return Futures.await(OutputCursor.from(where, streams.cluster().session()));
+        if (!where.isEmpty())
+            return Futures.await(OutputCursor.from(where, streams.cluster().session()));
         // The very first and not the oldest, so that the sink can count those that went before the brokers answered.
         if (topicIsNew) return inherited().orElse(OutputCursor.fromEpoch(1));
         throw new IllegalStateException(
@@ -54,7 +53,10 @@ record SinkStart(
     private boolean predecessorWentPastBackup() {
         if (inheritance.predecessors().stream().noneMatch(each -> each.topic().equals(settings.topic()))) return false;
         try {
-            return inheritance.handedOver(settings.topic(), committed).filter(inheritance::isPastBackup).isPresent();
+            return inheritance
+                    .handedOver(settings.topic(), committed)
+                    .filter(inheritance::isPastBackup)
+                    .isPresent();
         } catch (GroupAuthorizationException e) {
             // There is no telling, and the advice on a start names the missing right.
             return false;

@@ -1,18 +1,18 @@
 package io.tidetable.kafka;
 
-import java.util.function.UnaryOperator;
-import io.tidetable.client.Tidetable;
-import io.tidetable.wire.StreamState;
-import io.tidetable.wire.StoredCodec;
-import io.tidetable.wire.SinkState;
-import io.tidetable.wire.Reply;
-import io.tidetable.wire.Rejected;
-import io.tidetable.client.OutputRecord;
-import io.tidetable.client.OutputPage;
-import io.tidetable.client.Futures;
 import io.tidetable.client.EventBatch;
-import io.tidetable.wire.Catalog;
+import io.tidetable.client.Futures;
+import io.tidetable.client.OutputPage;
+import io.tidetable.client.OutputRecord;
+import io.tidetable.client.Tidetable;
 import io.tidetable.kafka.upgrade.ReleasedSinkStarts;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Rejected;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.SinkState;
+import io.tidetable.wire.StoredCodec;
+import io.tidetable.wire.StreamState;
+import java.util.function.UnaryOperator;
 
 /** What a sink stores in the cluster: its {@link SinkState}, and its dead letters. The calls block. Any thread. */
 record SinkStreams(Tidetable cluster, String output) implements SinkPump.Refusals {
@@ -38,7 +38,8 @@ record SinkStreams(Tidetable cluster, String output) implements SinkPump.Refusal
     @Override
     public void keep(OutputPage alone, String cause) {
         OutputRecord record = alone.records().getFirst();
-        var refused = new LastRefused(alone.next().cluster(), record.shard(), alone.next().offset(record.shard()));
+        var refused = new LastRefused(
+                alone.next().cluster(), record.shard(), alone.next().offset(record.shard()));
         byte[] letter = new Rejected(cause, record.fields().packed()).pack();
         EventBatch batch = emptyBatch();
         batch.addPacked(letter, 0, letter.length);

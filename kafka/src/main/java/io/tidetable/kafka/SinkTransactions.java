@@ -1,27 +1,27 @@
 package io.tidetable.kafka;
 
-import org.apache.kafka.common.TopicPartition;
-import java.util.Set;
-import java.time.Duration;
-import org.apache.kafka.clients.consumer.Consumer;
 import io.tidetable.client.OutputCursor;
-import org.apache.kafka.common.errors.InterruptException;
-import org.apache.kafka.common.errors.ProducerFencedException;
-import org.apache.kafka.common.errors.TimeoutException;
 import io.tidetable.client.OutputRecord;
 import io.tidetable.client.json.JsonText;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.jspecify.annotations.Nullable;
@@ -102,14 +102,16 @@ record SinkTransactions(
         long beganNanos = System.nanoTime();
         consumer.committed(bookmark);
         // That call also had to find the coordinator and to connect, so an answer takes well under this.
-        Duration answerTime = Duration.ofNanos(Math.clamp(System.nanoTime() - beganNanos, MIN_PROOF.toNanos(), MAX_PROOF.toNanos()));
+        Duration answerTime =
+                Duration.ofNanos(Math.clamp(System.nanoTime() - beganNanos, MIN_PROOF.toNanos(), MAX_PROOF.toNanos()));
         whileCursorIsPending(() -> {
             try {
                 consumer.committed(bookmark, answerTime);
             } catch (TimeoutException e) {
                 return;
             }
-            throw new IllegalStateException("the broker that keeps the sink's cursor is cut off from the other brokers");
+            throw new IllegalStateException(
+                    "the broker that keeps the sink's cursor is cut off from the other brokers");
         });
     }
 

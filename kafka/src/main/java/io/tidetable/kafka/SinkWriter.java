@@ -1,13 +1,12 @@
 package io.tidetable.kafka;
 
-import java.util.stream.Stream;
-import org.apache.kafka.common.errors.TimeoutException;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Predecessor;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -21,7 +20,6 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  */
 final class SinkWriter implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
-    
 
     private final SinkSettings settings;
     private final SinkStreams streams;
@@ -41,7 +39,8 @@ final class SinkWriter implements AutoCloseable {
         // The producer would make a topic of a mistyped name, if the broker lets it.
         try (var consumer = consumer(reaching, id)) {
             partitions(consumer);
-            brokers.learn(consumer.partitionsFor(settings.topic(), PATIENCE).stream().flatMap(each -> Stream.of(each.replicas())));
+            brokers.learn(consumer.partitionsFor(settings.topic(), PATIENCE).stream()
+                    .flatMap(each -> Stream.of(each.replicas())));
             group = consumer.groupMetadata();
         }
         inheritance = Inheritance.of(cluster, settings.output());
@@ -50,7 +49,7 @@ final class SinkWriter implements AutoCloseable {
         transactions = new SinkTransactions(settings, producer, group, predecessor);
         try {
             producer.initTransactions();
-            
+
             try (var consumer = consumer(reaching, id)) {
                 start = resume(consumer, reaching);
             }
@@ -101,7 +100,6 @@ final class SinkWriter implements AutoCloseable {
         chooser.useUp();
         return found;
     }
-
 
     /** It needs no fence. That sink has ended, and the brokers answer only once its last commit has gone one way or the other. */
     private Optional<SinkProgress> progressOf(Predecessor predecessor, String topic, SinkSettings reaching) {

@@ -1,22 +1,22 @@
 package io.tidetable.kafka;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Collection;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.clients.admin.AdminClientConfig;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.DroppedFields;
 import io.tidetable.wire.JobSpec;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param ownStart whether the topic's start has a parameter of its own, as it must among several topics to name offsets or an id
  * @param startFor the {@link Topic#reading} that the start is meant for, if it names one
  * @param skipExpired whether to go on past offsets that Kafka has deleted, instead of stopping
-  * @param readers the most threads that read this topic on one node
+ * @param readers the most threads that read this topic on one node
  * @param missing the fields that the records lack on purpose
  */
 record SourceSettings(
@@ -36,12 +36,13 @@ record SourceSettings(
         @Nullable String startFor,
         boolean skipExpired,
         int readers,
- Set<String> missing,
- Map<String, String> passedOn) {
+        Set<String> missing,
+        Map<String, String> passedOn) {
     private static final String PREFIX = "kafka.";
     private static final String START = "start";
     static final String MISSING = "missing";
-    private static final List<String> OWN = List.of("topic", START, "expired", "readers", MISSING, RecordFormat.ENVELOPE);
+    private static final List<String> OWN =
+            List.of("topic", START, "expired", "readers", MISSING, RecordFormat.ENVELOPE);
 
     /** Each has connections and threads of its own on every node. */
     private static final int MOST_TOPICS = 32;
@@ -128,7 +129,8 @@ record SourceSettings(
                     words.length > 1 ? words[1] : null,
                     expired.equals("skip"),
                     Math.ceilDiv(Integer.parseInt(readers), topics.size()),
- missing(values, format.source()), passedOn));
+                    missing(values, format.source()),
+                    passedOn));
         }
         return all;
     }
@@ -137,7 +139,9 @@ record SourceSettings(
         if (!values.containsKey(MISSING)) return Set.of();
         List<String> names = List.of(values.getOrDefault(MISSING, "").strip().split("\\s*,\\s*", -1));
         for (String name : names)
-            require(source.fields().stream().anyMatch(field -> field.name().equals(name)), MISSING + " names '" + name + "', which is no field of the source");
+            require(
+                    source.fields().stream().anyMatch(field -> field.name().equals(name)),
+                    MISSING + " names '" + name + "', which is no field of the source");
         return Set.copyOf(names);
     }
 
@@ -177,7 +181,9 @@ record SourceSettings(
         names.removeAll(missing);
         names.removeAll(format.dropped());
         for (SourceSettings other : running) {
-            if (other.sourceNumber() == sourceNumber() && other.topic.equals(topic) && other.format.envelope().equals(format.envelope()))
+            if (other.sourceNumber() == sourceNumber()
+                    && other.topic.equals(topic)
+                    && other.format.envelope().equals(format.envelope()))
                 other.format.valueFields().forEach(names::remove);
         }
         return format.rawField() < 0 ? names : Set.of();
@@ -185,7 +191,8 @@ record SourceSettings(
 
     /** For clients that may start from any broker that is known. */
     SourceSettings through(KnownBrokers brokers) {
-        return new SourceSettings(format, topic, ownStart, start, startFor, skipExpired, readers, missing, brokers.addTo(passedOn));
+        return new SourceSettings(
+                format, topic, ownStart, start, startFor, skipExpired, readers, missing, brokers.addTo(passedOn));
     }
 
     /** @throws IllegalArgumentException naming the source and the cause, if Kafka's clients turn a setting down */

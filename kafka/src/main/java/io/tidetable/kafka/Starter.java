@@ -1,14 +1,13 @@
 package io.tidetable.kafka;
 
-import io.tidetable.wire.StreamState;
-import io.tidetable.wire.Reply;
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.StreamState;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +27,6 @@ import org.apache.kafka.common.TopicPartition;
  * it waits until {@code start} names it.
  */
 record Starter(Feed.Task task, Tidetable cluster) {
-    
 
     /** The topic's first reading that has not ended, or the one after it if an operator has asked for that. */
     Topic current(Topic described) throws ExecutionException, InterruptedException {
@@ -48,10 +46,13 @@ record Starter(Feed.Task task, Tidetable cluster) {
             throws ExecutionException, InterruptedException {
         Reply.StreamOffset own = startStream(topic);
         if (own.nextOffset() == 0 && readsFirstPartition)
-            own = cluster.stream(task.settings().source().name(), topic.startStream()).get();
-        if (own.nextOffset() == Request.Produce.CLOSED) throw new IllegalStateException("its streams have been closed for good");
+            own = cluster.stream(task.settings().source().name(), topic.startStream())
+                    .get();
+        if (own.nextOffset() == Request.Produce.CLOSED)
+            throw new IllegalStateException("its streams have been closed for good");
         if (own.nextOffset() != 0 || !readsFirstPartition) return ReadingState.isUnderWay(own);
-        Map<String, Reply.StreamOffset> streams = task.streams(topic.namePrefix()).get();
+        Map<String, Reply.StreamOffset> streams =
+                task.streams(topic.namePrefix()).get();
         streams.remove(topic.startStream());
         List<Reply.StreamOffset> earlier = topic.readingsAmong(streams.values());
         boolean startIsSpent = earlier.isEmpty() && namesAnotherTopicsReading(topic);
@@ -89,7 +90,8 @@ record Starter(Feed.Task task, Tidetable cluster) {
     }
 
     /** Parameters carry over, so a start that does not name this reading was meant for another. */
-    private void requireConsent(Topic topic, List<Reply.StreamOffset> earlier, Map<String, Reply.StreamOffset> streams) {
+    private void requireConsent(
+            Topic topic, List<Reply.StreamOffset> earlier, Map<String, Reply.StreamOffset> streams) {
         boolean nameIsKnown = !earlier.isEmpty();
         String meantFor = task.settings().startFor();
         if (meantFor == null ? !nameIsKnown : meantFor.equals(topic.reading())) return;
@@ -100,18 +102,22 @@ record Starter(Feed.Task task, Tidetable cluster) {
                         : "it has a new id, as a mirror or a topic that was made again has, and its records may have been applied";
         throw new IllegalStateException(("%s. To go on, deploy with %s=WHERE@%s,"
                         + " where WHERE is earliest, latest, a time or offsets%s")
-                .formatted(why, task.settings().startParameter(), topic.reading(), lastOffsets(topic, earlier, streams)));
+                .formatted(
+                        why, task.settings().startParameter(), topic.reading(), lastOffsets(topic, earlier, streams)));
     }
 
     /** Where the reading before this one stands, in the form that {@code start} takes. */
-    private static String lastOffsets(Topic topic, List<Reply.StreamOffset> earlier, Map<String, Reply.StreamOffset> streams) {
-        String last = earlier.stream().filter(ReadingState::isUnderWay).map(Reply.StreamOffset::stream)
+    private static String lastOffsets(
+            Topic topic, List<Reply.StreamOffset> earlier, Map<String, Reply.StreamOffset> streams) {
+        String last = earlier.stream()
+                .filter(ReadingState::isUnderWay)
+                .map(Reply.StreamOffset::stream)
                 .findFirst()
                 .orElse(topic.attempt(topic.attempt() - 1).startStream());
         String offsets = streams.entrySet().stream()
                 .filter(stream -> stream.getKey().startsWith(last + ":"))
-                .map(stream ->
-                        stream.getKey().substring(last.length() + 1) + ":" + Position.offsetIn(stream.getValue().nextOffset()))
+                .map(stream -> stream.getKey().substring(last.length() + 1) + ":"
+                        + Position.offsetIn(stream.getValue().nextOffset()))
                 .collect(Collectors.joining(","));
         return offsets.isEmpty() ? "" : ". The last reading stands at " + offsets;
     }
@@ -129,7 +135,9 @@ record Starter(Feed.Task task, Tidetable cluster) {
                 if (!(e.getCause() instanceof ConflictException)) throw e;
             }
         }
-        set(new Reply.StreamOffset(task.settings().sourceNumber(), topic.startStream(), 0), ReadingState.started(topic.name()));
+        set(
+                new Reply.StreamOffset(task.settings().sourceNumber(), topic.startStream(), 0),
+                ReadingState.started(topic.name()));
     }
 
     /** Stops the reading on every node, and through restarts. */
@@ -142,8 +150,12 @@ record Starter(Feed.Task task, Tidetable cluster) {
     }
 
     private void set(Reply.StreamOffset reading, StreamState state) throws ExecutionException, InterruptedException {
-        if (!StreamStates.replace(cluster, reading, state, new EventBatch(task.settings().format().schema())).get())
-            throw new IllegalStateException("another node has just started or ended the reading");
+        if (!StreamStates.replace(
+                        cluster,
+                        reading,
+                        state,
+                        new EventBatch(task.settings().format().schema()))
+                .get()) throw new IllegalStateException("another node has just started or ended the reading");
     }
 
     private Reply.StreamOffset startStream(Topic topic) throws ExecutionException, InterruptedException {

@@ -1,9 +1,9 @@
 package io.tidetable.kafka;
 
 import io.tidetable.client.Tidetable;
-import java.util.concurrent.ExecutionException;
-import java.time.Duration;
 import io.tidetable.kafka.upgrade.ReleasedReadings;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
 
 /** Has a feed's {@link ReleasedReadings} converted before it reads, and their registers closed afterwards. One thread. */
 final class StreamUpgrade {
@@ -24,7 +24,11 @@ final class StreamUpgrade {
         if (done || (converted && System.nanoTime() - triedNanos < RETRY.toNanos())) return;
         String topic = task.settings().topic();
         String prefix = new Topic(topic, "", 0).namePrefix();
-        var released = new ReleasedReadings(cluster, task.settings().format().schema(), prefix, task.streams(prefix).get());
+        var released = new ReleasedReadings(
+                cluster,
+                task.settings().format().schema(),
+                prefix,
+                task.streams(prefix).get());
         if (converted) done = released.closeRegisters(ReadingState.ended(topic));
         else released.giveStates(topic, ReadingState.started(topic), ReadingState.ended(topic));
         converted = true;

@@ -1,9 +1,7 @@
 package io.tidetable.kafka;
 
-import io.tidetable.wire.Reply;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Partitioning;
-import java.nio.charset.StandardCharsets;
+import io.tidetable.wire.Reply;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,7 +15,6 @@ import org.apache.kafka.common.TopicPartition;
  */
 record Topic(String name, String id, int partitions, int attempt) {
     private static final int NAME_CHARS_IN_STREAM = 200;
-    
 
     Topic(String name, String id, int partitions) {
         this(name, id, partitions, 1);
@@ -58,8 +55,11 @@ record Topic(String name, String id, int partitions, int attempt) {
     /** The start streams, among those, of the readings that topics with this name have had. */
     List<Reply.StreamOffset> readingsAmong(Collection<Reply.StreamOffset> streams) {
         return streams.stream()
-                .filter(at -> at.stream().startsWith(namePrefix()) && at.stream().indexOf(':', namePrefix().length()) < 0)
-                .filter(at -> ReadingState.of(at).filter(state -> state.topic().equals(name)).isPresent())
+                .filter(at -> at.stream().startsWith(namePrefix())
+                        && at.stream().indexOf(':', namePrefix().length()) < 0)
+                .filter(at -> ReadingState.of(at)
+                        .filter(state -> state.topic().equals(name))
+                        .isPresent())
                 .toList();
     }
 

@@ -1,10 +1,11 @@
 package io.tidetable.kafka;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.common.KafkaException;
-import java.util.concurrent.ExecutionException;
+
 import java.time.Duration;
-import org.apache.kafka.common.ClusterResourceListener;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.common.ClusterResource;
+import org.apache.kafka.common.ClusterResourceListener;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A consumer follows its topic's name, so it would read another topic of that name at the old one's offsets. It can turn to such
@@ -34,7 +35,8 @@ final class TopicIdCheck extends PollBudget implements ClusterResourceListener {
         }
         long askedNanos = System.nanoTime();
         try {
-            if (!askForId().equals(topic.id())) throw new IllegalStateException("topic " + topic.name() + " has been made again");
+            if (!askForId().equals(topic.id()))
+                throw new IllegalStateException("topic " + topic.name() + " has been made again");
         } catch (ExecutionException e) {
             throw new KafkaException(e);
         }

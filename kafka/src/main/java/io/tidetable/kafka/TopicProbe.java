@@ -1,18 +1,18 @@
 package io.tidetable.kafka;
 
-import java.util.Collection;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import java.net.InetSocketAddress;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.CloseOptions;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -50,7 +50,10 @@ final class TopicProbe {
      *     the cure for something else.
      */
     static void requireFit(List<SourceSettings> sources, Collection<SourceSettings> running) {
-        require(sources, source -> running.stream().anyMatch(source::readsAs) ? Optional.empty() : objection(source), source -> FieldSample.objection(source, source.newFields(running), SILENCE));
+        require(
+                sources,
+                source -> running.stream().anyMatch(source::readsAs) ? Optional.empty() : objection(source),
+                source -> FieldSample.objection(source, source.newFields(running), SILENCE));
     }
 
     /** For a cluster's first job, whose topics may be set up later.  */
@@ -63,9 +66,10 @@ final class TopicProbe {
         var threads = Executors.newVirtualThreadPerTaskExecutor();
         try {
             List<CompletableFuture<Optional<String>>> answers = Stream.of(questions)
-                    .flatMap(question -> sources.stream().map(source -> CompletableFuture.supplyAsync(
-                                    () -> question.objection(source).map(why -> source + ": " + why), threads)
-                            .completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)))
+                    .flatMap(question -> sources.stream()
+                            .map(source -> CompletableFuture.supplyAsync(
+                                            () -> question.objection(source).map(why -> source + ": " + why), threads)
+                                    .completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)))
                     .toList();
             for (var answer : answers) {
                 if (answer.join().isPresent())
@@ -113,7 +117,9 @@ final class TopicProbe {
     }
 
     private static boolean namesKnownHost(SourceSettings source) {
-        return Stream.of(source.passedOn().getOrDefault(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, "").split(","))
+        return Stream.of(source.passedOn()
+                        .getOrDefault(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, "")
+                        .split(","))
                 .map(address -> address.strip().replaceAll("^\\w+://|:[^:\\]]*$", ""))
                 .anyMatch(host -> !new InetSocketAddress(host, 0).isUnresolved());
     }

@@ -24,7 +24,6 @@ final class FakeLog implements SinkPages {
 
     private final Map<String, byte[]> rows = new HashMap<>();
     private final List<Predecessor> clusters = new ArrayList<>();
-    
 
     /** Adds a cluster, with the records of each of its epochs from 1. The epochs are a second apart. */
     Predecessor add(String... epochs) {
@@ -44,8 +43,6 @@ final class FakeLog implements SinkPages {
         rows.put(cluster.key(Outputs.chunkKey(shard, head.number())), chunk.toRow());
         rows.put(headKey, new Outputs.Chunk(head.number() + 1, 0, 0, head.first() + 1, epoch, new byte[0]).toRow());
     }
-
-    
 
     void expireThrough(long epoch) {
         rows.entrySet()

@@ -1,26 +1,27 @@
 package io.tidetable.kafka;
 
-import org.apache.kafka.common.record.TimestampType;
-import org.junit.jupiter.api.Test;
-import io.tidetable.wire.Reply;
-import org.apache.kafka.common.header.internals.RecordHeaders;
-import java.util.Optional;
-import java.util.stream.LongStream;
-import java.util.List;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import java.nio.ByteBuffer;
-import org.junit.jupiter.api.BeforeEach;
-import io.tidetable.kafka.upgrade.ReleasedMarks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.kafka.LogCheck.State;
 import io.tidetable.kafka.LogCheck.Verdict;
+import io.tidetable.kafka.upgrade.ReleasedMarks;
+import io.tidetable.wire.Reply;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Offsets 30 to 59 have been read, in leader epoch 1. */
 class LogCheckTest {
-    private final List<ConsumerRecord<ByteBuffer, ByteBuffer>> read =
-            LongStream.range(30, 60).mapToObj(offset -> record(1, offset, "read")).toList();
+    private final List<ConsumerRecord<ByteBuffer, ByteBuffer>> read = LongStream.range(30, 60)
+            .mapToObj(offset -> record(1, offset, "read"))
+            .toList();
 
     private final PartitionState state = PartitionState.begin("id", new Position(1, 30), false, ReleasedMarks.NONE)
             .after(read.subList(0, 27), new Position(1, 57))
@@ -84,7 +85,8 @@ class LogCheckTest {
 
     @Test
     void norOneWithANewerRecordFurtherBack() {
-        assertThat(afterGapAtTheLastRecord(record(1, 30, 1701, "of another log"))).isEqualTo(State.DIFFERENT);
+        assertThat(afterGapAtTheLastRecord(record(1, 30, 1701, "of another log")))
+                .isEqualTo(State.DIFFERENT);
     }
 
     @Test
@@ -110,8 +112,11 @@ class LogCheckTest {
 
         assertThat(read).noneMatch(released.tail()::excludes);
         assertThat(released.tail().excludes(record(1, 50, "of another log"))).isTrue();
-        assertThat(read).noneMatch(released.after(read.subList(25, 27), new Position(1, 57)).tail()::excludes);
-        assertThat(PartitionState.begin("id", new Position(2, 55), false, marks).tail()).isEqualTo(ReadTail.NONE);
+        assertThat(read)
+                .noneMatch(released.after(read.subList(25, 27), new Position(1, 57))
+                        .tail()::excludes);
+        assertThat(PartitionState.begin("id", new Position(2, 55), false, marks).tail())
+                .isEqualTo(ReadTail.NONE);
     }
 
     @SafeVarargs
@@ -131,12 +136,13 @@ class LogCheckTest {
         return record(leaderEpoch, offset, 1700, value);
     }
 
-    private static ConsumerRecord<ByteBuffer, ByteBuffer> record(int leaderEpoch, long offset, long millis, String value) {
+    private static ConsumerRecord<ByteBuffer, ByteBuffer> record(
+            int leaderEpoch, long offset, long millis, String value) {
         return new ConsumerRecord<>(
                 "clicks",
                 0,
                 offset,
-millis,
+                millis,
                 TimestampType.CREATE_TIME,
                 0,
                 0,

@@ -1,10 +1,11 @@
 package io.tidetable.kafka;
 
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidetable.client.OutputCursor;
 import io.tidetable.core.state.CommittedEpoch;
 import org.junit.jupiter.api.BeforeEach;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
 
 /** The output keeps records for ten seconds, and epoch N has the batch time of N seconds. */
 class OverdueTest {

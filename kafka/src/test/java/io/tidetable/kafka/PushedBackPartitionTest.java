@@ -1,13 +1,11 @@
 package io.tidetable.kafka;
 
-import java.util.Optional;
-import io.tidetable.kafka.upgrade.ReleasedMarks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
-import io.tidetable.core.port.Sources;
+import io.tidetable.kafka.upgrade.ReleasedMarks;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.JobSpec;
@@ -16,8 +14,8 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,12 +59,13 @@ class PushedBackPartitionTest {
             }
         });
         Tidetable cluster = fake(Tidetable.class, (_, _, _) -> producer);
-        
+
         stream = new PartitionStream(
                 new TopicPartition("clicks", 0),
                 new Progress(System.nanoTime(), Duration.ofDays(1).toNanos()),
                 cluster,
-                () -> CompletableFuture.completedFuture(Optional.of(START)), new LogCheck(_ -> false),
+                () -> CompletableFuture.completedFuture(Optional.of(START)),
+                new LogCheck(_ -> false),
                 ProducerOptions.of("events").withStream("clicks-0", 0),
                 true);
         assertThat(mayFetch()).isTrue();

@@ -1,44 +1,40 @@
 package io.tidetable.kafka;
 
-import org.apache.kafka.common.TopicPartition;
-import java.util.Set;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import java.time.Duration;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.clients.consumer.MockConsumer;
-import java.util.ArrayList;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.wire.Predecessor;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class SinkPumpTest {
     private static final SinkSettings SETTINGS =
             new SinkSettings("out", "out", "", "", Map.of("bootstrap.servers", "127.0.0.1:1"));
-
-    
 
     private final FakeLog log = new FakeLog();
     private final PageSize pageSize = new PageSize();
@@ -73,7 +69,9 @@ class SinkPumpTest {
 
         assertThat(written()).isEqualTo("ab" + many + "d");
         assertThat(letters)
-                .containsExactly("X: topic out refused a record of epoch 2: too large", "X: topic out refused a record of epoch 5: too large");
+                .containsExactly(
+                        "X: topic out refused a record of epoch 2: too large",
+                        "X: topic out refused a record of epoch 5: too large");
         assertThat(committed().missedRecords()).isEqualTo(2);
     }
 
@@ -94,7 +92,8 @@ class SinkPumpTest {
     void aRefusedRecordKeepsItsPlaceUntilItsLetterIsStoredAlsoForAnotherWriter() {
         log.add("a", "b", "X", "c");
         lettersFail = true;
-        assertThatThrownBy(() -> run(pump(log.inheritance().oldest().orElseThrow()))).hasMessage("no quorum");
+        assertThatThrownBy(() -> run(pump(log.inheritance().oldest().orElseThrow())))
+                .hasMessage("no quorum");
         log.expireThrough(2);
         refusing = false;
 
@@ -107,7 +106,9 @@ class SinkPumpTest {
     @Test
     void aCursorIsPastTheBackupOnceItHasPassedARecordThatTheBackupLacks() {
         log.add("ab", "c");
-        OutputCursor end = log.inheritance().read(log.inheritance().oldest().orElseThrow(), 100).next();
+        OutputCursor end = log.inheritance()
+                .read(log.inheritance().oldest().orElseThrow(), 100)
+                .next();
         var later = new FakeLog();
         later.add("ab", "c", "a");
         OutputCursor past = later.inheritance().read(end, 100).next();
@@ -145,8 +146,6 @@ class SinkPumpTest {
         run(pump(log.inheritance().oldest().orElseThrow()));
         assertThat(committed().missedRecords()).isEqualTo(3);
     }
-
-    
 
     @Test
     void aSecondRestoreOfOneBackupFindsWhatTheFirstHasWritten() {
@@ -192,12 +191,14 @@ class SinkPumpTest {
         try (var deposed = new MockConsumer<>("none");
                 var real = new MockConsumer<>("none") {
                     @Override
-                    public Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions, Duration timeout) {
+                    public Map<TopicPartition, OffsetAndMetadata> committed(
+                            Set<TopicPartition> partitions, Duration timeout) {
                         if (producer.transactionInFlight()) throw new TimeoutException("unstable");
                         return Map.of();
                     }
                 }) {
-            assertThatThrownBy(() -> transactions.requireRealCoordinator(deposed)).hasMessageContaining("cut off");
+            assertThatThrownBy(() -> transactions.requireRealCoordinator(deposed))
+                    .hasMessageContaining("cut off");
             transactions.requireRealCoordinator(real);
         }
         assertThat(committed("id")).isEmpty();

@@ -1,7 +1,5 @@
 package io.tidetable.kafka;
 
-import java.util.stream.Stream;
-import org.apache.kafka.common.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +9,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Node;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,7 +77,8 @@ class SourceSettingsTest {
 
     @Test
     void soIsATrustStoreThatIsMissing() {
-        SourceSettings settings = parse(with("kafka.events.security.protocol", "SSL", "kafka.events.ssl.truststore.location", "no-such-file"));
+        SourceSettings settings = parse(
+                with("kafka.events.security.protocol", "SSL", "kafka.events.ssl.truststore.location", "no-such-file"));
         assertThatThrownBy(() -> TopicProbe.requireReadable(List.of(settings))).hasMessageContaining("no-such-file");
     }
 

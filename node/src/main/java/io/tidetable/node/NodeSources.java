@@ -1,7 +1,7 @@
 package io.tidetable.node;
 
-import io.tidetable.engine.job.Plan;
 import io.tidetable.core.port.Sources;
+import io.tidetable.engine.job.Plan;
 import io.tidetable.gateway.http.PostedBatches;
 import io.tidetable.kafka.KafkaSinks;
 import io.tidetable.wire.Catalog;

@@ -77,7 +77,7 @@ public final class Server {
                         config.id(),
                         own.clientOptions(config.advertised(), tls),
                         registry,
- config.protocol().memory().processBytes())) {
+                        config.protocol().memory().processBytes())) {
             LOG.info("node {} listens at {}{}", config.id(), config.advertised(), tls.isPresent() ? " with TLS" : "");
             var sources = new NodeSources(kafka, gateway.posted(), sinks, () -> fullPorts(gateway));
             var around = new Incarnation.Surroundings(

@@ -1,15 +1,12 @@
 package io.tidetable.simulator;
 
-import io.tidetable.wire.Request;
-import io.tidetable.wire.Reply;
+import io.tidetable.simulator.job.Announcements;
+import io.tidetable.simulator.job.Extra;
 import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
 import java.util.List;
 import java.util.stream.IntStream;
-import io.tidetable.simulator.job.Extra;
-import io.tidetable.simulator.job.Announcements;
-import static io.tidetable.simulator.time.Timeline.MILLI;
-import static io.tidetable.simulator.time.Timeline.SECOND;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A cluster whose job has an output that keeps records for a second. */
 abstract class OutputScript extends Script {

@@ -4,22 +4,15 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.simulator.job.Announcements;
-import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.world.Server;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Batch time goes on through a stop of all nodes, and the time of an output's records does not. */
 class OutputsThroughAStopTest extends OutputScript {
     private long madeEpoch;
-
-    
 
     @BeforeEach
     void makeRecords() {
@@ -63,7 +56,6 @@ class OutputsThroughAStopTest extends OutputScript {
                 .filter(slice -> slice.batches().stream().anyMatch(batch -> batch.epoch() <= madeEpoch))
                 .count();
     }
-
 
     private long lagMillis() {
         return world.now() / MILLI - state.recent(1).getFirst().timeMillis();

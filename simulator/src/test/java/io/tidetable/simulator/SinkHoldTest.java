@@ -1,20 +1,20 @@
 package io.tidetable.simulator;
 
-import io.tidetable.wire.Deployment;
-import io.tidetable.wire.Duty;
-import org.junit.jupiter.api.Test;
-import io.tidetable.wire.SinkState;
-import io.tidetable.wire.Request;
-import io.tidetable.wire.Reply;
-import io.tidetable.wire.Refusal;
-import java.util.List;
-import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.Catalog;
-import org.junit.jupiter.api.BeforeEach;
-import io.tidetable.simulator.job.Announcements;
-import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.simulator.job.Announcements;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Deployment;
+import io.tidetable.wire.Duty;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.SinkState;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** What the cluster does for an output's sink. The test reports in the sink's place. */
 class SinkHoldTest extends OutputScript {
@@ -50,11 +50,10 @@ class SinkHoldTest extends OutputScript {
     @Test
     void atTheBudgetEventsWaitWhileTheSinksReportsGoOn() {
         report("t", 0, 3, true);
-        assertThat(answer(follower(), move(1)))
-                .isInstanceOfSatisfying(Reply.Refused.class, refused -> {
-                    assertThat(refused.reason()).isEqualTo(Refusal.BUSY);
-                    assertThat(refused.message()).contains(Announcements.BRIEF);
-                });
+        assertThat(answer(follower(), move(1))).isInstanceOfSatisfying(Reply.Refused.class, refused -> {
+            assertThat(refused.reason()).isEqualTo(Refusal.BUSY);
+            assertThat(refused.message()).contains(Announcements.BRIEF);
+        });
 
         report("t", 0, 3, false);
         assertThat(answer(follower(), move(1))).isInstanceOf(Reply.Committed.class);
@@ -67,7 +66,8 @@ class SinkHoldTest extends OutputScript {
         Deployment without = Deployment.ofParameters(List.of()).withoutParameters(List.of(TOPIC));
         assertThat(deploy(without).toString()).contains("--drop sink:" + Announcements.BRIEF);
         assertThat(keptTimes()).isNotEmpty();
-        assertThat(deploy(without.dropping(List.of(new Duty(Duty.Kind.SINK, Announcements.BRIEF))))).isInstanceOf(Reply.Done.class);
+        assertThat(deploy(without.dropping(List.of(new Duty(Duty.Kind.SINK, Announcements.BRIEF)))))
+                .isInstanceOf(Reply.Done.class);
         world.timeline.runFor(2 * SECOND);
         assertThat(keptTimes()).isEmpty();
         assertThat(answer(leader(), move(1))).isInstanceOf(Reply.Committed.class);
@@ -79,7 +79,8 @@ class SinkHoldTest extends OutputScript {
     }
 
     private void nameSink() {
-        assertThat(deploy(Deployment.ofParameters(List.of(new JobSpec.Parameter(TOPIC, "t"))))).isInstanceOf(Reply.Done.class);
+        assertThat(deploy(Deployment.ofParameters(List.of(new JobSpec.Parameter(TOPIC, "t")))))
+                .isInstanceOf(Reply.Done.class);
     }
 
     private Reply deploy(Deployment deployment) {

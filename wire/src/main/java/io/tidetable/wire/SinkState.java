@@ -1,4 +1,5 @@
 package io.tidetable.wire;
+
 import java.util.Optional;
 
 /**

@@ -68,7 +68,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** @param catchUp how long to wait for fresh reads, which a source's backlog or broker may put off for ever */
-    public static LocalCluster start(Path dir, Options options, List<String> launcher, Duration catchUp) throws IOException {
+    public static LocalCluster start(Path dir, Options options, List<String> launcher, Duration catchUp)
+            throws IOException {
         ClusterPlan.check(options, !new ClusterFolder(dir).isUsed());
         Files.createDirectories(dir);
         DataFolder.inMemory(dir)

@@ -1,7 +1,5 @@
 package io.tidetable.cli.data;
 
-import java.util.function.LongSupplier;
-import java.util.zip.GZIPInputStream;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.Tidetable;
@@ -14,6 +12,8 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.LongSupplier;
+import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
 /**
@@ -52,7 +52,12 @@ final class BackupOutputs {
             if (!hasLines(file(dir, output))) continue;
             Catalog.Table log = catalog.tables().get(catalog.tableIndex(Outputs.PREFIX + output));
             byte[] row = new Outputs.Chunk(0, client.session().sync(), 0, 0, 0, new byte[0]).toRow();
-            BackupSinks.load(client, log, streamPrefix, batchMillis, (lane, deadline) -> BackupSinks.add(lane, Outputs.GAP_KEY, deadline, row));
+            BackupSinks.load(
+                    client,
+                    log,
+                    streamPrefix,
+                    batchMillis,
+                    (lane, deadline) -> BackupSinks.add(lane, Outputs.GAP_KEY, deadline, row));
         }
     }
 

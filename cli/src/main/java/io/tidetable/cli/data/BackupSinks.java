@@ -1,6 +1,5 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.wire.SinkState;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.RowPage;
 import io.tidetable.client.Schema;
@@ -14,6 +13,7 @@ import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Predecessor;
+import io.tidetable.wire.SinkState;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -21,7 +21,6 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,7 +45,6 @@ record BackupSinks(List<Sink> sinks, LogRows rows) {
 
     /** @param writer the cluster that was backed up */
     record Sink(String output, Catalog.Table log, Predecessor writer) {
-        
 
         /** Gzipped {@link RowPage}s, each after its length. */
         Path file(Path dir) {
@@ -73,7 +71,8 @@ record BackupSinks(List<Sink> sinks, LogRows rows) {
         List<Sink> sinks = new ArrayList<>();
         for (String output : Outputs.names(catalog)) {
             Catalog.Table log = catalog.tables().get(catalog.tableIndex(Outputs.PREFIX + output));
-            SinkState.topicOf(output, job).ifPresent(topic -> sinks.add(new Sink(output, log, new Predecessor(cluster, 0, epoch, topic))));
+            SinkState.topicOf(output, job)
+                    .ifPresent(topic -> sinks.add(new Sink(output, log, new Predecessor(cluster, 0, epoch, topic))));
         }
         return sinks;
     }
@@ -142,7 +141,8 @@ record BackupSinks(List<Sink> sinks, LogRows rows) {
      * chunks must not expire out of order, so each run of a restore sends them all anew, with one deadline.
      */
     void restore(Tidetable client, String streamPrefix, LongSupplier batchMillis) throws IOException {
-        for (Sink sink : sinks) load(client, sink.log, streamPrefix, batchMillis, (lane, deadline) -> load(sink, deadline, lane));
+        for (Sink sink : sinks)
+            load(client, sink.log, streamPrefix, batchMillis, (lane, deadline) -> load(sink, deadline, lane));
     }
 
     /** Adds rows of a log. */
@@ -151,7 +151,8 @@ record BackupSinks(List<Sink> sinks, LogRows rows) {
     }
 
     /** Commits rows of a log that are kept for its time from now on. */
-    static void load(Tidetable client, Catalog.Table log, String streamPrefix, LongSupplier batchMillis, Loader rows) throws IOException {
+    static void load(Tidetable client, Catalog.Table log, String streamPrefix, LongSupplier batchMillis, Loader rows)
+            throws IOException {
         long now = batchMillis.getAsLong();
         var options = ProducerOptions.of(Catalog.IMPORT_PREFIX + log.name()).withStream(streamPrefix + "-" + now, 0);
         try (var lane = new Lane(client, options, Spool.BATCH_BYTES)) {

@@ -1,10 +1,10 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.wire.SinkState;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.SinkState;
 import io.tidetable.wire.StreamState;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -56,7 +56,8 @@ final class BackupStreams {
      * those of sinks, which speak of this cluster's epochs.
      */
     private static boolean maySendAgain(Catalog.Source source, String stream) {
-        return !Catalog.isReplaced(source.name()) && !SinkState.isStream(stream)
+        return !Catalog.isReplaced(source.name())
+                && !SinkState.isStream(stream)
                 && !(source.name().startsWith(Catalog.IMPORT_PREFIX) && RestoreTarget.isLoadingStream(stream));
     }
 

@@ -1,6 +1,5 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.wire.SinkState;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.tidetable.client.EventBatch;
@@ -11,6 +10,7 @@ import io.tidetable.kafka.RecordDecoder;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Resent;
+import io.tidetable.wire.SinkState;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;

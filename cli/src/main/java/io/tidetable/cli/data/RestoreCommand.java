@@ -1,9 +1,9 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.wire.SinkState;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.SinkState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.LongAdder;
@@ -19,7 +19,6 @@ import picocli.CommandLine.Parameters;
             "Start producers and services only afterwards. If it is interrupted, run it again."
         })
 public final class RestoreCommand extends DataCommand {
-    
 
     @Parameters(paramLabel = "FOLDER")
     private Path folder = Path.of("");
@@ -86,7 +85,6 @@ public final class RestoreCommand extends DataCommand {
             remark(
                     "an earlier release wrote this backup, and its job no longer has the sink's output, so records that the sink had"
                             + " yet to write will not reach Kafka. They are in the backup's files output-NAME.jsonl.gz");
-        
     }
 
     private void remarkOnExpired(String table, BackupRows rows, long now) throws IOException {

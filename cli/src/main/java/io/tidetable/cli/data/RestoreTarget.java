@@ -1,6 +1,5 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.wire.SinkState;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Row;
 import io.tidetable.client.Snapshot;
@@ -10,6 +9,7 @@ import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Restoring;
+import io.tidetable.wire.SinkState;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -49,7 +49,8 @@ final class Broker implements AutoCloseable {
         securedPort = port + 1;
         controllerPort = port + 2;
         Files.writeString(
-                settings, """
+                settings,
+                """
                 process.roles=broker,controller
                 node.id=1
                 listeners=PLAINTEXT://%s,SASL_PLAINTEXT://%s,CONTROLLER://127.0.0.1:%d
@@ -68,15 +69,16 @@ final class Broker implements AutoCloseable {
                 transaction.state.log.num.partitions=1
                 broker.session.timeout.ms=3000
                 broker.heartbeat.interval.ms=300
-                """.formatted(address(), securedAddress(), controllerPort, PASSWORD, folder.resolve("data")) + overrides.formatted(address()));
+                """.formatted(address(), securedAddress(), controllerPort, PASSWORD, folder.resolve("data"))
+                        + overrides.formatted(address()));
         if (!Files.exists(data())) format();
         start();
         admin = Admin.create(Map.of("bootstrap.servers", address(), "enable.metrics.push", false));
     }
 
     private void format() throws IOException, InterruptedException {
-        Process format = java(
-                "kafka.tools.StorageTool", "format", "-c", settings.toString(), "--cluster-id=" + clusterId);
+        Process format =
+                java("kafka.tools.StorageTool", "format", "-c", settings.toString(), "--cluster-id=" + clusterId);
         if (format.waitFor() != 0) throw new IOException(Files.readString(folder.resolve("log")));
     }
 

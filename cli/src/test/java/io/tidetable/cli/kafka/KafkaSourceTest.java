@@ -216,8 +216,8 @@ class KafkaSourceTest extends KafkaFixture {
     @Test
     void aDeployIsRefusedForAMisnamedFieldUnlessThatIsMissingOnPurpose() throws Exception {
         broker.createTopic(topic, 2);
-        producer.send(new ProducerRecord<>(topic, event(0, 1).value().replace("watch_ms", "watchMs"))).get();
-        
+        producer.send(new ProducerRecord<>(topic, event(0, 1).value().replace("watch_ms", "watchMs")))
+                .get();
 
         assertThatThrownBy(this::deploy).hasMessageContainingAll("[extra, watchMs]", "kafka.events.missing=watch_ms");
         assertThat(client.session().get("viewers", topic + "-0").row()).isNull();

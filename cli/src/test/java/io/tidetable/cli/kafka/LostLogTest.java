@@ -123,7 +123,7 @@ class LostLogTest extends KafkaFixture {
         deploy();
         awaitEvents(0, LongStream.rangeClosed(1, 10));
         String id = broker.topicId(topic);
-        
+
         stopReading();
 
         whileBrokerIsDown(() -> {

@@ -1,17 +1,17 @@
 package io.tidetable.cli.kafka;
 
-import io.tidetable.client.Snapshot;
-import java.time.Duration;
 import static io.tidetable.cli.kafka.KafkaFixture.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.cli.cluster.LocalCluster;
 import io.tidetable.cli.data.Fixtures;
 import io.tidetable.cli.data.Run;
+import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -92,7 +92,8 @@ class ReleasedKafkaDataTest {
                         .isEqualTo(RECORDS_PER_KEY);
             }
             // The streams that the release used as registers have gone.
-            soon().until(() -> client.withSnapshot(Snapshot::streams).stream().noneMatch(at -> at.stream().matches(".*#\\d+:.*")));
+            soon().until(() -> client.withSnapshot(Snapshot::streams).stream()
+                    .noneMatch(at -> at.stream().matches(".*#\\d+:.*")));
         }
     }
 }

@@ -1,8 +1,5 @@
 package io.tidetable.cli.kafka;
 
-import java.net.ServerSocket;
-import io.tidetable.client.OutputPage;
-import java.net.InetAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.cli.cluster.LocalCluster;
@@ -10,8 +7,11 @@ import io.tidetable.cli.data.Run;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputPage;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.JobSpec;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,7 @@ class RestoredSinkTest extends KafkaFixture {
         broker.createTopic(TOPIC, 3);
         String backup = folder.resolve("behind").toString();
         try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
- LocalCluster first = start("first");
+                LocalCluster first = start("first");
                 Tidetable client = first.connect()) {
             deploy(
                     client,
@@ -42,7 +42,9 @@ class RestoredSinkTest extends KafkaFixture {
                             broker.address()));
             send(client, 0, 100);
             KafkaSinkTest.consume(TOPIC, 100);
-            deploy(client, Map.of(SINK + "topic", TOPIC, SINK + "bootstrap.servers", "127.0.0.1:" + silent.getLocalPort()));
+            deploy(
+                    client,
+                    Map.of(SINK + "topic", TOPIC, SINK + "bootstrap.servers", "127.0.0.1:" + silent.getLocalPort()));
             awaitProblem(client, "no broker answers");
             send(client, 100, 3000);
             Run.on(first, "backup", backup).json();
@@ -54,17 +56,18 @@ class RestoredSinkTest extends KafkaFixture {
             OutputPage gap = client.readOutput("activity", OutputCursor.oldest(), 1, Duration.ZERO);
             assertThat(gap.records()).isEmpty();
             assertThat(gap.missed()).isPresent();
-            assertThat(client.readOutput("activity", gap.next(), 1, Duration.ZERO).missed()).isEmpty();
-            assertThat(client.readOutput("bans", OutputCursor.oldest(), 1, Duration.ZERO).missed()).isEmpty();
+            assertThat(client.readOutput("activity", gap.next(), 1, Duration.ZERO)
+                            .missed())
+                    .isEmpty();
+            assertThat(client.readOutput("bans", OutputCursor.oldest(), 1, Duration.ZERO)
+                            .missed())
+                    .isEmpty();
             send(client, 3000, 3100);
- deploy(client, Map.of(SINK + "bootstrap.servers", broker.address()));
+            deploy(client, Map.of(SINK + "bootstrap.servers", broker.address()));
             awaitProblem(client, "Only oldest also writes the backup's records");
             deploy(
                     client,
-                    Map.of(
-                            
-                            SINK + "start",
-                            "oldest@%x.0".formatted(client.map().cluster())));
+                    Map.of(SINK + "start", "oldest@%x.0".formatted(client.map().cluster())));
 
             List<Activity.Seen> seen = KafkaSinkTest.consume(TOPIC, 3100);
             for (int viewer = 0; viewer < 50; viewer++) {
@@ -83,7 +86,9 @@ class RestoredSinkTest extends KafkaFixture {
     void aSinkWhosePredecessorWentPastTheBackupStartsOnlyIfItIsToldToRepeatRecords() throws Exception {
         broker.createTopic(topic, 3);
         String backup = folder.resolve("overtaken").toString();
-        deploy(client, Map.of("output_seconds", "600", SINK + "topic", topic, SINK + "bootstrap.servers", broker.address()));
+        deploy(
+                client,
+                Map.of("output_seconds", "600", SINK + "topic", topic, SINK + "bootstrap.servers", broker.address()));
         send(client, 0, 100);
         Run.on(cluster, "backup", backup).json();
         send(client, 100, 150);

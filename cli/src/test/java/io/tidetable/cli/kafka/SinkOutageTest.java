@@ -1,25 +1,25 @@
 package io.tidetable.cli.kafka;
 
-import io.tidetable.client.Update;
-import org.junit.jupiter.api.Test;
-import io.tidetable.wire.SinkState;
-import java.util.Set;
-import io.tidetable.wire.Outputs;
-import io.tidetable.client.OutputRecord;
-import io.tidetable.client.OutputCursor;
-import java.util.Map;
-import java.util.stream.LongStream;
-import java.util.List;
-import io.tidetable.wire.JobSpec;
-import io.tidetable.client.Futures;
-import io.tidetable.client.EventBatch;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import io.tidetable.wire.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.cli.data.Run;
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Futures;
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputRecord;
+import io.tidetable.client.Update;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.SinkState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 /** A sink that cannot write for longer than its output's time, which is two seconds. */
 class SinkOutageTest extends KafkaFixture {
@@ -34,7 +34,7 @@ class SinkOutageTest extends KafkaFixture {
         broker.consume(topic, 10);
 
         broker.kill();
-        
+
         try {
             Futures.await(send(10, "v"));
             awaitProblem("10 records are past their time");
@@ -50,8 +50,8 @@ class SinkOutageTest extends KafkaFixture {
         }
 
         soon().until(() -> !sinkState().full());
- sent = 1020;
- Futures.await(send(10, "v"));
+        sent = 1020;
+        Futures.await(send(10, "v"));
         assertThat(KafkaSinkTest.consume(topic, sent).stream().map(Activity.Seen::number))
                 .containsExactlyElementsOf(LongStream.range(0, sent).boxed().toList());
         soon().until(() -> keptRecords().isEmpty() && client.status().join().healthy());
@@ -63,10 +63,13 @@ class SinkOutageTest extends KafkaFixture {
         String large = "x".repeat(200);
         for (String video : List.of("before", large, "after")) Futures.await(send(1, video));
 
- assertThat(broker.consume(topic, 2)).noneMatch(record -> record.value().contains(large));
-        assertThat(deadLetters()).singleElement().matches(letter -> letter.getString("stage").equals("(sink)"));
+        assertThat(broker.consume(topic, 2)).noneMatch(record -> record.value().contains(large));
+        assertThat(deadLetters())
+                .singleElement()
+                .matches(letter -> letter.getString("stage").equals("(sink)"));
         assertThat(Run.on(cluster, "dead-letters", "list").json().toString()).contains(large);
-        assertThat(Run.on(cluster, "dead-letters", "resend").json().get("kept").asInt()).isOne();
+        assertThat(Run.on(cluster, "dead-letters", "resend").json().get("kept").asInt())
+                .isOne();
     }
 
     private void nameSink(String setting, String value) throws Exception {
@@ -93,12 +96,14 @@ class SinkOutageTest extends KafkaFixture {
     }
 
     private static SinkState sinkState() {
-        return SinkState.of(Futures.await(client.stream(Catalog.LETTER_SOURCE, SinkState.stream("activity"))).state());
+        return SinkState.of(Futures.await(client.stream(Catalog.LETTER_SOURCE, SinkState.stream("activity")))
+                .state());
     }
 
     private static List<OutputRecord> keptRecords() {
         return Outputs.names(client.map().catalog()).isEmpty()
                 ? List.of()
-                : client.readOutput("activity", OutputCursor.oldest(), 1, Duration.ZERO).records();
+                : client.readOutput("activity", OutputCursor.oldest(), 1, Duration.ZERO)
+                        .records();
     }
 }

@@ -1,12 +1,13 @@
 package io.tidetable.cli.kafka;
 
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.clients.admin.NewTopic;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
-import java.util.List;
-import java.time.Duration;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.Test;
 
 /** The source names only the second of two brokers, which leads its partitions. */
 class TwoBrokersTest extends KafkaFixture {
@@ -44,7 +45,10 @@ class TwoBrokersTest extends KafkaFixture {
     private void readFrom(Broker second) throws Exception {
         soon().until(() -> second.admin().describeCluster().nodes().get().stream()
                 .anyMatch(node -> second.address().endsWith(":" + node.port())));
-        second.admin().createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(2, 1))))).all().get();
+        second.admin()
+                .createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(2, 1)))))
+                .all()
+                .get();
         renewProducer();
         send(0, 1, 10);
         deploy("bootstrap.servers", second.address());

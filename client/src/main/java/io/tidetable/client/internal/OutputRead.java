@@ -1,18 +1,18 @@
 package io.tidetable.client.internal;
 
-import io.tidetable.client.RowKey;
-import java.util.OptionalLong;
-import java.util.Optional;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputSlices;
 import io.tidetable.client.RefusedException;
+import io.tidetable.client.RowKey;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Reply;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -51,18 +51,23 @@ final class OutputRead {
     }
 
     /** A reader that starts before a restore is told on its first page that it lacks the backup's records. */
-    private static CompletableFuture<OutputPage> withGapOfRestore(Dispatcher dispatcher, String output, OutputCursor start, OutputPage first) {
+    private static CompletableFuture<OutputPage> withGapOfRestore(
+            Dispatcher dispatcher, String output, OutputCursor start, OutputPage first) {
         if (first.missed().isPresent()) return CompletableFuture.completedFuture(first);
-        return new ClientSession(dispatcher).getAsync(RowKey.of(Outputs.PREFIX + output, Outputs.GAP_KEY)).thenApply(read -> {
-            Optional<OutputPage.Missed> gap = Optional.ofNullable(read.row())
-                    .map(row -> Outputs.Chunk.of(row.packed()).epoch())
-                    .filter(restored -> restored >= start.fromEpoch())
-                    .map(restored -> new OutputPage.Missed(start.completeEpoch() + 1, restored, OptionalLong.empty()));
-            return new OutputPage(first.records(), gap, first.next(), first.backlog(), first.stale());
-        });
+        return new ClientSession(dispatcher)
+                .getAsync(RowKey.of(Outputs.PREFIX + output, Outputs.GAP_KEY))
+                .thenApply(read -> {
+                    Optional<OutputPage.Missed> gap = Optional.ofNullable(read.row())
+                            .map(row -> Outputs.Chunk.of(row.packed()).epoch())
+                            .filter(restored -> restored >= start.fromEpoch())
+                            .map(restored ->
+                                    new OutputPage.Missed(start.completeEpoch() + 1, restored, OptionalLong.empty()));
+                    return new OutputPage(first.records(), gap, first.next(), first.backlog(), first.stale());
+                });
     }
 
-    private static CompletableFuture<OutputPage> read(Dispatcher dispatcher, String output, OutputCursor cursor, int limit, Duration wait) {
+    private static CompletableFuture<OutputPage> read(
+            Dispatcher dispatcher, String output, OutputCursor cursor, int limit, Duration wait) {
         var read = new OutputRead(dispatcher, output, limit, wait);
         read.ask(cursor, 0, null);
         return read.result;

@@ -1,11 +1,8 @@
 package io.tidetable.core.controller;
 
-import java.util.stream.Stream;
-import io.tidetable.wire.SinkState;
-import io.tidetable.wire.Outputs;
-import io.tidetable.core.state.Sinks;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.JobVersion;
+import io.tidetable.core.state.Sinks;
 import io.tidetable.core.upgrade.CatalogUpgrades;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
@@ -14,14 +11,17 @@ import io.tidetable.wire.DutyChange;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.OutputFloors;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.SinkState;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a job that is to replace the running one, and makes the decision that deploys it. */
@@ -80,7 +80,9 @@ final class Deploys {
             });
             describe(context, job, previous, problem -> call.refuse(change.explain(problem)), (before, catalog) -> {
                 var duties = new DutyChange(
- withSinks(before, context.state().job().spec(), catalog), withSinks(catalog.duties(), job, catalog), dropped);
+                        withSinks(before, context.state().job().spec(), catalog),
+                        withSinks(catalog.duties(), job, catalog),
+                        dropped);
                 call.propose(new Decision.Deploy(job, catalog), () -> duties.problem(this::hasBacklog));
                 wake.run();
             });

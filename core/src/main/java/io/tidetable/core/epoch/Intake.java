@@ -1,7 +1,5 @@
 package io.tidetable.core.epoch;
 
-import io.tidetable.wire.SinkState;
-import io.tidetable.core.state.Sinks;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
@@ -9,6 +7,7 @@ import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Sinks;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.core.state.StreamPosition;
@@ -16,6 +15,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.SinkState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,7 +114,7 @@ public final class Intake {
     /** Such a stream may still ask where it stands, send again what is committed, skip offsets, and be closed. */
     private boolean mustWait(Request.Produce request, StreamPosition position) {
         return hasNewEvents(request, position)
-                && (waitsForSink(position.stream()) || yieldsToSlowest(position.stream())
+                && (yieldsToSlowest(position.stream())
                         || (!ahead.isEmpty() && ahead.contains(hash(position.stream()))));
     }
 
@@ -135,10 +135,6 @@ public final class Intake {
                 && !request.closes();
     }
 
-    private boolean waitsForSink(StreamId stream) {
-        return !fullOutputs.isEmpty() && !SinkState.isStream(stream.name());
-    }
-
     private boolean yieldsToSlowest(StreamId stream) {
         return !only.isEmpty()
                 && !only.contains(hash(stream))
@@ -150,8 +146,7 @@ public final class Intake {
     }
 
     private String whyItWaits(StreamId stream) {
-        if (waitsForSink(stream))
-            return "events must wait, because the Kafka sinks of " + fullOutputs + " have used up their budgets for unwritten records";
+
         return "stream '" + stream.name() + "' " + (inEventTime(stream) ? RUNS_AHEAD : YIELDS);
     }
 
@@ -169,7 +164,7 @@ public final class Intake {
                 request.id(),
                 Refusal.BUSY,
                 whyItWaits(stream),
-                inEventTime(stream) && !waitsForSink(stream) ? RefusalDetail.RUNS_AHEAD : RefusalDetail.NONE);
+                inEventTime(stream) ? RefusalDetail.RUNS_AHEAD : RefusalDetail.NONE);
         long waitNanos = state.intervalNanos() / PUSH_BACK_DIVISOR;
         long queuedNanos = submission.queuedNanos();
         lag.pushedBack(stream, queuedNanos);
@@ -242,6 +237,14 @@ public final class Intake {
                     Refusal.BUSY,
                     "no events are taken, because memory is at its limit on " + full
                             + ". Add nodes, delete rows, or raise memory-limit"));
+        }
+        if (!fullOutputs.isEmpty() && hasNewEvents(request, position) && !SinkState.isStream(request.stream())) {
+            lag.pushedBack(position.stream(), queuedNanos);
+            return Optional.of(new Reply.Refused(
+                    request.id(),
+                    Refusal.BUSY,
+                    "no events are taken, because the Kafka sinks of " + fullOutputs
+                            + " have used up their budgets for unwritten records"));
         }
         // The last quarter is kept for streams that lack their share, or other streams could hold all the room.
         boolean lacksShare = stream.idle() || (reporter.shares().calmTicks() == 0 && !stream.hasShare());

@@ -1,18 +1,17 @@
 package io.tidetable.core.epoch;
 
-import io.tidetable.wire.Reply;
-import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.port.Sources;
 import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.core.state.Member;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.core.state.StreamPosition;
+import io.tidetable.wire.Reply;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /** Tells this node's {@link Sources} what to fetch, and with whom. */
 public final class SourcePlanner implements Sources.Positions {
@@ -49,7 +48,8 @@ public final class SourcePlanner implements Sources.Positions {
             Map<String, Reply.StreamOffset> found = new TreeMap<>();
             for (StreamPosition position : context.state().streams()) {
                 StreamId stream = position.stream();
-                if (stream.source() == source && stream.name().startsWith(prefix)) found.put(stream.name(), newest(position));
+                if (stream.source() == source && stream.name().startsWith(prefix))
+                    found.put(stream.name(), newest(position));
             }
             streams.accept(found);
         });

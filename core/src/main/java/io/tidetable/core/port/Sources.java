@@ -1,13 +1,12 @@
 package io.tidetable.core.port;
 
-import io.tidetable.wire.Reply;
 import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Reply;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /** Input that this node fetches or is given, and sends in as a producer. No call may block. The defaults have none. */
 public interface Sources {

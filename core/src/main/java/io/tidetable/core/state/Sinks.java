@@ -1,14 +1,12 @@
 package io.tidetable.core.state;
-import java.util.TreeMap;
-import java.util.stream.Stream;
-import io.tidetable.wire.SinkState;
-import io.tidetable.wire.Outputs;
+
 import io.tidetable.core.port.OutputClock;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
-import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.SinkState;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The running job's Kafka sinks, and what follows for the cluster from what each has last said in its {@link SinkState}. */
 public record Sinks(ClusterState state) {
@@ -24,7 +22,8 @@ public record Sinks(ClusterState state) {
 
     /** The decision that brings the outputs' holds up to date, unless they are. */
     public Optional<Decision> holds() {
-        List<OutputClock.Hold> holds = outputs().flatMap(output -> hold(output).stream()).toList();
+        List<OutputClock.Hold> holds =
+                outputs().flatMap(output -> hold(output).stream()).toList();
         return holds.equals(state.outputHolds) ? Optional.empty() : Optional.of(new Decision.HoldOutputs(holds));
     }
 
@@ -39,13 +38,17 @@ public record Sinks(ClusterState state) {
         return SinkState.topicOf(output, state.job().spec()).map(topic -> {
             long now = state.committedMillis();
             OutputClock.Hold last = state.outputHolds.stream()
-                    .filter(hold -> hold.table() == table && hold.topic().equals(topic) && hold.keepMillis() == keepMillis)
+                    .filter(hold ->
+                            hold.table() == table && hold.topic().equals(topic) && hold.keepMillis() == keepMillis)
                     .findFirst()
-                    .orElseGet(() -> new OutputClock.Hold(table, topic, keepMillis, now, state.outputClock().millis(table, now)));
+                    .orElseGet(() -> new OutputClock.Hold(
+                            table, topic, keepMillis, now, state.outputClock().millis(table, now)));
             // Records from before the hold may have been given less time.
             long written = said(output).writtenMillis();
-            long limit = written < last.sinceMillis() ? written : written + Math.min(keepMillis, Long.MAX_VALUE - written);
-            return new OutputClock.Hold(table, topic, keepMillis, last.sinceMillis(), Math.max(last.limitMillis(), limit));
+            long limit =
+                    written < last.sinceMillis() ? written : written + Math.min(keepMillis, Long.MAX_VALUE - written);
+            return new OutputClock.Hold(
+                    table, topic, keepMillis, last.sinceMillis(), Math.max(last.limitMillis(), limit));
         });
     }
 

@@ -1,10 +1,10 @@
 package io.tidetable.core.state;
 
-import io.tidetable.wire.Since;
-import io.tidetable.wire.Format;
 import io.tidetable.core.port.OutputClock;
 import io.tidetable.core.port.Peer;
+import io.tidetable.wire.Format;
 import io.tidetable.wire.MalformedException;
+import io.tidetable.wire.Since;
 import io.tidetable.wire.StoredCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.tidetable.core.state;
 
-import io.tidetable.wire.SinkState;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.SinkState;
 
 /** A stream of one source. R4 folds streams in this order. */
 public record StreamId(int source, String name) implements Comparable<StreamId> {
@@ -10,7 +10,8 @@ public record StreamId(int source, String name) implements Comparable<StreamId> 
      * they are taken, and a sink's dead letter lets that sink go on with its backlog.
      */
     public boolean freesMemory(Catalog catalog) {
-        return (name.startsWith(Catalog.RESEND_STREAM + "-") || SinkState.isStream(name)) && source == catalog.sourceIndex(Catalog.LETTER_SOURCE);
+        return (name.startsWith(Catalog.RESEND_STREAM + "-") || SinkState.isStream(name))
+                && source == catalog.sourceIndex(Catalog.LETTER_SOURCE);
     }
 
     @Override

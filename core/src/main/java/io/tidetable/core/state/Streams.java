@@ -1,8 +1,8 @@
 package io.tidetable.core.state;
 
-import io.tidetable.wire.SinkState;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.SinkState;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -1,9 +1,6 @@
 package io.tidetable.engine.run;
 
 import io.tidetable.api.IntegerField;
-import io.tidetable.wire.SinkState;
-import io.tidetable.wire.Outputs;
-import java.util.Optional;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.engine.job.Plan;
@@ -15,9 +12,11 @@ import io.tidetable.wire.Bundle;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.MalformedException;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Rejected;
 import io.tidetable.wire.Resent;
+import io.tidetable.wire.SinkState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -174,7 +173,10 @@ final class ReadTask {
             String source = bad.input().length == 0 ? "" : Catalog.UNDECODED_PREFIX + sourceName(input);
             Optional<String> output = SinkState.refusedOutput(input.stream()).map(Outputs.PREFIX::concat);
             String stage = output.isPresent() ? SinkState.STAGE : Resent.DECODING;
-            post(input, offset, letters.of(bad.cause(), stage, output.orElse(source), bad.input(), 0, bad.input().length));
+            post(
+                    input,
+                    offset,
+                    letters.of(bad.cause(), stage, output.orElse(source), bad.input(), 0, bad.input().length));
             return true;
         }
         Plan.Stage restoring = restoringBySource.get(sourceName(input));

@@ -1,11 +1,12 @@
 package io.tidetable.kafka.upgrade;
-import java.util.stream.Stream;
-import io.tidetable.wire.Request;
+
 import io.tidetable.wire.Reply;
-import java.util.Optional;
+import io.tidetable.wire.Request;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * What release 0.6.0 kept of a partition beside its position, each number as the offset of a stream without events. They are read
@@ -19,21 +20,24 @@ import java.util.concurrent.CompletableFuture;
 public record ReleasedMarks(long mark, long epochEnd, long from, long newestSecond) {
     public static final ReleasedMarks NONE = new ReleasedMarks(0, 0, 0, 0);
 
-    
-
     private static final int EPOCH_TAGS = 16;
     private static final int CHECKSUMS = 56_250;
 
     public record LastRecord(long offset, int checksum) {}
 
     /** @param reading the name of the stream of the partition's reading */
-    public static CompletableFuture<ReleasedMarks> load(String reading, int partition, Function<String, CompletableFuture<Reply.StreamOffset>> streams) {
+    public static CompletableFuture<ReleasedMarks> load(
+            String reading, int partition, Function<String, CompletableFuture<Reply.StreamOffset>> streams) {
         List<CompletableFuture<Long>> numbers = Stream.of("mark", "past", "from", "date")
                 .map(kind -> streams.apply(reading + "#" + partition + ":" + kind)
                         .thenApply(at -> at.nextOffset() == Request.Produce.CLOSED ? 0 : at.nextOffset()))
                 .toList();
         return CompletableFuture.allOf(numbers.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> new ReleasedMarks(numbers.get(0).join(), numbers.get(1).join(), numbers.get(2).join(), numbers.get(3).join()));
+                .thenApply(_ -> new ReleasedMarks(
+                        numbers.get(0).join(),
+                        numbers.get(1).join(),
+                        numbers.get(2).join(),
+                        numbers.get(3).join()));
     }
 
     /** The checksum that the release stored for a record with that CRC. */

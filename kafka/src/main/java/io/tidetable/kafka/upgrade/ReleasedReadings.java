@@ -1,17 +1,17 @@
 package io.tidetable.kafka.upgrade;
 
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
+import io.tidetable.kafka.StreamStates;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
 import io.tidetable.wire.StreamState;
 import java.nio.charset.StandardCharsets;
-import io.tidetable.client.Schema;
-import io.tidetable.wire.Request;
-import io.tidetable.wire.Reply;
-import io.tidetable.wire.Partitioning;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
-import io.tidetable.client.EventBatch;
-import io.tidetable.kafka.StreamStates;
 
 /**
  * Converts one topic's streams of release 0.6.0 and earlier. Any node may do so, and at the same time as others. The calls block.
@@ -24,7 +24,8 @@ import io.tidetable.kafka.StreamStates;
  *
  * @param streams all whose names start with the prefix, by name
  */
-public record ReleasedReadings(Tidetable cluster, Schema source, String prefix, Map<String, Reply.StreamOffset> streams) {
+public record ReleasedReadings(
+        Tidetable cluster, Schema source, String prefix, Map<String, Reply.StreamOffset> streams) {
     private static final long STARTED = 1;
     private static final String NAME_TAG = "#name:";
 
@@ -33,7 +34,8 @@ public record ReleasedReadings(Tidetable cluster, Schema source, String prefix, 
      *
      * @throws IllegalStateException if another node has changed one meanwhile, so that the streams must be listed again
      */
-    public void giveStates(String topic, StreamState started, StreamState ended) throws ExecutionException, InterruptedException {
+    public void giveStates(String topic, StreamState started, StreamState ended)
+            throws ExecutionException, InterruptedException {
         byte[] name = topic.getBytes(StandardCharsets.UTF_8);
         String ownTag = NAME_TAG + Long.toHexString(Partitioning.hash(name, 0, name.length));
         List<String> others = streams.keySet().stream()
@@ -43,7 +45,8 @@ public record ReleasedReadings(Tidetable cluster, Schema source, String prefix, 
         for (Reply.StreamOffset reading : readings()) {
             if (!reading.state().isEmpty() || others.stream().anyMatch(reading.stream()::startsWith)) continue;
             StreamState state = reading.nextOffset() == STARTED ? started : ended;
-            if (!StreamStates.replace(cluster, reading, state, new EventBatch(source)).get())
+            if (!StreamStates.replace(cluster, reading, state, new EventBatch(source))
+                    .get())
                 throw new IllegalStateException("stream " + reading.stream() + " changed while it was converted");
         }
     }
@@ -62,20 +65,24 @@ public record ReleasedReadings(Tidetable cluster, Schema source, String prefix, 
                     .toList();
             if (registers.isEmpty() || reading.state().isEmpty()) continue;
             if (!reading.state().equals(ended) && registers.stream().anyMatch(this::isNeeded)) done = false;
-            else cluster.send(start + Request.Produce.ANY_ENDING, 0, Request.Produce.CLOSED, new EventBatch(source)).get();
+            else
+                cluster.send(start + Request.Produce.ANY_ENDING, 0, Request.Produce.CLOSED, new EventBatch(source))
+                        .get();
         }
         return done;
     }
 
     private boolean isNeeded(String register) {
         if (register.contains(NAME_TAG)) return false;
-        Reply.StreamOffset partition = streams.get(register.substring(0, register.lastIndexOf(':')).replace('#', ':'));
+        Reply.StreamOffset partition =
+                streams.get(register.substring(0, register.lastIndexOf(':')).replace('#', ':'));
         return partition != null && partition.state().isEmpty();
     }
 
     private List<Reply.StreamOffset> readings() {
         return streams.values().stream()
-                .filter(at -> at.stream().substring(prefix.length()).matches("[^:#*]+") && at.nextOffset() != Request.Produce.CLOSED)
+                .filter(at -> at.stream().substring(prefix.length()).matches("[^:#*]+")
+                        && at.nextOffset() != Request.Produce.CLOSED)
                 .toList();
     }
 }
