@@ -38,4 +38,19 @@ public sealed interface KeyHolder {
             return "records of %s, until their time has passed and any sink has written them".formatted(table);
         }
     }
+
+    /**
+     * The ids of updates to the erased rows under their callers' own keys. Each is a hash of both keys, and stays for as long
+     * as a retry is promised its first answer.
+     *
+     * @param throughEpoch they were all saved by this epoch
+     * @param untilMillis the batch time until which some stay at least
+     */
+    @Tag(0x51a3)
+    record RequestIds(long throughEpoch, long untilMillis) implements KeyHolder {
+        @Override
+        public String describe() {
+            return "the request ids of recent updates under idempotency keys, until their key-lifetime has passed";
+        }
+    }
 }

@@ -242,6 +242,15 @@ public sealed interface Reply {
     @Tag(0xabd9)
     record Erasures(long id, long timeMillis, List<PendingErasure> pending) implements Reply {}
 
+    /**
+     * The request ids that a partition still holds of erased rows' updates under their callers' keys.
+     *
+     * @param oldestStamp the largest long if it holds none
+     * @param untilMillis the batch time until which some stay at least
+     */
+    @Tag(0xabda)
+    record ErasedIds(long id, long oldestStamp, long untilMillis) implements Reply {}
+
     /** @param rows none unless records wait for event time and the controller has them */
     record PendingErasure(ErasureState state, List<ErasureState.Row> rows) {}
 

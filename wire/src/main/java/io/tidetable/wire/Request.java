@@ -80,6 +80,7 @@ public sealed interface Request {
      * @param timed whether the node logs it only before {@code beforeNanos} of its own clock. So a try that its sender has given
      *     up cannot turn up later, and overwrite the sender's next update. One that comes too late is answered by {@link Reply.Clock}.
      * @param keyMillis when the caller's key was made, if the key says so; else 0
+     * @param erases whether it is an erasure's delete, which also drops the fingerprints of the row's idempotency keys
      */
     @Tag(0x24e9)
     record Update(
@@ -91,21 +92,26 @@ public sealed interface Request {
             byte[] body,
             @Since(Format.V6) boolean timed,
             @Since(Format.V6) long beforeNanos,
-            @Since(Format.V6) long keyMillis)
+            @Since(Format.V6) long keyMillis,
+            @Since(Format.V6) boolean erases)
             implements Request {
         /** The request id is a hash of the table, the row's key and a key that the caller chose. */
         public static final long CALLER_KEY = -1;
 
         public Update(long id, long cluster, long requestHigh, long requestLow, long born, byte[] body) {
-            this(id, cluster, requestHigh, requestLow, born, body, false, 0, 0);
+            this(id, cluster, requestHigh, requestLow, born, body, false, 0, 0, false);
         }
 
         public Update before(long nanos) {
-            return new Update(id, cluster, requestHigh, requestLow, born, body, true, nanos, keyMillis);
+            return new Update(id, cluster, requestHigh, requestLow, born, body, true, nanos, keyMillis, erases);
         }
 
         public Update withKeyMadeAt(long millis) {
-            return new Update(id, cluster, requestHigh, requestLow, born, body, timed, beforeNanos, millis);
+            return new Update(id, cluster, requestHigh, requestLow, born, body, timed, beforeNanos, millis, erases);
+        }
+
+        public Update erasing() {
+            return new Update(id, cluster, requestHigh, requestLow, born, body, timed, beforeNanos, keyMillis, true);
         }
 
         /** The {@code born} of a request id that stands for a key which was made up in that epoch, and names it. */
@@ -392,6 +398,10 @@ public sealed interface Request {
     /** Answered by {@link Reply.PurgeProgress}, for the {@link Purge} of that epoch. It needs the admin right. */
     @Tag(0x3b15)
     record GetPurge(long id, long epoch) implements ForController {}
+
+    /** Asks a partition's owner, who answers with {@link Reply.ErasedIds} once it knows that epoch. It needs the admin right. */
+    @Tag(0x3b17)
+    record GetErasedIds(long id, int partition, long epoch) implements Request {}
 
     /** Answered by {@link Reply.Erasures}. It needs the admin right. */
     @Tag(0x3b16)

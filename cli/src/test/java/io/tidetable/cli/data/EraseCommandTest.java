@@ -2,7 +2,6 @@ package io.tidetable.cli.data;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidetable.cli.cluster.ClusterFolder;
@@ -11,15 +10,11 @@ import io.tidetable.client.Credentials;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Producer;
 import io.tidetable.client.Tidetable;
-import io.tidetable.client.Update;
-import io.tidetable.wire.Partitioning;
-import io.tidetable.wire.RowUpdate;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -122,22 +117,6 @@ class EraseCommandTest extends LedgerCluster {
         assertThat(filesWith("short-lived")).isEmpty();
     }
 
-    /** A retry must still be recognised, so someone who guesses both the row's key and the caller's can confirm them. */
-    @Test
-    void expectedToFailNoHashOfTheKeyStaysFromAnUpdateWithTheCallersOwnKey() throws IOException {
-        Update update = Update.of("totals", "^hashed").add("sum", 1).withKey("order-1");
-        byte[] body;
-        try (Tidetable client = cluster.connect()) {
-            client.session().update(update);
-            body = RowUpdate.CODEC.encode(update.resolve(client.table("totals")));
-        }
-        run("erase", "totals", "^hashed").json();
-
-        assertThat(filesWith(Partitioning.hash(body, 0, body.length))).isEmpty();
-        List<Path> withId = filesWith(update.identity().orElseThrow().high());
-        assertThatThrownBy(() -> assertThat(withId).isEmpty()).isInstanceOf(AssertionError.class);
-    }
-
     @Test
     void overHttpItNeedsAnAdminAndNamesTheTablesThatKeepTheKey() throws Exception {
         for (String table : List.of("totals", "viewers"))
@@ -186,11 +165,6 @@ class EraseCommandTest extends LedgerCluster {
             ended.set(true);
         }
         return load.get();
-    }
-
-    private static List<Path> filesWith(long hash) throws IOException {
-        return filesWith(
-                new String(ByteBuffer.allocate(Long.BYTES).putLong(hash).array(), ISO_8859_1));
     }
 
     private static List<Path> filesWith(String text) throws IOException {

@@ -1,12 +1,21 @@
 package io.tidetable.cli.data;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
+import io.tidetable.cli.cluster.LocalCluster;
+import io.tidetable.client.Erasure;
+import io.tidetable.client.Saved;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.Update;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -86,6 +95,44 @@ class PendingErasureTest extends LedgerCluster {
         assertThat(ended.get("gone").asBoolean()).isTrue();
         assertThat(row("^carol-forgotten").isNull()).isTrue();
         assertThat(EraseCommandTest.filesWith(cluster.dir(), "carol-forgotten")).isEmpty();
+    }
+
+    @Test
+    void itWaitsForTheIdOfAnUpdateUnderTheCallersOwnKeyAndLeavesNoHashOfIt() throws IOException {
+        Update update = Update.of("totals", "#hashed").add("sum", 1).withKey("order-1");
+        var options = LocalCluster.Options.DEFAULTS
+                .with("partitions", 16)
+                .with("job", jar)
+                .with("interval", "100ms")
+                .with("key-lifetime", "20s");
+        try (LocalCluster idle = LocalCluster.start(folder.resolve("idle"), options);
+                Tidetable client = idle.connect()) {
+            Saved first = client.session().update(update);
+            Erasure erasure = client.erase(List.of(update.row()));
+            assertThat(erasure.waitsFor()).singleElement().asString().contains("request ids");
+            assertThat(client.session().update(update).position()).isEqualTo(first.position());
+            await().atMost(LONG)
+                    .until(() -> !filesWith(
+                                    idle, update.identity().orElseThrow().high())
+                            .isEmpty());
+
+            await().atMost(LONG).until(() -> client.erasure(erasure.number()).gone());
+
+            assertThat(filesWith(idle, update.identity().orElseThrow().high())).isEmpty();
+            assertThat(Run.on(idle, "get", "totals", "#hashed", "--sync")
+                            .json()
+                            .at("/rows/0")
+                            .isNull())
+                    .isTrue();
+            // No fingerprint is left to refuse it.
+            assertThat(client.session().update(update).position()).isNotEqualTo(first.position());
+        }
+    }
+
+    private static List<Path> filesWith(LocalCluster nodes, long hash) throws IOException {
+        return EraseCommandTest.filesWith(
+                nodes.dir(),
+                new String(ByteBuffer.allocate(Long.BYTES).putLong(hash).array(), ISO_8859_1));
     }
 
     private static JsonNode progress(JsonNode begun) {

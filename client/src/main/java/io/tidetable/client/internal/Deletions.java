@@ -3,19 +3,27 @@ package io.tidetable.client.internal;
 import io.tidetable.client.Futures;
 import io.tidetable.client.ResendStream;
 import io.tidetable.client.RowKey;
+import io.tidetable.client.Saved;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.KeyField;
+import io.tidetable.wire.KeyHolder;
 import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The reads and deletes of an erasure, in one session. */
 final class Deletions {
@@ -25,9 +33,11 @@ final class Deletions {
     record Done(int rows, int letters, List<String> keptIn, List<String> keptLetters) {}
 
     private final Tidetable client;
+    private final Dispatcher dispatcher;
     private final Session session;
 
-    Deletions(Tidetable client) {
+    Deletions(Tidetable client, Dispatcher dispatcher) {
+        this.dispatcher = dispatcher;
         this.client = client;
         session = client.session();
     }
@@ -48,7 +58,7 @@ final class Deletions {
             boolean deletesLetters = !traces.ownLetters().isEmpty();
             delete(traces.ownLetters());
             letters += traces.ownLetters().size();
-            delete(List.copyOf(rows));
+            forEach(List.copyOf(rows), row -> dispatcher.submit(new ErasingDelete(dispatcher, row)));
             session.sync();
             traces = client.withSnapshot(snapshot -> Traces.find(snapshot, rows, keyFields));
             if (whenLettersWent == null || deletesLetters) whenLettersWent = traces.resends();
@@ -62,6 +72,39 @@ final class Deletions {
         existing(inEveryTable(rows)).forEach(row -> keptIn.add(row.table()));
         keptIn.addAll(traces.tables());
         return new Done(existed, letters, List.copyOf(keptIn), traces.namedLetters());
+    }
+
+    /** What the partitions of these rows hold of the request ids of erased rows; none if they hold none. */
+    Optional<KeyHolder> requestIdsOf(List<RowKey> rows) {
+        long epoch = session.sync();
+        int partitions = client.map().owners().size();
+        return erasedIds(
+                        rows.stream()
+                                .mapToInt(row -> Partitioning.of(
+                                        client.table(row.table()).number(), row.key(), partitions))
+                                .distinct(),
+                        epoch)
+                .filter(ids -> ids.oldestStamp() <= epoch)
+                .map(Reply.ErasedIds::untilMillis)
+                .max(Long::compare)
+                .map(until -> new KeyHolder.RequestIds(epoch, until));
+    }
+
+    /** The stamp of the oldest request id that any partition holds of an erased row, or the largest long. */
+    long oldestErasedId() {
+        return erasedIds(IntStream.range(0, client.map().owners().size()), session.sync())
+                .mapToLong(Reply.ErasedIds::oldestStamp)
+                .min()
+                .orElseThrow();
+    }
+
+    private Stream<Reply.ErasedIds> erasedIds(IntStream partitions, long epoch) {
+        return forEach(
+                partitions.boxed().toList(),
+                partition -> dispatcher.submit(new NodeCall<>(
+                                dispatcher, Reply.ErasedIds.class, id -> new Request.GetErasedIds(id, partition, epoch))
+                        .toOwnerOf(partition)))
+                .stream();
     }
 
     boolean exists(RowKey row) {
@@ -125,14 +168,33 @@ final class Deletions {
         forEach(rows, row -> session.updateAsync(Update.of(row).delete()));
     }
 
-    private static <T> List<T> forEach(List<RowKey> rows, Function<RowKey, CompletableFuture<T>> call) {
+    private static <A, T> List<T> forEach(List<A> items, Function<A, CompletableFuture<T>> call) {
         List<T> results = new ArrayList<>();
-        for (int from = 0; from < rows.size(); from += CALLS_AT_ONCE) {
-            List<CompletableFuture<T>> calls = rows.subList(from, Math.min(from + CALLS_AT_ONCE, rows.size())).stream()
-                    .map(call)
-                    .toList();
+        for (int from = 0; from < items.size(); from += CALLS_AT_ONCE) {
+            List<CompletableFuture<T>> calls =
+                    items.subList(from, Math.min(from + CALLS_AT_ONCE, items.size())).stream()
+                            .map(call)
+                            .toList();
             calls.forEach(answer -> results.add(Futures.await(answer)));
         }
         return results;
+    }
+
+    /** It belongs to no session, since a sync follows it. */
+    private static final class ErasingDelete extends UpdateCall {
+        ErasingDelete(Dispatcher dispatcher, RowKey row) {
+            super(dispatcher, Update.of(row).delete());
+        }
+
+        @Override
+        boolean erases() {
+            return true;
+        }
+
+        @Override
+        void onSaved(RowUpdate body, Saved saved) {}
+
+        @Override
+        void onJudged(long epoch) {}
     }
 }

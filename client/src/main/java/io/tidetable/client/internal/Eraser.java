@@ -39,7 +39,7 @@ final class Eraser {
     Eraser(Tidetable client, Dispatcher dispatcher) {
         this.client = client;
         this.dispatcher = dispatcher;
-        deletions = new Deletions(client);
+        deletions = new Deletions(client, dispatcher);
     }
 
     Erasure erase(List<RowKey> named) {
@@ -96,6 +96,11 @@ final class Eraser {
     void advanceAll() {
         Futures.await(client.refresh());
         Reply.Erasures all = pending();
+        // Every partition is asked, so only once the time of some ids is up.
+        boolean idsAreDue = all.pending().stream()
+                .flatMap(pending -> pending.state().holders().stream())
+                .anyMatch(holder -> holder instanceof KeyHolder.RequestIds ids && ids.untilMillis() < all.timeMillis());
+        long oldestIdStamp = idsAreDue ? deletions.oldestErasedId() : 0;
         List<ErasureState> freed = new ArrayList<>();
         for (Reply.PendingErasure pending : all.pending()) {
             ErasureState erasure = pending.state();
@@ -107,8 +112,9 @@ final class Eraser {
                 if (!rows.isEmpty()) eraseAgainOnceFolded(erasure, waiting.get(), rows);
                 continue;
             }
-            List<KeyHolder> left =
-                    erasure.holders().stream().filter(this::stillHolds).toList();
+            List<KeyHolder> left = erasure.holders().stream()
+                    .filter(holder -> stillHolds(holder, oldestIdStamp))
+                    .toList();
             if (left.isEmpty()) freed.add(erasure);
             else if (left.size() < erasure.holders().size()) record(erasure.next(erasure.epoch(), left), List.of());
         }
@@ -133,6 +139,7 @@ final class Eraser {
      * from later input, and waiting for that could go on for ever.
      */
     private List<KeyHolder> holders(List<RowKey> rows, int round) {
+        Optional<KeyHolder> requestIds = deletions.requestIdsOf(rows);
         return client.withSnapshot(snapshot -> {
             var search = new KeyHolders(snapshot, rows);
             List<KeyHolder> found = new ArrayList<>();
@@ -145,11 +152,13 @@ final class Eraser {
                     .ifPresent(newest -> found.add(
                             new KeyHolder.WaitingRecords(List.copyOf(waiting.keySet()), newest, round, rows.size())));
             found.addAll(search.outputRecords());
+            requestIds.ifPresent(found::add);
             return found;
         });
     }
 
-    private boolean stillHolds(KeyHolder holder) {
+    private boolean stillHolds(KeyHolder holder, long oldestIdStamp) {
+        if (holder instanceof KeyHolder.RequestIds ids) return oldestIdStamp <= ids.throughEpoch();
         return !(holder instanceof KeyHolder.OutputRecords output) || isKept(output);
     }
 

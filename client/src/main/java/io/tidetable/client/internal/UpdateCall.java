@@ -49,6 +49,11 @@ abstract class UpdateCall extends RowCall<Saved> {
     /** In place of that, for an update that was judged: this committed epoch shows its effect, if it had any. */
     abstract void onJudged(long epoch);
 
+    /** As in {@link Request.Update}. */
+    boolean erases() {
+        return false;
+    }
+
     /** A verdict waits for the next epoch to open, and then to commit. */
     @Override
     public final boolean late(long waitedNanos) {
@@ -98,9 +103,10 @@ abstract class UpdateCall extends RowCall<Saved> {
     public final Request.Update request(long id) {
         Update.Identity same = Objects.requireNonNull(identity);
         byte[] body = RowUpdate.CODEC.encode(Objects.requireNonNull(resolved));
-        return new Request.Update(
+        Request.Update request = new Request.Update(
                         id, dispatcher.view().topology().cluster(), same.high(), same.low(), same.born(), body)
                 .withKeyMadeAt(same.keyMillis());
+        return erases() ? request.erasing() : request;
     }
 
     @Override

@@ -75,7 +75,7 @@ final class InputAdmission {
     /** Call with the answers to each tick that does not {@linkplain #waitsForRoom wait for room}. */
     Admitted admit(Reports reports) {
         boolean hasRoom = alignment.takesInput(reports.byMember().values());
-        boolean needsEpoch = allowances.heldWorkBack();
+        boolean needsEpoch = allowances.heldWorkBack() || state.purges().awaitsRequestIds();
         Catalog catalog = state.job().catalog();
         boolean needsTime =
                 catalog.hasTimers() || catalog.tables().stream().anyMatch(table -> table.expiryMillis() != 0);

@@ -62,7 +62,7 @@ public final class RequestLedger {
     public record Entry(long high, long low, Answer answer) {}
 
     /**
-     * The first entries of a page, which never change.
+     * The first entries of a page, which never change, except that an erasure may change a tag.
      *
      * @param untilMillis the batch time until which they stay at least
      */
@@ -172,29 +172,33 @@ public final class RequestLedger {
      * An epoch's updates in the ledger's own form, with its batch time. Any thread may make it, and adding it is quick.
      *
      * @param restored the {@link FingerprintPage}s that it has brought from a backup
+     * @param erased the {@link RowTag}s of the rows that it has erased
      */
-    public record Applied(long[] entries, long timeMillis, List<byte[]> restored) {
+    public record Applied(long[] entries, long timeMillis, List<byte[]> restored, List<Integer> erased) {
         public static Applied of(List<LogEntry> updates, long timeMillis) {
             int most = updates.size();
             for (LogEntry entry : updates) most += RestoredKeys.most(entry);
             LongBuffer out = LongBuffer.allocate(most * WIDTH);
             List<byte[]> restored = new ArrayList<>(0);
+            List<Integer> erased = new ArrayList<>(0);
             for (LogEntry entry : updates) {
                 int tag = isCallersKey(entry) ? RowTag.ofUpdate(entry.body()) : RowTag.NONE;
                 out.put(entry.requestHigh()).put(entry.requestLow()).put(bodyHash(entry.body()));
                 out.put(entry.stamp()).put(entry.position()).put(tagged(entry.expires(), tag));
                 if (entry.requestHigh() == RestoredKeys.CARRIER) RestoredKeys.unpack(entry, out, restored::add);
+                if (entry.idKind() == LogEntry.IdKind.ERASURE) erased.add(RowTag.ofUpdate(entry.body()));
             }
             return new Applied(
                     out.hasRemaining() ? Arrays.copyOf(out.array(), out.position()) : out.array(),
                     timeMillis,
-                    restored);
+                    restored,
+                    erased);
         }
 
         private static boolean isCallersKey(LogEntry entry) {
             return switch (entry.idKind()) {
                 case CALLERS_KEY -> true;
-                case MADE_UP -> false;
+                case MADE_UP, ERASURE -> false;
                 case UNRECORDED -> mayBeCallersKey(entry.stamp(), entry.expires());
             };
         }
@@ -227,24 +231,34 @@ public final class RequestLedger {
             fingerprints.restore(page);
             baseDue = true;
         }
+        for (int tag : applied.erased) erase(tag);
     }
 
     private void addFingerprint(long[] source, int at, long timeMillis) {
         int tag = tagAt(source, at);
-        if (tag != RowTag.NONE) fingerprints.add(Fingerprints.of(source[at + HIGH], source[at + LOW]), timeMillis, tag);
+        if (tag != RowTag.NONE && tag != RowTag.ERASED)
+            fingerprints.add(Fingerprints.of(source[at + HIGH], source[at + LOW]), timeMillis, tag);
     }
 
-    /** The batch time until which it holds a caller's key that may be of a row with that {@link RowTag}, or 0 if it holds none. */
-    public long keyedUntil(int tag) {
-        long until = 0;
-        for (Page page : pages) if (page.hasKeyOf(tag)) until = Math.max(until, Math.max(1, page.untilMillis));
-        return until;
-    }
-
-    /** As {@link Fingerprints#forget}. Call once {@link #keyedUntil} is 0, since a load makes fingerprints of the ids again. */
-    public void forget(int tag) {
+    /** Drops the fingerprints of a row. Its ids stay for their life, under a tag from which a load makes no fingerprint. */
+    private void erase(int tag) {
         fingerprints.forget(tag);
+        for (Page page : pages) page.erase(tag);
         baseDue = true;
+    }
+
+    /** The stamp of the oldest id that it holds of an erased row, or the largest long. */
+    public long oldestErasedStamp() {
+        return pages.stream().mapToLong(page -> page.oldestErasedStamp).min().orElse(Long.MAX_VALUE);
+    }
+
+    /** The batch time until which it holds such an id at least, or 0. */
+    public long erasedUntilMillis() {
+        return pages.stream()
+                .filter(page -> page.oldestErasedStamp != Long.MAX_VALUE)
+                .mapToLong(page -> page.untilMillis)
+                .max()
+                .orElse(0);
     }
 
     /** A delta has no fingerprints, since a load makes them from its ids. So it will do only while it lacks no id. */
@@ -351,6 +365,8 @@ public final class RequestLedger {
         /** The newest stamp of a caller's key, or 0. */
         long lastKeyStamp;
 
+        long oldestErasedStamp = Long.MAX_VALUE;
+
         final long firstStamp;
 
         Page(long firstStamp) {
@@ -367,12 +383,15 @@ public final class RequestLedger {
             link(count++);
             expires = Math.max(expires, expiresAt(source, at));
             if (tagAt(source, at) != RowTag.NONE) lastKeyStamp = Math.max(lastKeyStamp, source[at + STAMP]);
+            if (tagAt(source, at) == RowTag.ERASED) oldestErasedStamp = Math.min(oldestErasedStamp, source[at + STAMP]);
         }
 
-        boolean hasKeyOf(int tag) {
-            for (int at = 0; lastKeyStamp > 0 && at < count * WIDTH; at += WIDTH)
-                if (tagAt(entries, at) == tag || tagAt(entries, at) == RowTag.UNKNOWN) return true;
-            return false;
+        void erase(int tag) {
+            for (int at = 0; lastKeyStamp > 0 && at < count * WIDTH; at += WIDTH) {
+                if (tagAt(entries, at) != tag && tagAt(entries, at) != RowTag.UNKNOWN) continue;
+                entries[at + EXPIRES] = tagged(expiresAt(entries, at), RowTag.ERASED);
+                oldestErasedStamp = Math.min(oldestErasedStamp, entries[at + STAMP]);
+            }
         }
 
         private void link(int number) {

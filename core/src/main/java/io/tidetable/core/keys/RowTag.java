@@ -14,9 +14,12 @@ public final class RowTag {
     /** The id comes from a backup or from a checkpoint of 0.6.0, and may be any row's. */
     public static final int UNKNOWN = 0xffff;
 
+    /** The id's row has been erased, so it gets no fingerprint, and the erasure waits for it to expire. */
+    public static final int ERASED = 0xfffe;
+
     private RowTag() {}
 
-    /** Neither {@link #NONE} nor {@link #UNKNOWN}. */
+    /** None of the constants. */
     public static int of(byte[] rowKey) {
         return ofHash(Partitioning.hash(rowKey, 0, rowKey.length));
     }
@@ -28,6 +31,6 @@ public final class RowTag {
 
     /** The hash's high bits choose the partition, so they are nearly the same for all its rows. */
     private static int ofHash(long keyHash) {
-        return 1 + Integer.remainderUnsigned((int) keyHash, UNKNOWN - 1);
+        return 1 + Integer.remainderUnsigned((int) keyHash, ERASED - 1);
     }
 }

@@ -294,7 +294,7 @@ public final class Updates {
                     request.body(),
                     request.born() == Request.Update.CALLER_KEY
                             ? LogEntry.IdKind.CALLERS_KEY
-                            : LogEntry.IdKind.MADE_UP);
+                            : request.erases() ? LogEntry.IdKind.ERASURE : LogEntry.IdKind.MADE_UP);
             var pending = new PendingUpdate(entry);
             if (log.phase != OwnedLog.Phase.ACTIVE) pending.appendEarly(log.term);
             logs.add(pending, update.change, update.rowKey);

@@ -26,7 +26,9 @@ public record LogEntry(
         /** A client or a node, so it names the epoch of its birth. */
         MADE_UP,
         /** It stands for a key that the caller chose. */
-        CALLERS_KEY
+        CALLERS_KEY,
+        /** As {@link #MADE_UP}, for an erasure's delete. */
+        ERASURE
     }
 
     /** As lineage and the ledger keep an update that did not apply: with the complement of its position. */

@@ -154,6 +154,10 @@ public final class FrontDoor {
                 RequestChecks.place(0, scan.partition(), view);
                 yield () -> keys.list(scan, caller);
             }
+            case Request.GetErasedIds get -> {
+                RequestChecks.place(0, get.partition(), view);
+                yield () -> keys.erased(get, caller);
+            }
             case Request.RestoreKeys restore -> {
                 RequestChecks.place(0, restore.used().partition(), view);
                 KeyTransfers.check(restore.used());

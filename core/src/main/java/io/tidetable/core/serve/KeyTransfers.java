@@ -47,6 +47,17 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
                 new Updates.Checked(carrier, RowUpdate.CODEC.decode(carrier.body()), state.partitions(), caller));
     }
 
+    void erased(Request.GetErasedIds request, Caller caller) {
+        reads.whenAt(request.epoch(), WAIT_MILLIS, request, caller, () -> {
+            RequestLedger ledger = updates.ledger(request.partition());
+            caller.reply(
+                    ledger == null
+                            ? reads.view().unserved(request.id(), request.partition())
+                            : new Reply.ErasedIds(
+                                    request.id(), ledger.oldestErasedStamp(), ledger.erasedUntilMillis()));
+        });
+    }
+
     void list(Request.ScanKeys request, Caller caller) {
         if (request.position() < 0 || request.position() > FingerprintPage.END) {
             caller.reply(new Reply.Refused(request.id(), Refusal.INVALID, "a position has 32 bits"));

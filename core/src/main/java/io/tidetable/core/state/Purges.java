@@ -2,6 +2,7 @@ package io.tidetable.core.state;
 
 import io.tidetable.wire.ErasureState;
 import io.tidetable.wire.Format;
+import io.tidetable.wire.KeyHolder;
 import io.tidetable.wire.Since;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +82,13 @@ public final class Purges {
 
     public Stream<ErasureState> pending() {
         return erasures.values().stream().filter(erasure -> !erasure.holders().isEmpty());
+    }
+
+    /** Request ids age by epochs, so an idle cluster must run some while an erasure waits for ids. */
+    public boolean awaitsRequestIds() {
+        return pending()
+                .flatMap(erasure -> erasure.holders().stream())
+                .anyMatch(KeyHolder.RequestIds.class::isInstance);
     }
 
     void record(ErasureState erasure, long wholeEpoch) {

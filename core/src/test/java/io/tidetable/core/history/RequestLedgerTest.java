@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.keys.CheckedBlocks;
 import io.tidetable.core.keys.Fingerprints;
-import io.tidetable.core.keys.RowTag;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.state.UncountedEpochs;
 import io.tidetable.wire.Limits;
@@ -172,19 +171,36 @@ class RequestLedgerTest {
     void aCallersKeyOutlastsItsAnswerAndThenNeedsABase() {
         RequestLedger ledger = ledger();
         ledger.add(applied(List.of(keyed(1, 5, LogEntry.IdKind.CALLERS_KEY), keyed(2, 5, LogEntry.IdKind.MADE_UP))));
-        int tag = RowTag.of("alice".getBytes(UTF_8));
-        assertThat(ledger.keyedUntil(tag)).isPositive();
-        assertThat(ledger.keyedUntil(RowTag.of("bob".getBytes(UTF_8)))).isZero();
         assertThat(ledger.needsBase(4)).isFalse();
 
         expire(ledger, 2000);
 
         assertThat(ledger.find(7, 1, 0)).isNull();
-        assertThat(ledger.keyedUntil(tag)).isZero();
         assertThat(ledger.fingerprints().contains(Fingerprints.of(7, 1))).isTrue();
         assertThat(ledger.fingerprints().contains(Fingerprints.of(7, 2))).isFalse();
         assertThat(ledger.needsBase(4)).isTrue();
         assertThat(ledger.needsBase(5)).isFalse();
+    }
+
+    @Test
+    void anErasureLeavesItsRowsAnswersForTheirLifeAndNoFingerprintEvenAfterALoad() {
+        RequestLedger erased = ledger();
+        var ofBob = new LogEntry(0, 2, 5, 7, 2, 1405, "", body("bob", 2), LogEntry.IdKind.CALLERS_KEY);
+        erased.add(applied(List.of(keyed(1, 5, LogEntry.IdKind.CALLERS_KEY), ofBob)));
+        assertThat(erased.erasedUntilMillis()).isZero();
+        erased.add(applied(List.of(keyed(3, 6, LogEntry.IdKind.ERASURE))));
+        RequestLedger loaded = ledger();
+        erased.slices().forEach(slice -> loaded.restore(slice.encode(0)));
+
+        for (RequestLedger ledger : List.of(erased, loaded)) {
+            assertThat(ledger.find(7, 1, 0)).isEqualTo(answerOf(keyed(1, 5, LogEntry.IdKind.CALLERS_KEY)));
+            assertThat(ledger.oldestErasedStamp()).isEqualTo(5);
+            assertThat(ledger.erasedUntilMillis()).isPositive();
+            expire(ledger, 2000);
+            assertThat(ledger.oldestErasedStamp()).isEqualTo(Long.MAX_VALUE);
+            assertThat(ledger.fingerprints().contains(Fingerprints.of(7, 1))).isFalse();
+            assertThat(ledger.fingerprints().contains(Fingerprints.of(7, 2))).isTrue();
+        }
     }
 
     @Test

@@ -44,6 +44,7 @@ public enum Right {
                     Request.GetErasures _,
                     Request.RestoreStream _,
                     Request.ScanKeys _,
+                    Request.GetErasedIds _,
                     Request.RestoreKeys _ -> Optional.of(ADMIN);
             case Request.Watermark _, Request.Leave _ -> Optional.of(INGEST);
         };
