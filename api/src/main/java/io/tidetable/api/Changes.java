@@ -2,11 +2,13 @@ package io.tidetable.api;
 
 /**
  * A table's changes, in the epoch that makes them, and in order for each key. A write is a change if it makes the row,
- * removes it, or alters a field that was named to {@link #before} or {@link #after}. Imports are not changes.
+ * removes it, or alters a field that was named to {@link #before} or {@link #after}. An import
+ * counts as an update. A restore, and an import with {@code --no-changes}, make no changes.
  */
 public interface Changes extends Flow {
     enum Cause {
         FOLD,
+        /** A point update, or an import. */
         UPDATE,
         /** In a large table it may be reported a few hundred epochs after the row vanished, but always before the key's next change. */
         EXPIRY

@@ -77,18 +77,24 @@ class SweptRowsTest {
         }
     }
 
-    /** Such a catalog does not say when the watch began. The table should stay empty. */
+    /** Such a catalog does not say when the watch began, so an operator does. */
     @Test
-    void expectedToFailAWatchThatAnEarlierReleaseAddedReportsNoOldRow() {
+    void aWatchThatAnEarlierReleaseAddedReportsNoRowFromBeforeItsDate() {
         try (Rig rig = new Rig(sessions(false), 1, 1)) {
             open(rig, "old");
             run(rig, 14);
+            long added = Rig.time(rig.committed);
             rig.deploy(sessions(true));
+            open(rig, "new");
             rig.catalog = rig.catalog.with(new Catalog.Source("declared:watches", List.of(), false));
+            rig.opened += 20;
+
+            rig.catalog = WatchDates.withDate(rig.catalog, "sessions", added);
             rig.deploy(sessions(true));
             rig.recoverAll();
             run(rig, 3);
-            assertThat(rig.scan("ended", rig.committed)).containsOnlyKeys("old");
+
+            assertThat(rig.scan("ended", rig.committed)).containsOnlyKeys("new");
         }
     }
 

@@ -1,5 +1,9 @@
 package io.tidetable.testkit;
 
+import io.tidetable.wire.DutyChange;
+import io.tidetable.wire.Duty;
+import java.util.Optional;
+import java.util.Set;
 import io.tidetable.api.Job;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.OutputRecord;
@@ -49,13 +53,22 @@ public final class JobTester implements AutoCloseable {
 
     /** @throws IllegalArgumentException with the cause, if a cluster would refuse the job */
     public JobTester(Job job, Map<String, String> parameters) {
-        deployed = load(job, parameters, null);
+        deployed = load(job, parameters, null, List.of());
     }
 
-    /** Runs what is waiting, and then switches to another job, keeping the rows. */
+    /**
+     * Runs what is waiting, and then switches to another job, keeping the rows.
+     *
+     * @throws IllegalArgumentException with the cause, if a cluster would refuse the deploy
+     */
     public JobTester deploy(Job next, Map<String, String> parameters) {
+        return deploy(next, parameters, Set.of());
+    }
+
+    /** @param dropped what the new job may lack, as {@code job deploy --drop} names it, such as {@code "timer:carts.idle_at"} */
+    public JobTester deploy(Job next, Map<String, String> parameters, Set<String> dropped) {
         if (partitions.hasInput()) runEpoch();
-        deployed = load(next, parameters, deployed.catalog);
+        deployed = load(next, parameters, deployed.catalog, dropped.stream().map(Duty::parse).toList());
         return this;
     }
 
@@ -148,7 +161,7 @@ public final class JobTester implements AutoCloseable {
         engine.close();
     }
 
-    private Deployed load(Job next, Map<String, String> parameters, @Nullable Catalog previous) {
+    private Deployed load(Job next, Map<String, String> parameters, @Nullable Catalog previous, List<Duty> dropped) {
         job = next;
         JobSpec spec = new JobSpec(
                 new byte[0],
@@ -157,6 +170,9 @@ public final class JobTester implements AutoCloseable {
                         .toList());
         Catalog catalog = TimerDates.dated(engine.describe(spec, previous), lastEpochMillis);
         if (previous != null) {
+            Optional<String> problem = new DutyChange(previous.duties(), catalog.duties(), dropped)
+                    .problem(stage -> !rows(stage.heldTable()).isEmpty());
+            if (problem.isPresent()) throw new IllegalArgumentException(problem.get());
             List<OutputDeadline> deadlines = partitions.outputDeadlines(previous);
             catalog = OutputFloors.raised(previous, catalog, table -> OutputDeadline.last(deadlines, table));
         }

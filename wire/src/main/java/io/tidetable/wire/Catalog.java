@@ -8,12 +8,14 @@ import java.util.List;
  * so a number keeps its meaning through every deploy and rollback.
  *
  * @param duties those of the current job. Releases up to 0.6.0 recorded none.
+ * @param undatedWatches the tables whose changes an earlier release's job has taken since a time that nobody knows. No epoch
+ *     opens while there is one.
  */
 public record Catalog(
         int version,
         List<Table> tables,
         List<Source> sources,
-        @Since(Format.V6) List<Duty> duties) {
+        @Since(Format.V6) List<Duty> duties, @Since(Format.V6) List<String> undatedWatches) {
     /** Table 0 holds the records that could not be processed. Its keys start with their partition and a dash. */
     public static final String DEAD_LETTERS = "dead_letters";
 
@@ -79,7 +81,7 @@ public record Catalog(
     public record Source(String name, List<Field> fields, boolean live) {}
 
     public Catalog(int version, List<Table> tables, List<Source> sources) {
-        this(version, tables, sources, List.of());
+        this(version, tables, sources, List.of(), List.of());
     }
 
     /** Whether a table or source is there only to keep its number from being used again. */
@@ -131,11 +133,20 @@ public record Catalog(
         int place = sourceIndex(source.name());
         if (place < 0) all.add(source);
         else all.set(place, source);
-        return new Catalog(version, tables, List.copyOf(all), duties);
+        return new Catalog(version, tables, List.copyOf(all), duties, undatedWatches);
     }
 
     public Catalog withDuties(List<Duty> declared) {
-        return new Catalog(version, tables, sources, declared);
+        return new Catalog(version, tables, sources, declared, undatedWatches);
+    }
+
+    public Catalog withUndatedWatches(List<String> undated) {
+        return new Catalog(version, tables, sources, duties, undated);
+    }
+
+    /** The same schemas, for a deploy of the same job. */
+    public Catalog nextVersion() {
+        return new Catalog(version + 1, tables, sources, duties, undatedWatches);
     }
 
     /** The table's number, or -1. */

@@ -73,8 +73,12 @@ public final class TimerDates {
         if (areIn(catalog)
                 || !catalog.hasTimers()
                 || catalog.tables().stream().allMatch(table -> table.expiryMillis() == 0)) return Optional.empty();
-        return Optional.of(
-                with(new Catalog(catalog.version() + 1, catalog.tables(), catalog.sources()), Map.of(ALL, UNDATED)));
+        return Optional.of(with(catalog.nextVersion(), Map.of(ALL, UNDATED)));
+    }
+
+    /** Whether the job has timers whose fields the catalog does not name, as after an upgrade from 0.5.0 until the next deploy. */
+    public static boolean areUnnamed(Catalog catalog) {
+        return catalog.hasTimers() && (!areIn(catalog) || of(catalog).containsKey(ALL));
     }
 
     public static Gap gap(Catalog catalog) {

@@ -9,16 +9,33 @@ import java.util.stream.Stream;
  * The batch times from which a job takes its tables' changes. A row that had expired by then is not reported. Only some copies
  * of its partition still hold it, since an unwatched table is swept without lineage.
  *
- * <p>They are kept as {@link TimerDates} are. A table has none if it was watched from its start, or under an earlier release.
+ * <p>They are kept as {@link TimerDates} are. A table has none if it was watched from its start.
  */
 public final class WatchDates {
     private static final String SOURCE = Catalog.DECLARED_PREFIX + "watches";
 
+    /** The date of a table that has been watched from its start. */
+    public static final long ALWAYS = Long.MIN_VALUE;
+
     private WatchDates() {}
+
+    public static boolean areIn(Catalog catalog) {
+        return catalog.sourceIndex(SOURCE) >= 0;
+    }
+
+    /** The catalog with this date for the table, in place of any that it had. */
+    public static Catalog withDate(Catalog catalog, String table, long timeMillis) {
+        return with(
+                catalog,
+                Stream.concat(
+                                entries(catalog).filter(entry -> !entry.name().equals(table)),
+                                Stream.of(entry(table, timeMillis)))
+                        .toList());
+    }
 
     /** Expiries of the table are reported if their deadline is later than this. */
     public static long since(Catalog catalog, String table) {
-        return entry(catalog, table).map(Catalog.Field::least).orElse(Long.MIN_VALUE);
+        return entry(catalog, table).map(Catalog.Field::least).orElse(ALWAYS);
     }
 
     /** A deploy's catalog with its dates. A table keeps its date for as long as every job watches it. */
@@ -57,7 +74,7 @@ public final class WatchDates {
     }
 
     private static Catalog with(Catalog catalog, List<Catalog.Field> entries) {
-        if (entries.isEmpty() && catalog.sourceIndex(SOURCE) < 0) return catalog;
+        if (entries.isEmpty() && !areIn(catalog)) return catalog;
         return catalog.with(new Catalog.Source(SOURCE, List.copyOf(entries), false));
     }
 }

@@ -63,10 +63,10 @@ final class BackupCatalog {
             Checked checked = JsonMapper.shared().readValue(file, Checked.class);
             if (BackupChecksums.of(checked.catalog) != checked.crc32c)
                 throw new IOException(file + " is damaged: its checksum is wrong");
-            // Backups of 0.6.0 lack the list. A restore takes the duties from the job.
+            // Backups of 0.6.0 lack these lists, and a restore needs neither.
             return JsonMapper.shared()
                     .treeToValue(checked.catalog, Catalog.class)
-                    .withDuties(List.of());
+                    .withDuties(List.of()).withUndatedWatches(List.of());
         } catch (JacksonException e) {
             throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
         }

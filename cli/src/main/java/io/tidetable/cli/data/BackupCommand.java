@@ -42,6 +42,7 @@ public final class BackupCommand extends DataCommand {
             throw new IOException(folder + " is named as a file, and a backup is a folder. Leave the ending out.");
         if (Files.exists(folder) && !(Files.isDirectory(folder) && PathUtils.isEmptyDirectory(folder)))
             throw new IOException(folder + " is not an empty folder");
+        ExpiredRows.requireKnown(client.map().catalog());
         int versionBefore = client.admin().job().version();
         BackupManifest manifest = client.withSnapshot(snapshot -> copy(client, snapshot, versionBefore));
         manifest.write(folder);

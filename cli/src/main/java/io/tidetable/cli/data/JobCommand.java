@@ -1,5 +1,8 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.WatchDates;
+import java.time.DateTimeException;
+import java.time.Instant;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Duty;
@@ -68,18 +71,42 @@ public final class JobCommand {
                         + " stage:TABLE.STAGE or sink:OUTPUT. A refused deploy lists the ones that it needs.")
         private Set<Duty> droppedDuties = new LinkedHashSet<>();
 
+        @Option(names = "--again", description = "Deploy the running jar and parameters as they are, as after an upgrade.")
+        private boolean again;
+
+        @Option(
+                names = "--changes-since",
+                paramLabel = "TABLE=TIME",
+                description = "If status asks for it after an upgrade: when the job began to take the table's changes,"
+                        + " such as 2026-03-01T12:00:00Z, or 'always'.")
+        private Map<String, String> changesSince = new LinkedHashMap<>();
+
         @Override
         void run(Tidetable client) throws IOException {
             var named = parameters.entrySet().stream()
                     .map(entry -> new JobSpec.Parameter(entry.getKey(), entry.getValue()))
                     .toList();
-            if (jar == null && named.isEmpty() && dropped.isEmpty())
-                throw new IOException("name a jar, or a parameter to change");
+            if (jar == null && named.isEmpty() && dropped.isEmpty() && changesSince.isEmpty() && !again)
+                throw new IOException("name a jar, or a parameter to change, or say --again");
             Deployment deployment =
                     jar == null ? Deployment.ofParameters(named) : Deployment.of(new JobSpec(read(jar), named));
-            client.admin().deploy(deployment.withoutParameters(dropped).dropping(droppedDuties));
+            var dates = changesSince.entrySet().stream()
+                    .map(entry -> new Deployment.ChangesSince(entry.getKey(), millisOf(entry.getValue())))
+                    .toList();
+            client.admin().deploy(deployment.withoutParameters(dropped).dropping(droppedDuties).withChangesSince(dates));
             var job = new JobSummary(client.admin().job());
             report("deployed as " + job.text(), job.json());
+        }
+
+        private static long millisOf(String time) {
+            try {
+                return time.equals("always")
+                        ? WatchDates.ALWAYS
+                        : Instant.parse(time).toEpochMilli();
+            } catch (DateTimeException | ArithmeticException _) {
+                throw new IllegalArgumentException(
+                        "--changes-since takes a time such as 2026-03-01T12:00:00Z, or 'always', not '" + time + "'");
+            }
         }
 
         private static byte[] read(Path jar) throws IOException {

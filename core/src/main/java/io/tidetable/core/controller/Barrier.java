@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.core.upgrade.UndatedWatches;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Peer;
@@ -332,6 +333,7 @@ final class Barrier {
 
     List<String> problems() {
         List<String> all = new ArrayList<>(problems.all());
+        UndatedWatches.problem(state.job().catalog()).ifPresent(all::add);
         long openFor = context.now() - openNanos;
         if (phase == Phase.OPEN && openFor > 2 * state.intervalNanos())
             all.add(EpochProblems.overdue(epoch.epoch(), millis(openFor), waitingFor()));

@@ -251,7 +251,7 @@ final class Controller {
         }
         // A record without decisions is enough to prove the lead.
         if (decisions.isEmpty() && !lead.inDoubt()) {
-            barrier.advance();
+            if (state.job().catalog().undatedWatches().isEmpty()) barrier.advance();
             return;
         }
         if (decisions.stream().anyMatch(Decision.Disruptive.class::isInstance) && barrier.interrupt())

@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.core.upgrade.UndatedWatches;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.JobVersion;
 import io.tidetable.core.state.Sinks;
@@ -50,12 +51,14 @@ final class Deploys {
         byte[] jar = asked.keepsJar() ? running.spec().jar() : asked.job().jar();
         var change =
                 new ParameterChange(running.spec().parameters(), asked.job().parameters(), asked.droppedParameters());
-        if (asked.basis() != Deployment.ANY_VERSION && asked.basis() != running.number())
+        Optional<String> undated = UndatedWatches.problem(context.state(), asked.changesSince());
+        if (undated.isPresent()) call.refuse(undated.get());
+        else if (asked.basis() != Deployment.ANY_VERSION && asked.basis() != running.number())
             call.refuse("job version " + running.number() + " has been deployed meanwhile: run this again");
         else if (new JobSpec(jar, change.result()).restoring().isPresent())
             call.refuse(
                     "a restore has not finished. Run it again, or give it up with --drop-param " + JobSpec.RESTORING);
-        else check(call, jar, change, asked.droppedDuties(), upgrades.runningCatalog());
+        else check(call, jar, change, asked.droppedDuties(), upgrades.runningCatalog(asked.changesSince()));
     }
 
     void restore(AdminCall call, Request.RestoreJob restore) {

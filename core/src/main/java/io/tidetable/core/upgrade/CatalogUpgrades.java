@@ -1,5 +1,7 @@
 package io.tidetable.core.upgrade;
 
+import io.tidetable.wire.Deployment;
+import java.util.List;
 import io.tidetable.core.port.Engine;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
@@ -24,21 +26,27 @@ public final class CatalogUpgrades {
         this.engine = engine;
     }
 
-    /** The deploy that gives the running job's timers their {@link TimerDates}, if they have none. */
+    /** The deploy that gives the running job its {@link TimerDates} and judges its {@link UndatedWatches}, if it needs either. */
     public Optional<Decision> due() {
         JobVersion running = state.job();
         if (checkedJob == running.number()) return Optional.empty();
-        Optional<Catalog> upgraded = TimerDates.upgraded(running.catalog());
+        Optional<Catalog> judged = UndatedWatches.judged(state);
+        Optional<Catalog> upgraded =
+                TimerDates.upgraded(judged.orElse(running.catalog())).or(() -> judged.map(Catalog::nextVersion));
         if (upgraded.isEmpty()) checkedJob = running.number();
         return upgraded.map(catalog -> new Decision.Deploy(running.spec(), catalog));
     }
 
     /** The running job's catalog as a deploy needs it, for a worker to get, since that may run the job's code. */
-    public Supplier<Catalog> runningCatalog() {
+    public Supplier<Catalog> runningCatalog(List<Deployment.ChangesSince> dates) {
         JobVersion running = state.job();
         Supplier<Catalog> named = withNamedChanges(running);
-        if (!running.catalog().duties().isEmpty()) return named;
-        return () -> named.get().withDuties(engine.duties(running.spec(), running.catalog()));
+        return () -> {
+            Catalog catalog = UndatedWatches.dated(named.get(), dates);
+            return running.catalog().duties().isEmpty()
+                    ? catalog.withDuties(engine.duties(running.spec(), running.catalog()))
+                    : catalog;
+        };
     }
 
     /**

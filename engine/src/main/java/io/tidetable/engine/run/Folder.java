@@ -265,18 +265,22 @@ final class Folder {
         }
     }
 
-    /** An import makes no change of its own. But the row that it replaces may have expired, and that is still to be reported. */
+    /**
+     * An import is a change, as an update is. A restore is none, and nor is a row in the form of a backup, since the tables
+     * that derive from it are loaded too. The row that either replaces may have expired, and that is still to be reported.
+     */
     private void importRow(TaskState task, Plan.Stage stage, Slots record, long probe) {
         RowEditor row = editors.of(task, stage.table());
         ChangeFeed feed = changes.of(task, stage.table());
-        if (feed == null) {
-            row.open(probe, record.address(stage.key()), record.length(stage.key()));
-        } else {
-            feed.opening(row, probe, record.address(stage.key()), record.length(stage.key()));
-            feed.noteExpiry();
-        }
-        if (stage.id() < firstRestoringStage) row.replace(record, 1);
+        if (feed == null) row.open(probe, record.address(stage.key()), record.length(stage.key()));
+        else feed.opening(row, probe, record.address(stage.key()), record.length(stage.key()));
+        boolean imported = stage.id() < firstRestoringStage;
+        if (imported) row.replace(record, 1);
         else row.restore(record);
+        if (feed != null) {
+            if (imported && !beingRestored) feed.written(row, Changes.Cause.UPDATE);
+            else feed.noteExpiry();
+        }
         row.commit();
     }
 

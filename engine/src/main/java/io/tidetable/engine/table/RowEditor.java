@@ -108,7 +108,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     public void restore(Slots record) {
         long usual = deadline();
         long kept = record.number(record.shape().slot(1));
-        expireAt(kept == Deadlines.NEVER ? Long.MAX_VALUE : kept);
+        if (kept != Deadlines.RENEWED) expireAt(kept == Deadlines.NEVER ? Long.MAX_VALUE : kept);
         replace(record, 2);
         expireAt(usual);
     }
