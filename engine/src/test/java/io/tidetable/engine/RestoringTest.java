@@ -31,7 +31,9 @@ class RestoringTest {
                 .keyBy(due.key())
                 .fold("count_rings", counts, (_, row, _) -> row.add(rung, 1));
         Changes changes = sessions.changes();
-        changes.filter(change -> change.get(changes.cause()) == Changes.Cause.EXPIRY).keyBy(changes.key()).fold("count_expiries", counts, (_, row, _) -> row.add(expired, 1));
+        changes.filter(change -> change.get(changes.cause()) == Changes.Cause.EXPIRY)
+                .keyBy(changes.key())
+                .fold("count_expiries", counts, (_, row, _) -> row.add(expired, 1));
     }
 
     @Test

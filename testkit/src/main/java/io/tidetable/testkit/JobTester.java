@@ -1,9 +1,5 @@
 package io.tidetable.testkit;
 
-import io.tidetable.wire.DutyChange;
-import io.tidetable.wire.Duty;
-import java.util.Optional;
-import java.util.Set;
 import io.tidetable.api.Job;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.OutputRecord;
@@ -15,6 +11,8 @@ import io.tidetable.core.port.OutputDeadline;
 import io.tidetable.core.port.Program;
 import io.tidetable.engine.OffHeapEngine;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Duty;
+import io.tidetable.wire.DutyChange;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.OutputFloors;
 import io.tidetable.wire.Outputs;
@@ -28,6 +26,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +68,11 @@ public final class JobTester implements AutoCloseable {
     /** @param dropped what the new job may lack, as {@code job deploy --drop} names it, such as {@code "timer:carts.idle_at"} */
     public JobTester deploy(Job next, Map<String, String> parameters, Set<String> dropped) {
         if (partitions.hasInput()) runEpoch();
-        deployed = load(next, parameters, deployed.catalog, dropped.stream().map(Duty::parse).toList());
+        deployed = load(
+                next,
+                parameters,
+                deployed.catalog,
+                dropped.stream().map(Duty::parse).toList());
         return this;
     }
 

@@ -23,7 +23,8 @@ class DroppedDutiesTest {
         var carts = job.table("carts").expireAfter(Duration.ofSeconds(10));
         var items = carts.integer("items");
         var byUser = clicks.keyBy(user);
-        if (without.equals("fold")) byUser.lookUp("fill", carts, (_, _, _) -> {}).keyBy(user).fold("note", job.table("notes"), (_, _, _) -> {});
+        if (without.equals("fold"))
+            byUser.lookUp("fill", carts, (_, _, _) -> {}).keyBy(user).fold("note", job.table("notes"), (_, _, _) -> {});
         else byUser.fold(without.equals("name") ? "load" : "fill", carts, (_, row, _) -> row.add(items, 1));
         if (without.equals("timer")) carts.integer("idle_at");
         else carts.timer("idle_at").onFire("abandon", (_, _, _) -> {});
@@ -41,7 +42,12 @@ class DroppedDutiesTest {
     };
 
     @ParameterizedTest
-    @CsvSource({"fold, writers:carts", "timer, timer:carts.idle_at", "changes, changes:carts", "stage, stage:counts.count"})
+    @CsvSource({
+        "fold, writers:carts",
+        "timer, timer:carts.idle_at",
+        "changes, changes:carts",
+        "stage, stage:counts.count"
+    })
     void itIsRefusedUnlessItNamesWhatItDrops(String without, String duty) {
         try (var job = new JobTester(SHOP)) {
             job.send("clicks", Map.of("user", "ann", "at", job.timeMillis())).runEpoch();

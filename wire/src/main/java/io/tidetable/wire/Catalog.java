@@ -15,7 +15,8 @@ public record Catalog(
         int version,
         List<Table> tables,
         List<Source> sources,
-        @Since(Format.V6) List<Duty> duties, @Since(Format.V6) List<String> undatedWatches) {
+        @Since(Format.V6) List<Duty> duties,
+        @Since(Format.V6) List<String> undatedWatches) {
     /** Table 0 holds the records that could not be processed. Its keys start with their partition and a dash. */
     public static final String DEAD_LETTERS = "dead_letters";
 

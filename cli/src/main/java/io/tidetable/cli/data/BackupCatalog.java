@@ -66,7 +66,8 @@ final class BackupCatalog {
             // Backups of 0.6.0 lack these lists, and a restore needs neither.
             return JsonMapper.shared()
                     .treeToValue(checked.catalog, Catalog.class)
-                    .withDuties(List.of()).withUndatedWatches(List.of());
+                    .withDuties(List.of())
+                    .withUndatedWatches(List.of());
         } catch (JacksonException e) {
             throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
         }

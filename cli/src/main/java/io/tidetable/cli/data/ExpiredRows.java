@@ -1,12 +1,12 @@
 package io.tidetable.cli.data;
 
-import java.io.IOException;
 import io.tidetable.client.Row;
 import io.tidetable.client.Schema;
 import io.tidetable.client.json.ExportJson;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.TimerDates;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -22,14 +22,16 @@ record ExpiredRows(Schema table, Map<String, Long> timers, long timeMillis) impl
     static void requireKnown(Catalog catalog) throws IOException {
         if (!catalog.undatedWatches().isEmpty())
             throw new IOException("an earlier release did not record since when the job takes the changes of "
-                    + catalog.undatedWatches() + ". Give that date as 'tidetable status' says, and then run this again");
+                    + catalog.undatedWatches()
+                    + ". Give that date as 'tidetable status' says, and then run this again");
         if (!TimerDates.areUnnamed(catalog)) return;
         for (int table = 0; table < catalog.tables().size(); table++)
             if (catalog.isWatched(table) && catalog.tables().get(table).expiryMillis() > 0)
-                throw new IOException("an earlier release deployed the job, and did not record which fields are timers. So"
-                        + " a backup cannot tell which rows of '"
-                        + catalog.tables().get(table).name()
-                        + "' have expired. Run 'tidetable job deploy --again' once, and then this again");
+                throw new IOException(
+                        "an earlier release deployed the job, and did not record which fields are timers. So"
+                                + " a backup cannot tell which rows of '"
+                                + catalog.tables().get(table).name()
+                                + "' have expired. Run 'tidetable job deploy --again' once, and then this again");
     }
 
     /** Empty if the backup holds no such rows of that table. */

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -19,6 +20,12 @@ public final class ImportCommand extends DataCommand {
 
     @Parameters(index = "1", paramLabel = "FILE", description = "A file, or - for standard input.")
     private String file = "";
+
+    @Option(
+            names = "--no-changes",
+            description = "Do not give the rows to the job as changes, because the tables that it derives from this one"
+                    + " are imported too.")
+    private boolean noChanges;
 
     @Mixin
     private InputOptions options = new InputOptions();
@@ -39,6 +46,7 @@ public final class ImportCommand extends DataCommand {
                 missing.check(spool.source(), spool.namedFields(), Set.of(), remarks, "rename it in the file");
             if (lines.expired() > 0)
                 remark("leaving out " + lines.expired() + " rows that had expired before the backup was taken");
+            if (noChanges) spool.makeNoChanges();
             // Fresh streams, since importing a file again must put its rows back.
             spool.sendRows(client, ProducerOptions.newStreamName("import"), true);
             report(

@@ -18,6 +18,10 @@ record ImportedRecords(String table, Catalog catalog, JsonLinesReader.LineFormat
     /** No source has it, so such a letter is kept, and never sent. */
     private static final String SET_ASIDE_PREFIX = "foreign:";
 
+    /** The sources of letters whose record no source of any cluster unpacks. Such a line needs no {@link Layout}. */
+    private static final List<String> UNPACKED_PREFIXES =
+            List.of(Catalog.UNDECODED_PREFIX, SET_ASIDE_PREFIX, RestoredSources.SET_ASIDE_PREFIX);
+
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .build();
@@ -43,13 +47,10 @@ record ImportedRecords(String table, Catalog catalog, JsonLinesReader.LineFormat
         String source = waiting.orElseGet(() -> row.path("source").asString(""));
         Optional<Catalog.Source> own = PackedRecords.find(source, catalog);
         if (!line.has(ExportJson.FIELDS)) {
-            if (own.isPresent())
-                remarks.sayOnce(
-                        ExportJson.FIELDS,
-                        "some lines do not say by which fields their records are packed, as in an earlier release's export"
-                                + " or a backup. They are read by this cluster's, which is wrong if its deploys have"
-                                + " ordered them otherwise");
-            return false;
+            if (source.isEmpty() || UNPACKED_PREFIXES.stream().anyMatch(source::startsWith)) return false;
+            throw RefusedException.invalid("the line has no 'fields' to say how its record is packed, so its values"
+                    + " could go to the wrong fields. Exports before 0.6.0 and backups before 0.7.0 have none. Export"
+                    + " the table again from an upgraded cluster, or from one into which the backup has been restored");
         }
         Layout layout = Layout.parse(line.get(ExportJson.FIELDS));
         if (own.map(Layout::of).filter(layout::isReadBy).isPresent()) return false;

@@ -1,16 +1,16 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.wire.WatchDates;
-import java.time.DateTimeException;
-import java.time.Instant;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
+import io.tidetable.wire.WatchDates;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -71,7 +71,9 @@ public final class JobCommand {
                         + " stage:TABLE.STAGE or sink:OUTPUT. A refused deploy lists the ones that it needs.")
         private Set<Duty> droppedDuties = new LinkedHashSet<>();
 
-        @Option(names = "--again", description = "Deploy the running jar and parameters as they are, as after an upgrade.")
+        @Option(
+                names = "--again",
+                description = "Deploy the running jar and parameters as they are, as after an upgrade.")
         private boolean again;
 
         @Option(
@@ -93,7 +95,11 @@ public final class JobCommand {
             var dates = changesSince.entrySet().stream()
                     .map(entry -> new Deployment.ChangesSince(entry.getKey(), millisOf(entry.getValue())))
                     .toList();
-            client.admin().deploy(deployment.withoutParameters(dropped).dropping(droppedDuties).withChangesSince(dates));
+            client.admin()
+                    .deploy(deployment
+                            .withoutParameters(dropped)
+                            .dropping(droppedDuties)
+                            .withChangesSince(dates));
             var job = new JobSummary(client.admin().job());
             report("deployed as " + job.text(), job.json());
         }

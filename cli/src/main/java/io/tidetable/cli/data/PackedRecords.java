@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Dead letters and waiting records lie in their rows packed by a source's fields. The order of those depends on the cluster's
- * deploys, so an export gives each such row its {@link Layout}.
+ * deploys, so an export or a backup gives each such row its {@link Layout}.
  */
 final class PackedRecords {
     private PackedRecords() {}

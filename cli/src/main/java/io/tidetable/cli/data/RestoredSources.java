@@ -14,7 +14,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class RestoredSources {
     /** No source has it, so a letter that would be misread is kept, and never sent. */
-    private static final String SET_ASIDE_PREFIX = "backup:";
+    static final String SET_ASIDE_PREFIX = "backup:";
 
     private final Map<String, Catalog.Source> byRole;
     private final Map<String, String> takerOfLetters = new HashMap<>();

@@ -55,6 +55,7 @@ final class Spool implements AutoCloseable {
     private final DataOutputStream out;
     private final BitSet named = new BitSet();
     private long records;
+    private boolean makesChanges = true;
     private DeadlineRule rule = (_, _, _, _) -> true;
 
     Spool(Schema source) throws IOException {
@@ -78,6 +79,11 @@ final class Spool implements AutoCloseable {
     /** For rows that have their deadlines: the others are sent as in an import, and get a new lifetime. */
     void keepDeadlines(DeadlineRule only) {
         rule = only;
+    }
+
+    /** For the rows of an import: the job is not to be told of them as changes. */
+    void makeNoChanges() {
+        makesChanges = false;
     }
 
     boolean hasDeadlines() {
@@ -173,13 +179,19 @@ final class Spool implements AutoCloseable {
             forEach(count, (bytes, from, length) -> {
                 Lane lane = lanes.get(lanes.size() == 1 ? 0 : laneOfKey(bytes, from, lanes.size()));
                 if (dated) addDated(lane, bytes, from, length);
-                else lane.add(bytes, from, length);
+                else if (makesChanges) lane.add(bytes, from, length);
+                else addRenewed(lane, bytes, from, length);
             });
             lanes.forEach(Lane::send);
             lanes.forEach(Lane::awaitCommitted);
         } finally {
             lanes.forEach(Lane::close);
         }
+    }
+
+    private static void addRenewed(Lane lane, byte[] bytes, int from, int length) {
+        byte[] record = Deadlines.renewed(bytes, from, length);
+        lane.add(record, 0, record.length);
     }
 
     private void addDated(Lane lane, byte[] bytes, int from, int length) {

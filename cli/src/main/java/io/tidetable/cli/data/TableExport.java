@@ -65,9 +65,7 @@ final class TableExport {
             OutputStream out,
             UnaryOperator<byte[]> finish) {
         LongAdder rows = new LongAdder();
-        // A backup has the whole catalog.
-        var layouts =
-                expiry == null && PackedRecords.areIn(table) ? PackedRecords.layouts(table, snapshot.catalog()) : null;
+        var layouts = PackedRecords.areIn(table) ? PackedRecords.layouts(table, snapshot.catalog()) : null;
         try (Progress progress = Progress.ofRecords(table, Progress.UNKNOWN)) {
             Consumer<RowPage> writer = page -> {
                 JsonText text = new JsonText(4 * page.bytes().length);

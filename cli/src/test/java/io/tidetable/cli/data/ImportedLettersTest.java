@@ -1,15 +1,17 @@
 package io.tidetable.cli.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.cli.cluster.LocalCluster;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -70,6 +72,7 @@ class ImportedLettersTest {
             Run.on(first, "export", "dead_letters", "-o", folder.resolve("letters"))
                     .json();
             Run.on(first, "export", WAITING, "-o", folder.resolve("waiting")).json();
+            Run.on(first, "backup", folder.resolve("backup")).json();
             Run.on(first, "import", WAITING, folder.resolve("waiting")).json();
         }
         second = LocalCluster.start(
@@ -106,17 +109,33 @@ class ImportedLettersTest {
                 .contains("[customer, cents, items, coupon]", "backup and restore");
     }
 
-    /** Nothing in such a line says how its record is packed. */
     @Test
-    void expectedToFailALetterFromAnEarlierReleasesExportIsReadByNames() throws IOException {
-        String old = letter("old_orders").replaceFirst(",\"fields\":.*]", "");
-        JsonNode row = importAndResend("old_orders", old);
-        assertThatThrownBy(() -> assertThat(row.get("spent").asInt()).isEqualTo(250))
-                .isInstanceOf(AssertionError.class);
+    void aLineThatDoesNotSayHowItsRecordIsPackedIsRefused() throws IOException {
+        for (String table : List.of("dead_letters", WAITING)) {
+            String line = table.equals(WAITING) ? Files.readString(folder.resolve("waiting")) : letter("old_orders");
+            Path old = file(line.strip().replaceFirst(",\"fields\":.*]", ""));
+
+            assertThat(Run.on(second, "import", table, old).error()).contains("no 'fields'");
+        }
+    }
+
+    @Test
+    void aLetterFromABackupIsReadByTheNamesOfItsFields() throws IOException {
+        String letter;
+        try (var zipped =
+                new GZIPInputStream(Files.newInputStream(BackupManifest.tableFile(folder.resolve("backup"), 0)))) {
+            letter = letter("old_orders", new String(zipped.readAllBytes(), StandardCharsets.UTF_8));
+        }
+
+        assertThat(importAndResend("old_orders", letter)).hasToString("{\"spent\":250,\"bought\":3}");
     }
 
     private static String letter(String source) throws IOException {
-        return Files.readAllLines(folder.resolve("letters")).stream()
+        return letter(source, Files.readString(folder.resolve("letters")));
+    }
+
+    private static String letter(String source, String lines) {
+        return lines.lines()
                 .filter(line -> line.contains("\"source\":\"" + source + "\""))
                 .findFirst()
                 .orElseThrow();

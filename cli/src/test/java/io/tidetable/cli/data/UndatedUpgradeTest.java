@@ -1,13 +1,13 @@
 package io.tidetable.cli.data;
 
-import java.time.Duration;
-import java.util.List;
 import static io.tidetable.cli.data.Fixtures.export;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.cli.cluster.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,9 +21,11 @@ class UndatedUpgradeTest {
     @Test
     void whatNeedsADateIsRefusedUntilADeployGivesIt() throws Exception {
         Fixtures.unpack(Path.of("src/test/fixtures/undated/2a61588.tar.xz"), folder);
-        String date = "sessions=" + Files.readString(folder.resolve("changes-since")).strip();
+        String date =
+                "sessions=" + Files.readString(folder.resolve("changes-since")).strip();
         Path backup = folder.resolve("backup");
-        try (var cluster = LocalCluster.start(folder, LocalCluster.Options.DEFAULTS, List.of(), Duration.ofSeconds(1))) {
+        try (var cluster =
+                LocalCluster.start(folder, LocalCluster.Options.DEFAULTS, List.of(), Duration.ofSeconds(1))) {
             assertThat(Run.on(cluster, "status").out())
                     .as("the carts have been watched from their start")
                     .contains("job deploy --changes-since sessions=TIME.");

@@ -1,6 +1,5 @@
 package io.tidetable.core.controller;
 
-import io.tidetable.core.upgrade.UndatedWatches;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Peer;
@@ -10,6 +9,7 @@ import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Layout;
 import io.tidetable.core.state.Proposal;
 import io.tidetable.core.state.Sinks;
+import io.tidetable.core.upgrade.UndatedWatches;
 import io.tidetable.wire.Status;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,10 +1,10 @@
 package io.tidetable.core.controller;
 
-import io.tidetable.core.upgrade.UndatedWatches;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.JobVersion;
 import io.tidetable.core.state.Sinks;
 import io.tidetable.core.upgrade.CatalogUpgrades;
+import io.tidetable.core.upgrade.UndatedWatches;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Duty;

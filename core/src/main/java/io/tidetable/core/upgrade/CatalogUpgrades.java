@@ -1,15 +1,15 @@
 package io.tidetable.core.upgrade;
 
-import io.tidetable.wire.Deployment;
-import java.util.List;
 import io.tidetable.core.port.Engine;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.JobVersion;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Restoring;
 import io.tidetable.wire.TimerDates;
 import io.tidetable.wire.UnnamedChanges;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 

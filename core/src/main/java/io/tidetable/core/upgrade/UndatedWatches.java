@@ -31,7 +31,8 @@ public final class UndatedWatches {
                 || WatchDates.areIn(catalog);
         if (seenByALaterRelease || catalog.version() == 1) return Optional.empty();
         List<Integer> watched = IntStream.range(0, catalog.tables().size())
-                .filter(table -> catalog.isWatched(table) && catalog.tables().get(table).expiryMillis() > 0)
+                .filter(table ->
+                        catalog.isWatched(table) && catalog.tables().get(table).expiryMillis() > 0)
                 .boxed()
                 .toList();
         if (watched.isEmpty()) return Optional.empty();
@@ -50,12 +51,14 @@ public final class UndatedWatches {
     private static boolean mayHoldEarlierRows(ClusterState state, int table) {
         List<JobVersion> jobs = state.jobs();
         int first = jobs.size() - 1;
-        while (first > 0 && has(jobs.get(first - 1), table) && jobs.get(first - 1).catalog().isWatched(table)) first--;
+        while (first > 0
+                && has(jobs.get(first - 1), table)
+                && jobs.get(first - 1).catalog().isWatched(table)) first--;
         if (first == 0 ? jobs.getFirst().number() == 1 : !has(jobs.get(first - 1), table)) return false;
         long watchedFrom = jobs.get(first).firstEpoch();
         return IntStream.range(0, state.partitions())
-                .anyMatch(partition ->
-                        state.head(partition) > 0 && state.checkpoints(partition).base() < watchedFrom);
+                .anyMatch(partition -> state.head(partition) > 0
+                        && state.checkpoints(partition).base() < watchedFrom);
     }
 
     private static boolean has(JobVersion job, int table) {
@@ -66,11 +69,15 @@ public final class UndatedWatches {
     public static Optional<String> problem(Catalog catalog) {
         List<String> tables = catalog.undatedWatches();
         if (tables.isEmpty()) return Optional.empty();
-        return Optional.of("no epoch runs, because an earlier release did not record since when the job takes the changes of "
-                + tables + ", and rows that had expired before then must not be reported. Run: tidetable job deploy"
-                + tables.stream().map(table -> " --changes-since " + table + "=TIME").collect(Collectors.joining())
-                + ". TIME is that of the deploy that added changes(), such as 2026-03-01T12:00:00Z, or 'always' if the"
-                + " table has had it from its start");
+        return Optional.of(
+                "no epoch runs, because an earlier release did not record since when the job takes the changes of "
+                        + tables
+                        + ", and rows that had expired before then must not be reported. Run: tidetable job deploy"
+                        + tables.stream()
+                                .map(table -> " --changes-since " + table + "=TIME")
+                                .collect(Collectors.joining())
+                        + ". TIME is that of the deploy that added changes(), such as 2026-03-01T12:00:00Z, or 'always' if the"
+                        + " table has had it from its start");
     }
 
     /** Why a deploy with these dates must be refused, if it must. */
