@@ -3,6 +3,7 @@ package io.tidetable.kafka;
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Tidetable;
+import io.tidetable.kafka.upgrade.ReleasedMarks;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -73,7 +74,7 @@ record Starter(Feed.Task task, Tidetable cluster) {
             long offset = position.nextOffset();
             if (offset == Request.Produce.CLOSED) return;
             Position at = Position.of(offset);
-            moves.add(move(stream, offset, new Position(at.leaderEpoch() + 1, at.offset()).streamOffset()));
+            moves.add(move(ended, stream, offset, new Position(at.leaderEpoch() + 1, at.offset())));
         });
         // If such a batch comes first, this fails, and the start is tried again.
         for (CompletableFuture<?> move : moves) move.get();
@@ -126,7 +127,7 @@ record Starter(Feed.Task task, Tidetable cluster) {
     private void commit(Topic topic, Map<TopicPartition, Position> starts)
             throws ExecutionException, InterruptedException {
         List<CompletableFuture<?>> sends = new ArrayList<>();
-        starts.forEach((partition, at) -> sends.add(move(topic.stream(partition.partition()), 0, at.streamOffset())));
+        starts.forEach((partition, at) -> sends.add(move(topic, topic.stream(partition.partition()), 0, at)));
         for (CompletableFuture<?> send : sends) {
             try {
                 send.get();
@@ -162,8 +163,16 @@ record Starter(Feed.Task task, Tidetable cluster) {
         return task.position(topic.startStream()).get();
     }
 
-    private CompletableFuture<?> move(String stream, long from, long to) {
+    /** Puts a partition's stream at that place, with nothing read yet. */
+    private CompletableFuture<?> move(Topic topic, String stream, long from, Position to) {
+        if (to.streamOffset() == from) return CompletableFuture.completedFuture(from);
+        StreamState state =
+                PartitionState.begin(topic.id(), to, false, ReleasedMarks.NONE).toStreamState();
         return cluster.send(
-                stream, from, to, new EventBatch(task.settings().format().schema()));
+                stream,
+                from,
+                to.streamOffset(),
+                new EventBatch(task.settings().format().schema()),
+                state);
     }
 }
