@@ -13,5 +13,5 @@ A leap at the end of a read task is reported apart. While its stream has a backl
 The clock must follow it there, or the last records and timers would wait for good. In the other, older events follow at any later moment. The cluster has seen the same input in both, so it has moved the clock in both, and the clock cannot go back once timers have fired.
 Any wait only shifts that moment. Those events break the declared lateness, and become dead letters, which can be sent again.
 
-**Test:** `EventTimeTest.theClockIgnoresALeapThatItsStreamComesBackFrom`, `LastLeapTest`, and `EventTimeTest.expectedToFailALeapAtTheEndOfWhatWasReadMakesNothingLate` for what is left.
+**Test:** `EventTimeTest.theClockIgnoresALeapThatItsStreamComesBackFrom`, `LastLeapTest`. A post that ends in a leap of over a day has since been [refused](../late-batches.md), which `LateBatchesTest` tests.
 **Cost:** 8 bytes and five comparisons for each event of a source with event time, and a sort for a read task whose last event breaks the lateness. A last event that is sent to move the clock takes ten seconds longer if its bulk producer stays open.

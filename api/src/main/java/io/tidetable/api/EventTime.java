@@ -8,8 +8,9 @@ import java.time.Duration;
  */
 public interface EventTime {
     /**
-     * For how long a silent stream holds the clock back, and how long the clock waits for other streams when input
-     * starts. It is ten seconds, unless this is called. With a single stream it can be zero.
+     * For how long a silent stream holds the clock back, and how long the clock waits for other streams when input starts.
+     * Unless this is called, it waits a minute for a silent stream, and ten seconds at the start and for a Kafka partition that
+     * has been read to its end. It never waits for a stream that has finished. With a single stream this can be zero.
      */
     EventTime waitForStreams(Duration patience);
 }
