@@ -15,7 +15,7 @@ import java.util.Deque;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Sends an input's new events, each batch with the state that holds after it. */
-record EventSender(Tidetable client, NewEvents events) {
+record EventSender(Tidetable client, NewEvents events, boolean acceptsLate, boolean acceptsLeap) {
     /**
      * Returns once all are committed. It outlasts the producer's timeout while it waits for slower streams, since event
      * time would go on without it.
@@ -65,10 +65,12 @@ record EventSender(Tidetable client, NewEvents events) {
                 AtomicLong offset = new AtomicLong(first);
                 spool.forEach(spool.records(), (bytes, at, length) -> {
                     lane.add(bytes, at, length);
-                    if (offset.incrementAndGet() == events.offsetAfter(ends.getFirst()))
-                        lane.send(events.stateAt(offset.get(), ends.removeFirst()));
+                    if (offset.incrementAndGet() != events.offsetAfter(ends.getFirst())) return;
+                    // A leap at the end of any batch but the last is settled by the next batch.
+                    lane.accept(acceptsLate, acceptsLeap || ends.size() > 1);
+                    lane.send(events.stateAt(offset.get(), ends.removeFirst()));
                 });
-                lane.awaitCommitted();
+                lane.finish();
             }
         }
     }

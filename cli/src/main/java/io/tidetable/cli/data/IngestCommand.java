@@ -1,5 +1,7 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.Refusal;
+import io.tidetable.client.RefusedException;
 import io.tidetable.cli.files.FileState;
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.Futures;
@@ -59,6 +61,14 @@ public final class IngestCommand extends DataCommand {
             names = "--apply-whole",
             description = "All events of the file are new, although it begins or ends as an earlier file did.")
     private boolean applyWhole;
+
+    @Option(
+            names = "--accept-late",
+            description = "Send events that event time has passed all the same. They become dead letters.")
+    private boolean acceptLate;
+
+    @Option(names = "--accept-leap", description = "The leap of over a day in the last events' times is real.")
+    private boolean acceptLeap;
 
     @Mixin
     private EventFile format = new EventFile();
@@ -121,7 +131,7 @@ public final class IngestCommand extends DataCommand {
             if (!found.remark().isEmpty()) remark(found.remark());
             boolean adopts = found.adopted() && !start.isPastAll();
             if (streams != null && (anyNew || adopts)) streams.record(start, events.firstEvent());
-            var sender = new EventSender(client, events);
+            var sender = new EventSender(client, events, acceptLate, acceptLeap);
             hasSent |= anyNew;
             if (anyNew) sender.send();
             else if (adopts) sender.sendStateAlone();
@@ -145,6 +155,10 @@ public final class IngestCommand extends DataCommand {
     private IOException cutShort(Exception cause, @Nullable String stream) {
         String how =
                 streamName == null && stream != null ? " with the same input and --finished --stream " + stream : "";
+        if (cause instanceof RefusedException refused && refused.reason() == Refusal.LATE)
+            how += " with --accept-late, which makes dead letters of the late events,";
+        if (cause instanceof RefusedException refused && refused.reason() == Refusal.LEAP)
+            how += " with the dates mended, or with --accept-leap if the leap is real,";
         return new IOException(
                 String.valueOf(cause.getMessage()).replaceFirst("\\.$", "")
                         + ". Part of the input may be committed: run this again" + how + " to go on from there.",

@@ -54,6 +54,16 @@ final class Lane implements AutoCloseable {
                 && !(sent.exceptionNow() instanceof OverlapException overlap && !overlap.differs());
     }
 
+    /** For the batches from now on: see {@link EventBatch#acceptLate} and {@link EventBatch#acceptLeap}. */
+    void accept(boolean late, boolean leap) {
+        batch.acceptLate(late).acceptLeap(leap);
+    }
+
+    /** As {@link #awaitCommitted}, and tells event time that nothing follows. */
+    void finish() {
+        producer.close();
+    }
+
     void awaitCommitted() {
         producer.flush();
     }
