@@ -1,17 +1,17 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.wire.Refusal;
-import io.tidetable.client.RefusedException;
 import io.tidetable.cli.files.FileState;
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OverlapException;
 import io.tidetable.client.ProducerOptions;
+import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.DroppedFields;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import java.io.IOException;
 import java.util.List;

@@ -73,7 +73,11 @@ class EventSenderTest {
                     .toList();
             var input = new EventInput(new EventFile(), "file", "file", false);
             var print = new Fingerprint(0, "", new TreeMap<>());
-            new EventSender(client, new NewEvents(input, Start.ofNew("file"), spool, 1, ends, print, new BitSet()))
+            new EventSender(
+                            client,
+                            new NewEvents(input, Start.ofNew("file"), spool, 1, ends, print, new BitSet()),
+                            false,
+                            false)
                     .send();
         }
     }

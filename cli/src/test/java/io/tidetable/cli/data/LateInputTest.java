@@ -3,7 +3,6 @@ package io.tidetable.cli.data;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.List;
 import io.tidetable.cli.cluster.LocalCluster;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
@@ -22,6 +21,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
@@ -77,7 +77,8 @@ class LateInputTest {
         assertThat(post("slow", 0, "&accept=all", 2000).statusCode()).isEqualTo(400);
         assertThat(Futures.await(client.position("posts", "slow"))).isZero();
 
-        assertThat(post("slow", 0, "&accept=late,leap", 2000, 9500, 5 * DAY).statusCode()).isEqualTo(200);
+        assertThat(post("slow", 0, "&accept=late,leap", 2000, 9500, 5 * DAY).statusCode())
+                .isEqualTo(200);
         assertThat(post("fast", 1, "&accept=leap", 9001, 5 * DAY).statusCode()).isEqualTo(200);
         awaitClock("posts", 5 * DAY);
         assertThat(field("posts_counts", "ann", "plays")).isEqualTo(5);
@@ -91,7 +92,8 @@ class LateInputTest {
             var refused = producer.send(batch("producers", 2000));
             var behindIt = producer.send(batch("producers", 9500));
             assertThatThrownBy(producer::flush)
-                    .isInstanceOfSatisfying(RefusedException.class, e -> assertThat(e.reason()).isEqualTo(Refusal.LATE));
+                    .isInstanceOfSatisfying(
+                            RefusedException.class, e -> assertThat(e.reason()).isEqualTo(Refusal.LATE));
             assertThat(refused).isCompletedExceptionally();
             assertThat(behindIt).isCompletedExceptionally();
         }
@@ -104,9 +106,17 @@ class LateInputTest {
     @Test
     void aFile() throws Exception {
         assertThat(ingest("late", lines(2000, 9500)).error()).contains("are late", "--accept-late");
-        assertThat(ingest("late", lines(2000, 9500), "--accept-late").json().get("applied").asLong()).isEqualTo(2);
+        assertThat(ingest("late", lines(2000, 9500), "--accept-late")
+                        .json()
+                        .get("applied")
+                        .asLong())
+                .isEqualTo(2);
         assertThat(ingest("leap", lines(9600, 9700, 5 * DAY)).error()).contains("end in a leap", "--accept-leap");
-        assertThat(ingest("leap", lines(9600, 9700, 5 * DAY), "--accept-leap").json().get("applied").asLong()).isEqualTo(3);
+        assertThat(ingest("leap", lines(9600, 9700, 5 * DAY), "--accept-leap")
+                        .json()
+                        .get("applied")
+                        .asLong())
+                .isEqualTo(3);
     }
 
     /** It allows a quarter of the epochs for which the clock waits for a silent stream, so one that has finished must not hold it. */
@@ -134,7 +144,9 @@ class LateInputTest {
     }
 
     private static String lines(long... times) {
-        return LongStream.of(times).mapToObj("{\"user\": \"ann\", \"at\": %d}\n"::formatted).collect(Collectors.joining());
+        return LongStream.of(times)
+                .mapToObj("{\"user\": \"ann\", \"at\": %d}\n"::formatted)
+                .collect(Collectors.joining());
     }
 
     private static Run ingest(String name, String lines, String... flags) throws IOException {
@@ -150,7 +162,9 @@ class LateInputTest {
                 .formatted(cluster.nodes().getLast().address().http(), stream, offset, accept));
         try (HttpClient http = HttpClient.newHttpClient()) {
             return http.send(
-                    HttpRequest.newBuilder(address).POST(HttpRequest.BodyPublishers.ofString(lines(times))).build(),
+                    HttpRequest.newBuilder(address)
+                            .POST(HttpRequest.BodyPublishers.ofString(lines(times)))
+                            .build(),
                     HttpResponse.BodyHandlers.ofString());
         }
     }

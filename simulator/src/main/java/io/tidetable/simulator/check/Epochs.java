@@ -46,13 +46,13 @@ public final class Epochs implements Watcher {
 
     @Override
     public void sent(Server from, Server to, Message message) {
+        calendarsWereStepped |= from.handicaps.wallStepMillis != 0;
         if (message instanceof ToController.Overflowed) {
             world.trace.count("overflows", 1);
             anyTooLarge = true;
         }
         if (!(message instanceof ToRunner.Opening open)) return;
         openedAt.putIfAbsent(open.epoch().epoch(), world.now());
-        calendarsWereStepped |= world.servers.stream().anyMatch(server -> server.handicaps.wallStepMillis != 0);
         long timersMillis = open.time().timersMillis();
         if (timersMillis != open.epoch().timeMillis()
                 && !calendarsWereStepped
