@@ -28,6 +28,7 @@ public final class EventBatch {
     private final BitSet nulls = new BitSet(0);
     private final int mostEventBytes;
     private int count;
+    private int mostSourceFields;
     private boolean acceptsLate;
     private Optional<Boolean> acceptsLeap = Optional.empty();
 
@@ -64,6 +65,20 @@ public final class EventBatch {
     /** What {@link #acceptLate} and {@link #acceptLeap} come to. */
     public TimeRules timeRules(boolean bulk) {
         return new TimeRules(acceptsLate ? TimeRules.Late.ACCEPTED : TimeRules.Late.REFUSED, !acceptsLeap.orElse(bulk));
+    }
+
+    /**
+     * Has the batch refused whole once a deploy has given the source more fields than that. It is for a sender that leaves
+     * out values for which the source has no field. By default, which is 0, a new field has its default in these events.
+     * {@link #clear} keeps this setting.
+     */
+    public EventBatch mostSourceFields(int fields) {
+        mostSourceFields = fields;
+        return this;
+    }
+
+    public int mostSourceFields() {
+        return mostSourceFields;
     }
 
     public EventBatch setLong(int field, long value) {

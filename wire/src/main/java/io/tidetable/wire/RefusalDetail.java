@@ -4,5 +4,7 @@ package io.tidetable.wire;
 public enum RefusalDetail {
     NONE,
     /** A {@link Refusal#BUSY} that lasts until the source's other streams have caught up in event time. */
-    RUNS_AHEAD
+    RUNS_AHEAD,
+    /** A {@link Refusal#INVALID} for a batch whose source has more fields than its {@code sourceWidth}. */
+    SOURCE_GREW
 }

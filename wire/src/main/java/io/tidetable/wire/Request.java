@@ -135,6 +135,7 @@ public sealed interface Request {
      * @param queuedMillis for how long its producer has had the batch, which makes reads stale as a backlog does; or {@link #BULK}
      * @param finishes whether its sender has no more events for the stream, so that event time need not wait for any
      * @param state becomes the stream's state if this batch is the one that takes the stream to offset {@code to}
+     * @param sourceWidth unless it is 0, new events are refused once their source has more fields than this
      * @param standalone whether it is sent by itself, as an HTTP post is, and not by a producer. Such a batch is compared alone, leaves
      *     a checksum of its own, and is not applied at all if its overlap cannot be compared.
      */
@@ -152,7 +153,8 @@ public sealed interface Request {
             @Since(Format.V6) StreamState state,
             @Since(Format.V6) TimeRules timeRules,
             @Since(Format.V6) boolean finishes,
-            @Since(Format.V6) boolean standalone)
+            @Since(Format.V6) boolean standalone,
+            @Since(Format.V6) int sourceWidth)
             implements Request {
         /**
          * The offset of a stream that takes no more batches. An empty batch up to it needs the admin right. If its
@@ -206,7 +208,8 @@ public sealed interface Request {
                     state,
                     TimeRules.UNREFUSABLE,
                     false,
-                    false);
+                    false,
+                    0);
         }
 
         public Produce asStandalone() {
@@ -223,7 +226,13 @@ public sealed interface Request {
                     state,
                     timeRules,
                     finishes,
-                    true);
+                    true,
+                    sourceWidth);
+        }
+
+        /** Whether its source has gained a field since it was packed, and its sender wants to pack it again then. */
+        public boolean isOutdatedBy(Catalog catalog) {
+            return sourceWidth > 0 && sourceWidth < catalog.sources().get(source).fields().size();
         }
 
         public boolean bulk() {

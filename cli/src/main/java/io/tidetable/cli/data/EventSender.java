@@ -12,31 +12,55 @@ import io.tidetable.wire.RefusalDetail;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import io.tidetable.wire.Catalog;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Sends an input's new events, each batch with the state that holds after it. */
 record EventSender(Tidetable client, NewEvents events, boolean acceptsLate, boolean acceptsLeap) {
     /**
+     * More than any run has events. A producer's batch that reached across the end of these offsets would be trimmed to fit,
+     * so another run that started at the same offset would lose its first events.
+     */
+    private static final long OFFSETS_OF_A_STATE = 1_000_000_000_000L;
+
+    /**
      * Returns once all are committed. It outlasts the producer's timeout while it waits for slower streams, since event
      * time would go on without it.
+     *
+     * @throws Overtaken if a deploy has added a field for which the input may have values. The events that the old job has
+     *     not taken must then be packed again.
      */
     void send() throws IOException {
         if (events.batchEnds().isEmpty()) return;
         AtomicLong committed = new AtomicLong(events.start().offset());
+        int width = events.remarks().unknownNames().isEmpty() ? 0 : events.spool().source().fields().size();
         while (committed.get() < events.offsetAfter(events.batchEnds().getLast())) {
             try {
-                sendFrom(committed);
+                sendFrom(committed, width);
                 return;
             } catch (TidetableException e) {
-                if (e.detail() != RefusalDetail.RUNS_AHEAD) throw e;
+                if (e.detail() == RefusalDetail.RUNS_AHEAD) continue;
+                if (e.detail() != RefusalDetail.SOURCE_GREW) throw e;
+                width = widthAfterDeploy(width);
             }
         }
     }
 
-    /** Has the stream remember this input, although the input has no new event. That takes one offset. */
+    /** Returns how many fields the source has now, if the packed events are still right for it. */
+    private int widthAfterDeploy(int width) throws Overtaken {
+        Futures.await(client.refresh());
+        List<Catalog.Field> fields = client.source(events.spool().source().name()).fields();
+        for (Catalog.Field added : fields.subList(width, fields.size()))
+            if (events.remarks().mayHaveIgnored(added.name()))
+                throw new Overtaken("a deploy has added the field '" + added.name() + "'");
+        return fields.size();
+    }
+
+    /** Has the stream remember this input, although the input has no new event. */
     void sendStateAlone() throws Overtaken {
         Start start = events.start();
-        long to = start.offset() + 1;
+        long to = start.offset() + OFFSETS_OF_A_STATE;
         var state = events.stateAt(to, start.after());
         try {
             var none = new EventBatch(events.spool().source());
@@ -49,7 +73,7 @@ record EventSender(Tidetable client, NewEvents events, boolean acceptsLate, bool
         throw new Overtaken();
     }
 
-    private void sendFrom(AtomicLong committed) throws IOException {
+    private void sendFrom(AtomicLong committed, int width) throws IOException {
         Spool spool = events.spool();
         long first = events.start().offset();
         long from = committed.get();
@@ -62,6 +86,7 @@ record EventSender(Tidetable client, NewEvents events, boolean acceptsLate, bool
                         progress.add(mark.to() - mark.from());
                     });
             try (Lane lane = new Lane(client, options, Integer.MAX_VALUE, from - first)) {
+                lane.mostSourceFields(width);
                 AtomicLong offset = new AtomicLong(first);
                 spool.forEach(spool.records(), (bytes, at, length) -> {
                     lane.add(bytes, at, length);

@@ -77,11 +77,11 @@ final class FileStreams {
         for (Survey survey : surveys)
             if (hadPath(survey) && survey.isSameFile())
                 return new Found(Start.of(survey.stream, survey.state), false, "");
+        if (sameAs != null) return sameAs(sameAs, trust);
         // Another run has found that this file is new, and has committed nothing so far.
         for (String stream : withFirstEvent())
             if (stream.startsWith(ownPrefix()) && offsetOf(stream) == 0)
                 return new Found(Start.ofNew(stream), false, "");
-        if (sameAs != null) return sameAs(sameAs, trust);
 
         ReleasedFiles.Match released = new ReleasedFiles(client, source).find(opening.firstLine(), input::hashes);
         Optional<Reply.StreamOffset> old =
@@ -185,7 +185,7 @@ final class FileStreams {
     }
 
     private static IOException refusal(String finding, String stream) {
-        return new IOException(DataCommand.printable("this file " + finding + ", which has been sent. Nothing was"
+        return new IOException(DataCommand.printable("this file " + finding + ", which another run has taken. Nothing was"
                 + " applied, since the events that they share would count twice. If this is that file, moved or"
                 + " edited, send only what follows its events with --same-as " + stream + " or, if all events of this"
                 + " file are new, use --apply-whole."));

@@ -121,7 +121,8 @@ public final class IngestCommand extends DataCommand {
         try (Spool spool = new Spool(source)) {
             NewEvents events = NewEvents.read(input, start, spool, remarks);
             boolean anyNew = spool.records() > 0;
-            if (anyNew)
+            // A field that a deploy adds during the run is no reason to stop half way.
+            if (anyNew && !hasSent)
                 missing.check(
                         source,
                         events.fields(),

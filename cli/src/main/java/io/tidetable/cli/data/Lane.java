@@ -28,6 +28,11 @@ final class Lane implements AutoCloseable {
         this.toSkip = toSkip;
     }
 
+    /** See {@link EventBatch#mostSourceFields}. */
+    void mostSourceFields(int fields) {
+        batch.mostSourceFields(fields);
+    }
+
     void add(byte[] bytes, int from, int length) {
         if (toSkip > 0) toSkip--;
         else batch.addPacked(bytes, from, length);

@@ -16,7 +16,8 @@ record NewEvents(
         long firstEvent,
         List<LinePlace> batchEnds,
         Fingerprint print,
-        BitSet fields) {
+        BitSet fields,
+        Remarks remarks) {
     /** @throws Overtaken if the input no longer has the stream's last event where the start says */
     static NewEvents read(EventInput input, Start start, Spool spool, Remarks remarks) throws IOException {
         Cutter cutter = new Cutter(start);
@@ -24,7 +25,7 @@ record NewEvents(
         if (spool.records() > 0 && start.after().line() > 0 && !cutter.sawStart) throw new Overtaken();
         BitSet fields = spool.namedFields();
         fields.or(start.fields());
-        return new NewEvents(input, start, spool, cutter.firstEvent, cutter.ends, print, fields);
+        return new NewEvents(input, start, spool, cutter.firstEvent, cutter.ends, print, fields, remarks);
     }
 
     /** The stream's offset once it has taken that event. */

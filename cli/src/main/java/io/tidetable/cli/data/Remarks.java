@@ -76,6 +76,15 @@ final class Remarks {
         return Set.copyOf(unknownNames);
     }
 
+    /** Whether the input may have had values for that field, if the job had had the field. */
+    boolean mayHaveIgnored(String field) {
+        String folded = ColumnNames.folded(field);
+        return unknownNames.size() >= MOST_NAMES
+                || unknownNames.stream()
+                        .map(ColumnNames::folded)
+                        .anyMatch(name -> folded.equals(name) || folded.startsWith(name + "."));
+    }
+
     /** Throws, unless bad lines are to be skipped. */
     void badLine(long line, RefusedException cause) {
         if (line <= takenLines) return;

@@ -1,17 +1,33 @@
 package io.tidetable.cli.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
+import io.tidetable.client.Producer;
+import io.tidetable.client.Tidetable;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Files that were sent before a deploy raised a lower bound and added a key. */
+/** Files that were sent, wholly or in part, before a deploy raised a lower bound or added a field. */
 @Tag(LedgerCluster.SHORT_EPOCHS)
 class NewerRulesTest extends LedgerCluster {
     private static final String CSV = "user,size\ncsv,1\ncsv,2\n";
@@ -25,9 +41,15 @@ class NewerRulesTest extends LedgerCluster {
             var user = events.key("user");
             var size = events.integer("size", strict ? 10 : 0);
             if (strict) events.key("land");
+            var bonuses = IntStream.range(0, job.intParameter("bonuses", 0))
+                    .mapToObj(number -> events.integer("bonus" + number))
+                    .toList();
             var totals = job.table("totals");
             var sum = totals.integer("sum");
-            events.keyBy(user).fold("sum_sizes", totals, (event, row, _) -> row.add(sum, event.get(size)));
+            events.keyBy(user).fold("sum_sizes", totals, (event, row, _) -> {
+                row.add(sum, event.get(size));
+                bonuses.forEach(bonus -> row.add(sum, event.get(bonus)));
+            });
         }
     }
 
@@ -115,6 +137,70 @@ class NewerRulesTest extends LedgerCluster {
         assertThat(run("ingest", file(old("json") + fuller("json", 70)), "--skip-bad-lines")
                         .error())
                 .contains("--same-as");
+    }
+
+    @Test
+    void aFieldThatIsAddedDuringARunGetsTheFilesValuesFromThenOn() throws IOException {
+        int rows = 100_000;
+        Path file = file("user,size,land,bonus1\n" + "during,10,DE,1\n".repeat(rows));
+        AtomicLong takenWithout = new AtomicLong();
+        // The file has no values for the first new field, and has some for the second.
+        String said = ingest(List.of(file.toString()), (batches, producer) -> {
+            if (batches > 2) return;
+            takenWithout.set(producer.nextOffset());
+            run("job", "deploy", "--param", "bonuses=" + batches).json();
+        });
+        assertThat(said).containsOnlyOnce("reading the input again").contains("added the field 'bonus1'");
+        assertThat(takenWithout.get()).isLessThan(rows);
+        assertThat(sum("during")).isEqualTo(11 * rows - takenWithout.intValue());
+    }
+
+    @Test
+    void aRunThatIsCutShortGoesOnAfterItsLastBatchAlsoIfTheFileHasGrown() throws IOException {
+        String lines = IntStream.range(0, 60_000)
+                .mapToObj(n -> fuller("cut", 10 + n % 7) + (n % 1000 == 0 ? "?\n\n" : ""))
+                .collect(Collectors.joining());
+        Path file = file(lines);
+        assertThatThrownBy(() -> ingest(List.of(file.toString(), "--skip-bad-lines"), (_, producer) -> producer.abort()))
+                .hasMessageContaining("run this again");
+        Files.writeString(file, lines + fuller("cut", 1000));
+        JsonNode second = run("ingest", file, "--skip-bad-lines").json();
+        assertThat(second.get("already_committed").asInt()).isBetween(1, 59_999);
+        assertThat(second.get("skipped_lines").asInt()).isEqualTo(60);
+        assertThat(sum("cut")).isEqualTo(IntStream.range(0, 60_000).map(n -> 10 + n % 7).sum() + 1000);
+    }
+
+    /** Runs the command, calls back each time that one more batch has committed, and returns the command's remarks. */
+    private static String ingest(List<String> arguments, BiConsumer<Integer, Producer> afterBatch) throws IOException {
+        var command = new IngestCommand();
+        var said = new StringWriter();
+        new CommandLine(command)
+                .setOut(new PrintWriter(said))
+                .setErr(new PrintWriter(said))
+                .parseArgs(arguments.toArray(String[]::new));
+        AtomicInteger batches = new AtomicInteger();
+        try (Tidetable client = cluster.connect()) {
+            command.run(watched(Tidetable.class, client, (_, made) -> !(made instanceof Producer producer)
+                    ? made
+                    : watched(Producer.class, producer, (method, result) -> {
+                        if (method.equals("send")) {
+                            producer.flush();
+                            afterBatch.accept(batches.incrementAndGet(), producer);
+                        }
+                        return result;
+                    })));
+        }
+        return said.toString();
+    }
+
+    private static <T> T watched(Class<T> type, T target, BiFunction<String, Object, Object> afterCall) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+            try {
+                return afterCall.apply(method.getName(), method.invoke(target, arguments));
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        }));
     }
 
     private static Path at(String name, String text) throws IOException {

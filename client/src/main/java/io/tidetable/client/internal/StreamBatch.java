@@ -19,7 +19,8 @@ record StreamBatch(
         byte[] events,
         StreamState state,
         TimeRules timeRules,
-        boolean finishes) {
+        boolean finishes,
+        int sourceWidth) {
     /** @throws RefusedException if a node would refuse it for its form */
     static StreamBatch of(String stream, long from, long to, EventBatch batch, StreamState state, boolean bulk) {
         checkName(stream);
@@ -43,13 +44,14 @@ record StreamBatch(
                 batch.toBytes(),
                 state,
                 batch.timeRules(bulk),
-                false);
+                false,
+                batch.mostSourceFields());
     }
 
     /** Says that nothing follows the stream's events before that offset. */
     static StreamBatch finishing(int source, String stream, long offset) {
         return new StreamBatch(
-                source, stream, offset, offset, 0, new byte[0], StreamState.NONE, TimeRules.UNREFUSABLE, true);
+                source, stream, offset, offset, 0, new byte[0], StreamState.NONE, TimeRules.UNREFUSABLE, true, 0);
     }
 
     static void checkName(String stream) {
@@ -70,6 +72,6 @@ record StreamBatch(
 
     Request.Produce request(long id, long cluster, int queuedMillis) {
         return new Request.Produce(
-                id, cluster, source, stream, from, to, count, events, queuedMillis, state, timeRules, finishes, false);
+                id, cluster, source, stream, from, to, count, events, queuedMillis, state, timeRules, finishes, false, sourceWidth);
     }
 }

@@ -86,8 +86,12 @@ final class ReadTasks {
         turn.overdue &= stream.hasUnrouted();
     }
 
-    /** Its sender is replaced as soon as that node knows the job, and the next one reads the records from Kafka again. */
+    /**
+     * A Kafka reader is replaced as soon as its node knows the job, and the next one reads the records again. Any other
+     * sender sends the batch again, and {@link Intake} then refuses it.
+     */
     private boolean isOfOtherFormat(Submission batch) {
+        if (batch.request().isOutdatedBy(state.job().catalog())) return true;
         if (batch.kafkaFormat() == 0 || batch.request().count() == 0) return false;
         JobVersion job = state.job();
         if (formatsVersion != job.number()) kafkaFormats.clear();

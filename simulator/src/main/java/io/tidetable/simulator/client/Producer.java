@@ -135,7 +135,8 @@ final class Producer {
                         StreamState.NONE,
                         rules,
                         false,
-                        standalone),
+                        standalone,
+                        0),
                 answer -> {
                     if (answer.reply() instanceof Reply.Refused refused && refused.reason() == Refusal.LATE) {
                         clients.world.trace.count("batches refused as late", 1);
