@@ -232,7 +232,8 @@ public sealed interface Request {
 
         /** Whether its source has gained a field since it was packed, and its sender wants to pack it again then. */
         public boolean isOutdatedBy(Catalog catalog) {
-            return sourceWidth > 0 && sourceWidth < catalog.sources().get(source).fields().size();
+            return sourceWidth > 0
+                    && sourceWidth < catalog.sources().get(source).fields().size();
         }
 
         public boolean bulk() {

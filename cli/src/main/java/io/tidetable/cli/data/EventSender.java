@@ -8,12 +8,12 @@ import io.tidetable.client.OverlapException;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.RefusalDetail;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import io.tidetable.wire.Catalog;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Sends an input's new events, each batch with the state that holds after it. */
@@ -34,7 +34,9 @@ record EventSender(Tidetable client, NewEvents events, boolean acceptsLate, bool
     void send() throws IOException {
         if (events.batchEnds().isEmpty()) return;
         AtomicLong committed = new AtomicLong(events.start().offset());
-        int width = events.remarks().unknownNames().isEmpty() ? 0 : events.spool().source().fields().size();
+        int width = events.remarks().unknownNames().isEmpty()
+                ? 0
+                : events.spool().source().fields().size();
         while (committed.get() < events.offsetAfter(events.batchEnds().getLast())) {
             try {
                 sendFrom(committed, width);
@@ -50,7 +52,8 @@ record EventSender(Tidetable client, NewEvents events, boolean acceptsLate, bool
     /** Returns how many fields the source has now, if the packed events are still right for it. */
     private int widthAfterDeploy(int width) throws Overtaken {
         Futures.await(client.refresh());
-        List<Catalog.Field> fields = client.source(events.spool().source().name()).fields();
+        List<Catalog.Field> fields =
+                client.source(events.spool().source().name()).fields();
         for (Catalog.Field added : fields.subList(width, fields.size()))
             if (events.remarks().mayHaveIgnored(added.name()))
                 throw new Overtaken("a deploy has added the field '" + added.name() + "'");

@@ -185,7 +185,8 @@ final class FileStreams {
     }
 
     private static IOException refusal(String finding, String stream) {
-        return new IOException(DataCommand.printable("this file " + finding + ", which another run has taken. Nothing was"
+        return new IOException(DataCommand.printable("this file " + finding
+                + ", which another run has taken. Nothing was"
                 + " applied, since the events that they share would count twice. If this is that file, moved or"
                 + " edited, send only what follows its events with --same-as " + stream + " or, if all events of this"
                 + " file are new, use --apply-whole."));

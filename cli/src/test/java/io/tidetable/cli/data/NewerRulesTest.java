@@ -12,6 +12,8 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,13 +21,11 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import picocli.CommandLine;
-import tools.jackson.databind.JsonNode;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
 
 /** Files that were sent, wholly or in part, before a deploy raised a lower bound or added a field. */
 @Tag(LedgerCluster.SHORT_EPOCHS)
@@ -161,13 +161,15 @@ class NewerRulesTest extends LedgerCluster {
                 .mapToObj(n -> fuller("cut", 10 + n % 7) + (n % 1000 == 0 ? "?\n\n" : ""))
                 .collect(Collectors.joining());
         Path file = file(lines);
-        assertThatThrownBy(() -> ingest(List.of(file.toString(), "--skip-bad-lines"), (_, producer) -> producer.abort()))
+        assertThatThrownBy(
+                        () -> ingest(List.of(file.toString(), "--skip-bad-lines"), (_, producer) -> producer.abort()))
                 .hasMessageContaining("run this again");
         Files.writeString(file, lines + fuller("cut", 1000));
         JsonNode second = run("ingest", file, "--skip-bad-lines").json();
         assertThat(second.get("already_committed").asInt()).isBetween(1, 59_999);
         assertThat(second.get("skipped_lines").asInt()).isEqualTo(60);
-        assertThat(sum("cut")).isEqualTo(IntStream.range(0, 60_000).map(n -> 10 + n % 7).sum() + 1000);
+        assertThat(sum("cut"))
+                .isEqualTo(IntStream.range(0, 60_000).map(n -> 10 + n % 7).sum() + 1000);
     }
 
     /** Runs the command, calls back each time that one more batch has committed, and returns the command's remarks. */
@@ -180,27 +182,31 @@ class NewerRulesTest extends LedgerCluster {
                 .parseArgs(arguments.toArray(String[]::new));
         AtomicInteger batches = new AtomicInteger();
         try (Tidetable client = cluster.connect()) {
-            command.run(watched(Tidetable.class, client, (_, made) -> !(made instanceof Producer producer)
-                    ? made
-                    : watched(Producer.class, producer, (method, result) -> {
-                        if (method.equals("send")) {
-                            producer.flush();
-                            afterBatch.accept(batches.incrementAndGet(), producer);
-                        }
-                        return result;
-                    })));
+            command.run(watched(
+                    Tidetable.class,
+                    client,
+                    (_, made) -> !(made instanceof Producer producer)
+                            ? made
+                            : watched(Producer.class, producer, (method, result) -> {
+                                if (method.equals("send")) {
+                                    producer.flush();
+                                    afterBatch.accept(batches.incrementAndGet(), producer);
+                                }
+                                return result;
+                            })));
         }
         return said.toString();
     }
 
     private static <T> T watched(Class<T> type, T target, BiFunction<String, Object, Object> afterCall) {
-        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
-            try {
-                return afterCall.apply(method.getName(), method.invoke(target, arguments));
-            } catch (InvocationTargetException e) {
-                throw e.getCause();
-            }
-        }));
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+                    try {
+                        return afterCall.apply(method.getName(), method.invoke(target, arguments));
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                }));
     }
 
     private static Path at(String name, String text) throws IOException {

@@ -72,6 +72,19 @@ record StreamBatch(
 
     Request.Produce request(long id, long cluster, int queuedMillis) {
         return new Request.Produce(
-                id, cluster, source, stream, from, to, count, events, queuedMillis, state, timeRules, finishes, false, sourceWidth);
+                id,
+                cluster,
+                source,
+                stream,
+                from,
+                to,
+                count,
+                events,
+                queuedMillis,
+                state,
+                timeRules,
+                finishes,
+                false,
+                sourceWidth);
     }
 }

@@ -229,7 +229,10 @@ public final class Intake {
                     "the cluster has " + ClusterState.MOST_STREAMS + " streams: reuse one, or run close-streams"));
         if (request.isOutdatedBy(state.job().catalog()) && hasNewEvents(request, position))
             return Optional.of(new Reply.Refused(
-                    request.id(), Refusal.INVALID, "a deploy has added a field since these events were packed", RefusalDetail.SOURCE_GREW));
+                    request.id(),
+                    Refusal.INVALID,
+                    "a deploy has added a field since these events were packed",
+                    RefusalDetail.SOURCE_GREW));
         // Held here, the batch could still commit after its sender had given up, so the sender would learn no outcome.
         if (!full.isEmpty()
                 && hasNewEvents(request, position)
