@@ -195,7 +195,8 @@ class LateBatchesTest extends Script {
                 StreamState.NONE,
                 rules,
                 false,
-                false);
+                false,
+                0);
     }
 
     private long eventTimeAfter(int seconds) {

@@ -172,8 +172,9 @@ public final class IngestCommand extends DataCommand {
         if (skippedEarlier > 0)
             remark("an earlier run skipped " + skippedEarlier
                     + " bad lines, and no later run takes those. Send them from a file of their own");
+        boolean isNewFile = applied > 0 && streamName == null && !file.equals(Input.STANDARD);
         String text = already == 0
-                ? "committed " + applied + " events"
+                ? "committed " + applied + " events" + (isNewFile ? " of a new file" : "")
                 : applied == 0
                         ? "all " + already + " events were already committed; nothing was applied again"
                         : "committed " + applied + " events; the first " + already + " were already committed";

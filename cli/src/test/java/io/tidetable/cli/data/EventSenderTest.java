@@ -75,7 +75,8 @@ class EventSenderTest {
             var print = new Fingerprint(0, "", new TreeMap<>());
             new EventSender(
                             client,
-                            new NewEvents(input, Start.ofNew("file"), spool, 1, ends, print, new BitSet(), Remarks.silent(0)),
+                            new NewEvents(
+                                    input, Start.ofNew("file"), spool, 1, ends, print, new BitSet(), Remarks.silent(0)),
                             false,
                             false)
                     .send();
