@@ -36,13 +36,18 @@ class MemoryAccountTest {
     @Test
     void memoryThatNoCodeOfTheNodeReportsIsSeen() {
         var jvm = new JvmMemory();
-        long before = jvm.use(0, 0).offHeap();
+        long before = total(jvm.use(0, 0));
         try (Arena arena = Arena.ofConfined()) {
             arena.allocate(256 << 20).fill((byte) 1);
-            assertThat(jvm.use(0, 0).offHeap() - before).isGreaterThan(200 << 20);
+            assertThat(total(jvm.use(0, 0)) - before).isGreaterThan(200 << 20);
         }
         jvm.trimNativeHeap();
-        assertThat(jvm.use(0, 0).offHeap() - before).isLessThan(200 << 20);
+        assertThat(total(jvm.use(0, 0)) - before).isLessThan(200 << 20);
+    }
+
+    /** Without ZGC, a collection during the test would move earlier tests' garbage from the heap's figure to the other. */
+    private static long total(MemoryLimits.Use use) {
+        return use.offHeap() + use.heap();
     }
 
     @Test
