@@ -1,4 +1,6 @@
-# An erasure left the key in request hashes, waiting records and outputs (partly open)
+# An erasure left the key in request hashes, waiting records and outputs
+
+An erasure now [stays pending](../erasures-that-wait.md) until all three have let go of the key. This page says why it cannot remove them.
 
 The manual admitted all three. A model showed each on five processes.
 
@@ -10,9 +12,9 @@ The manual admitted all three. A model showed each on five processes.
 
 **Cost:** a program that misuses `withIdentity` for the same edits of another row in that partition gets the first answer, and no refusal.
 
-**No fix is possible** for the id of an update under the caller's own key, which is a hash of both keys. A retry within `key-lifetime` must not be applied twice, and would make the erased row again. So the cluster must be able to tell that pair of keys from any other, and so can whoever has its files and guesses both.
+**Nothing can remove** the id of an update under the caller's own key, which is a hash of both keys. A retry within `key-lifetime` must not be applied twice, and would make the erased row again. So the cluster must be able to tell that pair of keys from any other, and so can whoever has its files and guesses both.
 
-## Records that wait for event time under another key (open)
+## Records that wait for event time under another key
 
 Alice's view waits under its video. When it is folded, it makes her row again. None of these ways was built:
 
@@ -24,8 +26,8 @@ Alice's view waits under its video. When it is folded, it makes her row again. N
 | Wait until they are folded | The clock stands still while no input comes, so the rows' purge could be put off for good. A wait with a limit mends only jobs that allow seconds of lateness. |
 | Drop what they emit for that key | That needs a list of the erased keys. |
 
-## Outputs (no fix possible)
+## Outputs
 
 Each record must reach every follower and Kafka once, and the cluster does not know who has yet to read it. The erasure's own delete may be such a record, by which other systems learn to erase. Removing or blanking one would break that promise.
 
-**Tests:** `RequestLedgerTest.whatACheckpointKeeps…`. `EraseCommandTest.expectedToFail…` and `ErasureLeftoversTest` show what is left.
+**Tests:** `RequestLedgerTest.whatACheckpointKeeps…`. `PendingErasureTest` shows the wait.

@@ -101,7 +101,7 @@ class EventTimeBacklogTest extends Script {
         // Or the slowest stream would be let in.
         world.servers.forEach(server -> server.handicaps.heapExhausted = true);
         world.timeline.runFor(100 * MILLI);
-        List<Reply> replies = ask(taker, event("slow", 1, SLOW + 1));
+        List<Reply> replies = produce(taker, event("slow", 1, SLOW + 1));
         assertThat(eventTimeAfter(15, () -> {})).isLessThanOrEqualTo(SLOW - LATENESS);
         assertThat(replies).isEmpty();
     }

@@ -29,8 +29,8 @@ class FullNodeTest extends Script {
         within(5, () -> !first.isEmpty());
         Server full = world.servers.getLast();
         full.handicaps.memoryPressure = 1;
-        world.timeline.runFor(2 * SECOND);
 
+        // The first of these is taken before any tick has told of the limit.
         for (Server server : world.servers)
             assertThat(answer(server, move(1))).isInstanceOfSatisfying(Reply.Refused.class, refused -> {
                 assertThat(refused.reason()).isEqualTo(Refusal.BUSY);

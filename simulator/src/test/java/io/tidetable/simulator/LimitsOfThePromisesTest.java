@@ -96,7 +96,7 @@ class LimitsOfThePromisesTest {
             commitMove(0);
             Server owner = owner(partition(ACCOUNT));
             owner.handicaps.memoryPressure = 1.5;
-            List<Reply> held = ask(leader(), move(1));
+            List<Reply> held = produce(leader(), move(1));
             awaitProblem(".*memory is at its limit on \\[" + owner.name + "]");
 
             assertThat(((Reply.Row) read(ACCOUNT, state.committed())).found()).isTrue();

@@ -13,6 +13,8 @@ import io.tidetable.core.port.Peer;
 import io.tidetable.simulator.client.Eraser;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.ErasureState;
+import io.tidetable.wire.KeyHolder;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -56,6 +58,35 @@ class PurgeTest extends SettlingScript {
 
         within(20, () -> eraser.awaited().isEmpty());
         assertThat(eraser.holders()).isEmpty();
+    }
+
+    @Test
+    void aPendingErasureOutlastsAPowerCutOfAllAndEndsOnlyWithItsSecondPurge() {
+        long number = state.wholeEpoch();
+        var pending = new ErasureState(number, 0, number, List.of(new KeyHolder.RequestIds(number, 0)));
+        assertThat(record(pending)).isInstanceOf(Reply.Done.class);
+        assertThat(record(pending)).as("a repeat").isInstanceOf(Reply.Done.class);
+        assertThat(record(new ErasureState(number, 0, number, List.of())))
+                .isInstanceOfSatisfying(
+                        Reply.Refused.class, rival -> assertThat(rival.reason()).isEqualTo(Refusal.EPOCH_GONE));
+        restartAll();
+        world.timeline.runFor(20 * SECOND);
+        assertThat(progress(number).nodes()).isEmpty();
+        assertThat(progress(number).holders()).isEqualTo(pending.holders());
+
+        Server down = follower();
+        down.cutPower();
+        world.timeline.runFor(5 * SECOND);
+        record(pending.next(state.wholeEpoch(), List.of()));
+        world.timeline.runFor(20 * SECOND);
+        assertThat(progress(number).nodes()).containsExactly(down.name);
+        down.start();
+        within(20, () -> state.purges().erasure(number).isEmpty());
+        assertThat(progress(number).nodes()).isEmpty();
+    }
+
+    private Reply record(ErasureState erasure) {
+        return answer(leader(), new Request.RecordErasure(0, erasure, List.of()));
     }
 
     @Test

@@ -149,11 +149,10 @@ class ShuffleLimitTest extends SmallEpochs {
     @Test
     void theBacklogsOfAllNodesForOneKeyDoNotPileUpAtItsOwner() {
         Server owner = owner(partition(ACCOUNT));
-        // The batches come before a tick has told of that, since later ones are refused.
         owner.handicaps.memoryPressure = 1;
         List<List<Reply>> answers = new ArrayList<>();
         for (Server server : world.servers)
-            for (int stream = 0; stream < 10; stream++) answers.add(ask(server, batch(server.name + stream, 10)));
+            for (int stream = 0; stream < 10; stream++) answers.add(produce(server, batch(server.name + stream, 10)));
         world.timeline.runFor(5 * SECOND);
 
         assertThat(routedBytes).isBetween(1L, 2 * limit);

@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -331,12 +332,17 @@ final class Backlog {
 
     /** Gives up those batches alone. Their outcome is unknown, since another node may have had them too. */
     void abandon(Predicate<Submission> unwanted, String why) {
+        drop(unwanted, id -> new Reply.Unknown(id, why));
+    }
+
+    /** @param answer by a request's id, what its sender is told */
+    void drop(Predicate<Submission> unwanted, LongFunction<Reply> answer) {
         List<Submission> gone = waiting.stream().filter(unwanted).toList();
         if (gone.isEmpty()) return;
         waiting.removeIf(unwanted);
         for (Submission submission : gone) {
             heldBytes -= submission.request().events().length;
-            submission.reply(new Reply.Unknown(submission.request().id(), why));
+            submission.reply(answer.apply(submission.request().id()));
         }
         startOver();
     }

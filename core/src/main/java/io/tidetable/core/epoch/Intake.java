@@ -15,7 +15,6 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.SinkState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -234,23 +233,9 @@ public final class Intake {
                     "a deploy has added a field since these events were packed",
                     RefusalDetail.SOURCE_GREW));
         // Held here, the batch could still commit after its sender had given up, so the sender would learn no outcome.
-        if (!full.isEmpty()
-                && hasNewEvents(request, position)
-                && !position.stream().freesMemory(state.job().catalog())) {
+        if (isKeptOut(position.stream()) && hasNewEvents(request, position)) {
             lag.pushedBack(position.stream(), queuedNanos);
-            return Optional.of(new Reply.Refused(
-                    request.id(),
-                    Refusal.BUSY,
-                    "no events are taken, because memory is at its limit on " + full
-                            + ". Add nodes, delete rows, or raise memory-limit"));
-        }
-        if (!fullOutputs.isEmpty() && hasNewEvents(request, position) && !SinkState.isStream(request.stream())) {
-            lag.pushedBack(position.stream(), queuedNanos);
-            return Optional.of(new Reply.Refused(
-                    request.id(),
-                    Refusal.BUSY,
-                    "no events are taken, because the Kafka sinks of " + fullOutputs
-                            + " have used up their budgets for unwritten records"));
+            return Optional.of(memoryIsFull(request.id()));
         }
         // The last quarter is kept for streams that lack their share, or other streams could hold all the room.
         boolean lacksShare = stream.idle() || (reporter.shares().calmTicks() == 0 && !stream.hasShare());
@@ -304,8 +289,29 @@ public final class Intake {
             lag.pushedBack(id, stream.queuedNanos());
             stream.abandon(whyItWaits(id));
         });
-        if (!only.isEmpty()) answer();
+        // No epoch is open at a tick. So if this node knows the state of the tick, no epoch can take what it drops now.
+        if (!full.isEmpty() && tick.version() == version && !state.arrears().any()) streams.forEach(this::refuseHeld);
+        if (!only.isEmpty() || !full.isEmpty()) answer();
         reporter.tick(tick);
+    }
+
+    private void refuseHeld(StreamId id, Backlog stream) {
+        if (stream.heldBytes() == 0 || !isKeptOut(id)) return;
+        long next = state.stream(id).next();
+        lag.pushedBack(id, stream.queuedNanos());
+        stream.drop(batch -> batch.from() >= next && batch.to() > batch.from(), this::memoryIsFull);
+    }
+
+    private boolean isKeptOut(StreamId stream) {
+        return !full.isEmpty() && !stream.freesMemory(state.job().catalog());
+    }
+
+    private Reply.Refused memoryIsFull(long id) {
+        return new Reply.Refused(
+                id,
+                Refusal.BUSY,
+                "no events are taken, because memory is at its limit on " + full
+                        + ". Add nodes, delete rows, or raise memory-limit");
     }
 
     private long shareBytes(boolean bulk) {
