@@ -191,7 +191,7 @@ class SinkPumpTest {
         try (var deposed = new MockConsumer<>("none");
                 var real = new MockConsumer<>("none") {
                     @Override
-                    public Map<TopicPartition, OffsetAndMetadata> committed(
+                    public synchronized Map<TopicPartition, OffsetAndMetadata> committed(
                             Set<TopicPartition> partitions, Duration timeout) {
                         if (producer.transactionInFlight()) throw new TimeoutException("unstable");
                         return Map.of();

@@ -77,7 +77,7 @@ class ReleasedKafkaDataTest {
 
     private static void assertEachRecordCameOnce(Broker broker, LocalCluster cluster) throws IOException {
         List<Long> numbers = LongStream.rangeClosed(1, RECORDS_PER_KEY).boxed().toList();
-        var written = broker.consume("out", KEYS.size() * RECORDS_PER_KEY);
+        var written = broker.consume("out", (long) KEYS.size() * RECORDS_PER_KEY);
         try (Tidetable client = cluster.connect()) {
             soon().until(() -> !client.session().get("counts", "in-0").stale());
             for (String key : KEYS) {

@@ -42,7 +42,7 @@ class SinkOutageTest extends KafkaFixture {
             soon().until(() -> sinkState().full());
             awaitProblem("events are pushed back on");
             assertThatThrownBy(() -> Futures.await(send(10, "v"))).hasMessageContaining("used up their budgets");
-            client.session().update(Update.of("viewers", "ann").set("banned", true));
+            client.session().update(Update.of("viewers", "bob").set("banned", true));
             client.session().sync();
             assertThat(Futures.await(client.position("events", topic))).isEqualTo(1020);
         } finally {
