@@ -1,5 +1,9 @@
 package io.tidetable.simulator;
 
+import io.tidetable.core.port.Caller;
+import java.util.Objects;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -68,6 +72,42 @@ class OwnReadsTest extends AccountScript {
                         .map(Reply.Row.class::cast))
                 .isNotEmpty()
                 .allMatch(Reply.Row::found);
+    }
+
+    /** A connection's thread copies the row some time after the protocol thread has looked for updates. */
+    @Test
+    void aNodeThatBecomesTheOwnerDuringAReadDoesNotMissTheUpdate() {
+        int partition = partition(ACCOUNT);
+        Server heir = world.serverAt(state.placement(partition).assigned().peers().get(1).address());
+        List<Reply> replies = new ArrayList<>();
+        Queue<Runnable> onConnection = new ArrayDeque<>();
+        Objects.requireNonNull(heir.incarnation()).node().handle(readOwn(ACCOUNT, "moderation"), new Caller() {
+            @Override
+            public void reply(Reply reply) {
+                replies.add(reply);
+            }
+
+            @Override
+            public void whenRoom(Runnable answer) {
+                onConnection.add(answer);
+            }
+
+            @Override
+            public String account() {
+                return "moderation";
+            }
+        });
+
+        owner(partition).kill();
+        within(5, () -> owner(partition).equals(heir));
+        world.timeline.runFor(SECOND / 50);
+        assertThat(state.committed()).isLessThan(stamp);
+        within(5, () -> {
+            while (!onConnection.isEmpty()) onConnection.remove().run();
+            return !replies.isEmpty();
+        });
+
+        assertThat(replies).noneMatch(reply -> reply instanceof Reply.Row row && !row.found());
     }
 
     private static Request readOwn(Ledger.Key key, String account) {

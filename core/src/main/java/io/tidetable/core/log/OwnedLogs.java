@@ -212,6 +212,10 @@ public final class OwnedLogs {
         return rows.noneAfter(epoch, partition, PendingRows.key(account, rowHash));
     }
 
+    public boolean owns(int partition) {
+        return logs[partition] != null;
+    }
+
     /** Whether this node owns the partition, and has yet to learn which updates the owner before it acknowledged. */
     public boolean lacksTail(int partition) {
         OwnedLog log = logs[partition];

@@ -44,7 +44,11 @@ public final class OwnReads {
             reads.read(read, caller);
             return;
         }
-        Runnable afterUpdates = () -> reads.read(atLeast(logs.lastStamp(account, row), read), caller);
+        Runnable afterUpdates = () -> {
+            // A node that has no log knows of no updates, and might own the row by the time that the caller has room for it.
+            if (logs.owns(partition)) reads.read(atLeast(logs.lastStamp(account, row), read), caller);
+            else caller.reply(reads.view().unserved(read.id(), partition));
+        };
         context.host()
                 .execute(() ->
                         reads.await(read, caller, read.waitMillis(), () -> !logs.lacksTail(partition), afterUpdates));
