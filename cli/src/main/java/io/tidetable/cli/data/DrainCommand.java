@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.core.port.ControlLog;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Status;
@@ -47,6 +48,12 @@ public final class DrainCommand extends DataCommand {
             if (found.state().equals("drained")) return found.state();
             if (!found.state().equals("draining"))
                 throw new IllegalStateException("node " + node + " is " + found.state() + ", and no longer draining");
+            long staying = status.nodes().stream()
+                    .filter(each -> each.state().equals("up") || each.state().equals("slow"))
+                    .count();
+            if (found.voter() && !found.holdsCopies() && staying < ControlLog.SEATS)
+                throw new IllegalStateException("node " + node + " holds no copies, but must stay a voter while only " + staying
+                        + " other nodes are up. Do not remove it yet: bring nodes back or add some, and run this again");
             if (polls % POLLS_BETWEEN_REMARKS == 0)
                 remark("it still owns " + found.owned() + " partitions, and is heir to " + found.inherited()
                         + (found.voter() ? "; it is still a voter" : "")
