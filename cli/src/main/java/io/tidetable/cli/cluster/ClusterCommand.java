@@ -1,5 +1,8 @@
 package io.tidetable.cli.cluster;
 
+import io.tidetable.node.DataFolder;
+import java.util.Objects;
+import java.nio.file.Files;
 import io.tidetable.cli.node.NodeCommand;
 import io.tidetable.cli.node.Settings;
 import io.tidetable.cli.node.SharedSettings;
@@ -24,6 +27,7 @@ import picocli.CommandLine.Spec;
         subcommands = {ClusterCommand.Start.class, ClusterCommand.Stop.class})
 public final class ClusterCommand {
     private static final Duration CATCH_UP = Duration.ofSeconds(10);
+    private static final List<String> TEMPORARY = List.of("/tmp", "/dev/shm");
 
     @Command(
             name = "start",
@@ -53,6 +57,11 @@ public final class ClusterCommand {
         @Option(names = "--json", description = "Print the nodes as in cluster.json.")
         boolean json;
 
+        @Option(
+                names = "--data-in-memory",
+                description = "Accept a new folder on tmpfs, for a trial. All data is then lost when the machine stops.")
+        boolean dataInMemory;
+
         @Mixin
         final SharedSettings shared = new SharedSettings();
 
@@ -61,6 +70,7 @@ public final class ClusterCommand {
 
         @Override
         public Integer call() throws IOException {
+            if (!dataInMemory && !new ClusterFolder(dir).isUsed()) requireDiskUnlessTemporary();
             OptionalInt port = basePort.map(OptionalInt::of).orElse(OptionalInt.empty());
             if (port.isEmpty() && !new ClusterFolder(dir).isUsed())
                 port = PortBlocks.usual(nodes.orElse(NodeCommand.MIN_NODES));
@@ -80,6 +90,16 @@ public final class ClusterCommand {
             else describe(cluster, out);
             out.flush();
             return 0;
+        }
+
+        /** Whoever names a temporary folder expects to lose it, and gets only a warning. */
+        private void requireDiskUnlessTemporary() throws IOException {
+            Path existing = dir.toAbsolutePath().normalize();
+            if (TEMPORARY.stream().anyMatch(existing::startsWith)) return;
+            while (Files.notExists(existing)) existing = Objects.requireNonNull(existing.getParent());
+            Optional<String> danger = DataFolder.inMemory(existing);
+            if (danger.isPresent())
+                throw new IOException(danger.get() + ": name a folder on a disk, or add --data-in-memory for a trial");
         }
 
         private static void describe(LocalCluster cluster, PrintWriter out) {

@@ -158,6 +158,24 @@ class LocalClusterTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
+    void aStartInMemoryIsRefusedUnlessTheFolderIsATemporaryOneOrThatIsAskedFor() throws IOException {
+        Path memory = Files.createTempDirectory(Path.of("/dev/shm"), "tidetable-");
+        // The same folder, by a name that does not say so.
+        String folder = "/proc/self/root" + memory + "/cluster";
+        int base = PortBlocks.findFree(5);
+        try (ServerSocket _ = new ServerSocket(base, 1, InetAddress.getLoopbackAddress())) {
+            assertThat(run("cluster", "start", "--dir", folder, "--base-port", "" + base))
+                    .contains("is in memory", "--data-in-memory");
+            assertThat(memory).isEmptyDirectory();
+            assertThat(run("cluster", "start", "--dir", folder, "--base-port", "" + base, "--data-in-memory"))
+                    .contains("" + base);
+        } finally {
+            PathUtils.deleteDirectory(memory);
+        }
+    }
+
+    @Test
     void aNodeDoesNotStartWithoutItsSecretsOrWithOnesThatOthersCanRead() throws IOException {
         Path secrets = dir.resolve("secrets");
         String seeds = IntStream.range(0, 5)
