@@ -18,6 +18,8 @@ A controller now grants nothing once its node knows of a later takeover (`itGran
 **Not covered:** the same while the deposed controller hears nothing from its successor either, and a voter that asks to join counts for both. No seed has shown that.
 Renewing leases only by commits of the control log would cover it, at several fsyncs a second, and a slow disk of the voters would then end all leases.
 
+**Later,** a script showed that case, and [one rule replaced both fixes](../permanent-stops.md#a-deposed-controller-that-renews-leases).
+
 **Considered, and not built:**
 
 - Dating a heartbeat by its sender's clock. A machine whose monotonic clock has stood still would then look silent long afterwards, and a `Join` has no time at all.

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -81,6 +82,11 @@ public final class RatisControlLog implements ControlLog, AutoCloseable {
     }
 
     @Override
+    public OptionalLong unconfirmedNanos() {
+        return leadership.unconfirmedNanos();
+    }
+
+    @Override
     public void resignFor(List<String> nodes) {
         host.resignFor(nodes);
     }
@@ -133,7 +139,7 @@ public final class RatisControlLog implements ControlLog, AutoCloseable {
             case REPORT -> seats.report();
             case FOUND -> seats.allowNewCluster();
             case OBJECTION -> objectionToFounding.get().orElse("").getBytes(StandardCharsets.UTF_8);
-            case VOTE, APPEND, SNAPSHOT, TAKE_OVER -> host.handle(kind, body);
+            case VOTE, APPEND, SNAPSHOT, TAKE_OVER, TERM -> host.handle(kind, body);
         };
     }
 

@@ -66,6 +66,32 @@ final class FailoverTest {
     }
 
     @Test
+    void aLeadIsConfirmedAgainAndAgainButNeverOnceASuccessorIsElected() throws IOException {
+        try (TestCluster cluster = TestCluster.formed(root, 5)) {
+            int old = cluster.leader();
+            ControlLog log = cluster.node(old).log;
+            for (int round = 0; round < 3; round++) {
+                long since = System.nanoTime();
+                await().until(() -> confirmedAfter(log, since));
+            }
+
+            cluster.cutOff(old, (old + 1) % 5);
+            cluster.commit("by the majority");
+            long elected = System.nanoTime();
+            cluster.awaitProblem(old, "no leader");
+
+            assertThat(confirmedAfter(log, elected)).isFalse();
+            ControlLog successor = cluster.node(cluster.leader()).log;
+            await().until(() -> confirmedAfter(successor, elected));
+        }
+    }
+
+    private static boolean confirmedAfter(ControlLog log, long nanos) {
+        long now = System.nanoTime();
+        return log.unconfirmedNanos().stream().anyMatch(age -> now - age > nanos);
+    }
+
+    @Test
     void anAddressNeverAnswersForAnIdThatItNoLongerIs() throws Exception {
         try (TestCluster cluster = TestCluster.formed(root, 5)) {
             Report before = cluster.report(0);

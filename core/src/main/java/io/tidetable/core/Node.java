@@ -44,7 +44,7 @@ public final class Node {
         disk = new DiskProbe(context);
         membership = new Membership(context, lease, disk, this::stateChanged);
         forwarder = new Forwarder(context, lease, membership);
-        leadership = new Leadership(config, ports, context.state()::takeovers);
+        leadership = new Leadership(config, ports);
     }
 
     /** What each voter applies the control log to. */

@@ -1,19 +1,19 @@
 package io.tidetable.simulator;
 
-import io.tidetable.core.port.Caller;
-import java.util.Objects;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.port.Caller;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,7 +78,8 @@ class OwnReadsTest extends AccountScript {
     @Test
     void aNodeThatBecomesTheOwnerDuringAReadDoesNotMissTheUpdate() {
         int partition = partition(ACCOUNT);
-        Server heir = world.serverAt(state.placement(partition).assigned().peers().get(1).address());
+        Server heir = world.serverAt(
+                state.placement(partition).assigned().peers().get(1).address());
         List<Reply> replies = new ArrayList<>();
         Queue<Runnable> onConnection = new ArrayDeque<>();
         Objects.requireNonNull(heir.incarnation()).node().handle(readOwn(ACCOUNT, "moderation"), new Caller() {

@@ -1,16 +1,16 @@
 package io.tidetable.cli.cluster;
 
-import io.tidetable.node.DataFolder;
-import java.util.Objects;
-import java.nio.file.Files;
 import io.tidetable.cli.node.NodeCommand;
 import io.tidetable.cli.node.Settings;
 import io.tidetable.cli.node.SharedSettings;
+import io.tidetable.node.DataFolder;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
@@ -59,7 +59,8 @@ public final class ClusterCommand {
 
         @Option(
                 names = "--data-in-memory",
-                description = "Accept a new folder on tmpfs, for a trial. All data is then lost when the machine stops.")
+                description =
+                        "Accept a new folder on tmpfs, for a trial. All data is then lost when the machine stops.")
         boolean dataInMemory;
 
         @Mixin

@@ -1,8 +1,8 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.core.port.ControlLog;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Tidetable;
+import io.tidetable.core.port.ControlLog;
 import io.tidetable.wire.Status;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -52,8 +52,9 @@ public final class DrainCommand extends DataCommand {
                     .filter(each -> each.state().equals("up") || each.state().equals("slow"))
                     .count();
             if (found.voter() && !found.holdsCopies() && staying < ControlLog.SEATS)
-                throw new IllegalStateException("node " + node + " holds no copies, but must stay a voter while only " + staying
-                        + " other nodes are up. Do not remove it yet: bring nodes back or add some, and run this again");
+                throw new IllegalStateException(
+                        "node " + node + " holds no copies, but must stay a voter while only " + staying
+                                + " other nodes are up. Do not remove it yet: bring nodes back or add some, and run this again");
             if (polls % POLLS_BETWEEN_REMARKS == 0)
                 remark("it still owns " + found.owned() + " partitions, and is heir to " + found.inherited()
                         + (found.voter() ? "; it is still a voter" : "")

@@ -12,5 +12,7 @@ public enum Kind {
     /** The same, and lets the node found a new cluster for a few seconds. */
     FOUND,
     /** Comes before that, and asks what the node has against a new cluster. The answer is text, and mostly empty. */
-    OBJECTION
+    OBJECTION,
+    /** From the leader: asks the seat that it names for its Raft term. */
+    TERM
 }

@@ -1,10 +1,12 @@
 package io.tidetable.control.raft;
 
 import io.tidetable.core.port.ControlLog;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,8 +22,11 @@ public final class Leadership {
     static final class Session {
         final long term;
         private final BiConsumer<Session, byte[]> proposer;
+        private final LongFunction<OptionalLong> confirmedNanos;
 
-        Session(long term, BiConsumer<Session, byte[]> proposer) {
+        /** @param confirmedNanos when the lead of a term was last confirmed */
+        Session(long term, BiConsumer<Session, byte[]> proposer, LongFunction<OptionalLong> confirmedNanos) {
+            this.confirmedNanos = confirmedNanos;
             this.term = term;
             this.proposer = proposer;
         }
@@ -31,7 +36,7 @@ public final class Leadership {
 
     private @Nullable Audience audience;
     private @Nullable Session current;
-    private @Nullable Session heard;
+    private volatile @Nullable Session heard;
 
     public synchronized void listen(ControlLog.Listener listener, Executor executor) {
         audience = new Audience(listener, executor);
@@ -42,6 +47,12 @@ public final class Leadership {
         if (current == null) tell(ControlLog.Listener::following);
         // Otherwise the end of the listener's session is already on its way to it.
         else if (current.equals(heard)) current.proposer.accept(current, record);
+    }
+
+    public OptionalLong unconfirmedNanos() {
+        Session session = heard;
+        OptionalLong confirmed = session == null ? OptionalLong.empty() : session.confirmedNanos.apply(session.term);
+        return confirmed.isEmpty() ? confirmed : OptionalLong.of(System.nanoTime() - confirmed.getAsLong());
     }
 
     synchronized boolean awaitsSession() {

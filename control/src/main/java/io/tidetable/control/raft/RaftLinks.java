@@ -7,7 +7,9 @@ import io.tidetable.control.seats.Seat;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +65,11 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
         }
     }
 
+    /** Hears that a voter was in that term when it answered a call that was sent at that time. */
+    interface TermListener {
+        void answered(RaftPeerId voter, long term, long sentNanos);
+    }
+
     private final Seat self;
     private final Dialer dialer;
     private final Snapshots snapshots;
@@ -73,6 +80,7 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
     private volatile @Nullable RaftServer server;
     private volatile @Nullable Long ledNanos;
     private volatile Runnable onSeats = () -> {};
+    private volatile TermListener onTerm = (_, _, _) -> {};
     private volatile boolean open;
     private @Nullable Long greetedNanos;
 
@@ -92,6 +100,26 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
     /** Runs on Ratis's thread, each time that it has taken seats. */
     void onSeats(Runnable listener) {
         onSeats = listener;
+    }
+
+    void onTerm(TermListener listener) {
+        onTerm = listener;
+    }
+
+    long askTerm(Seat seat) throws IOException {
+        requireOpen();
+        byte[] addressee = Members.id(seat).toByteString().toByteArray();
+        return ByteBuffer.wrap(dialer.call(seat.address(), Kind.TERM, addressee, TIMEOUT))
+                .getLong();
+    }
+
+    /** Unlike a Raft request, it does not wait behind an append. */
+    byte[] tellTerm(byte[] addressee, RaftServer.Division division) throws IOException {
+        if (!Arrays.equals(addressee, Members.id(self).toByteString().toByteArray()))
+            throw new IOException("this is " + Members.id(self) + ", and not the seat that was asked");
+        long term = division.getInfo().getCurrentTerm();
+        requireOpen();
+        return ByteBuffer.allocate(Long.BYTES).putLong(term).array();
     }
 
     /** Whether the seat has answered a call that this leader sent within that time. */
@@ -143,7 +171,7 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
             }
             case APPEND -> append(AppendEntriesRequestProto.parseFrom(body));
             case SNAPSHOT -> install(InstallSnapshotRequestProto.parseFrom(body));
-            case SEATS, REPORT, FOUND, OBJECTION -> throw new IOException("not a Raft request");
+            case SEATS, REPORT, FOUND, OBJECTION, TERM -> throw new IOException("not a Raft request");
         };
         // The log may be read for a regroup from the moment of closing, so no later promise may leave.
         requireOpen();
@@ -191,8 +219,9 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
         long sentNanos = System.nanoTime();
         var reply = AppendEntriesReplyProto.parseFrom(call(Kind.APPEND, request.getServerRequest(), request));
-        if (reply.getResult() != AppendResult.NOT_LEADER)
-            answeredNanos.put(RaftPeerId.valueOf(request.getServerRequest().getReplyId()), sentNanos);
+        RaftPeerId follower = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
+        if (reply.getResult() != AppendResult.NOT_LEADER) answeredNanos.put(follower, sentNanos);
+        onTerm.answered(follower, reply.getTerm(), sentNanos);
         return checkedPart(request, reply);
     }
 

@@ -58,6 +58,7 @@ final class Voter {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final Elections elections;
+    private final LeadConfirmations confirmations;
     private final ClientId clientId = ClientId.randomId();
     private final Semaphore roleChanged = new Semaphore(0);
     /** Ratis's asynchronous calls block until the request is appended, so they get a thread. */
@@ -110,12 +111,15 @@ final class Voter {
             throw new IOException("cannot start a voter in " + folder + ": " + e, e);
         }
         this.elections = new Elections(self, division, links);
+        this.confirmations = new LeadConfirmations(self, division, links);
+        links.onTerm(confirmations::answered);
         links.onSeats(() -> OpeningEntry.keepBothSides(division));
         Thread.ofPlatform().daemon().name("control-watch").start(this::watch);
+        Thread.ofPlatform().daemon().name("control-lead").start(() -> confirmations.askWhile(() -> !applied.stopped()));
     }
 
     byte[] handle(Kind kind, byte[] body) throws IOException {
-        return links.handle(kind, body);
+        return kind == Kind.TERM ? links.tellTerm(body, division) : links.handle(kind, body);
     }
 
     SeatHost.Standing standing() {
@@ -215,7 +219,7 @@ final class Voter {
             while (!applied.stopped()) {
                 long term = info.getCurrentTerm();
                 boolean leads = leads() && info.getCurrentTerm() == term && handover.isDone();
-                applied.lead(leads ? new Leadership.Session(term, this::propose) : null);
+                applied.lead(leads ? new Leadership.Session(term, this::propose, confirmations::confirmedNanos) : null);
 
                 long index = info.getLastAppliedIndex();
                 if (!leads

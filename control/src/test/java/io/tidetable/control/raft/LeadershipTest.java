@@ -6,6 +6,7 @@ import io.tidetable.core.port.ControlLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,7 +55,9 @@ final class LeadershipTest implements ControlLog.Listener {
 
     private void begin(long term) {
         leadership.begin(
-                new Leadership.Session(term, (session, record) -> proposedInTerms.add(session.term)), new byte[0]);
+                new Leadership.Session(
+                        term, (session, record) -> proposedInTerms.add(session.term), _ -> OptionalLong.empty()),
+                new byte[0]);
     }
 
     private void drain() {

@@ -32,7 +32,6 @@ final class Controller {
     private final LeaderContext context;
     private final ClusterState state;
     private final OwnPauses pauses;
-    private final ProvenLead lead;
     private final Roster roster;
     private final Freshness freshness;
     private final Leases leases;
@@ -63,8 +62,7 @@ final class Controller {
         var detector = new Detector(state, context.tuning());
         roster = new Roster(context, detector);
         freshness = new Freshness(context);
-        lead = new ProvenLead(context.now());
-        leases = new Leases(context, roster, freshness, pauses, lead);
+        leases = new Leases(context, roster, freshness);
         leavers = new Leavers(state, leases);
         sidelines = new Sidelines(context, roster, detector);
         admissions = new Admissions(context, roster, sidelines);
@@ -132,7 +130,6 @@ final class Controller {
         state.members().forEach(member -> context.send(member.peer(), decided));
         // Following a failover's record takes this node a tenth of a second, which the others can spend on the same.
         context.ports().links().flush();
-        lead.committed(proposedNanos);
         if (!installed) leases.tookOver();
         leavers.follow();
         roster.follow();
@@ -172,7 +169,6 @@ final class Controller {
     private boolean heard(Peer from, ToController.Heartbeat heartbeat) {
         roster.heard(from, heartbeat);
         freshness.heard(from, heartbeat.producers());
-        leases.alive(from.name());
         admissions.retire(heartbeat.retiring());
         if (heartbeat.vitals().diskFull()) admissions.review();
         return heartbeat.vitals().diskFull();
@@ -180,10 +176,7 @@ final class Controller {
 
     void receive(Peer from, ToController message) {
         if (!installed) return;
-        if (message instanceof ToController.Join join) {
-            if (join.cluster() == 0 || join.cluster() == state.cluster()) leases.alive(from.name());
-            admissions.join(join);
-        }
+        if (message instanceof ToController.Join join) admissions.join(join);
         if (!state.isMember(from)) return;
         switch (message) {
             case ToController.Join _ -> {}
@@ -249,8 +242,7 @@ final class Controller {
             decisions.addAll(0, checkpoints);
             checkpoints.clear();
         }
-        // A record without decisions is enough to prove the lead.
-        if (decisions.isEmpty() && !lead.inDoubt()) {
+        if (decisions.isEmpty()) {
             if (state.job().catalog().undatedWatches().isEmpty()) barrier.advance();
             return;
         }

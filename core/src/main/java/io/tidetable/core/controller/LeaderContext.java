@@ -13,7 +13,6 @@ import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,13 +23,11 @@ final class LeaderContext {
     private final NodeConfig config;
     private final Ports ports;
     private final ClusterState state;
-    private final LongSupplier followedTakeovers;
     private final Tally tally = new Tally();
     private final long startNanos;
     private boolean left;
 
-    LeaderContext(NodeConfig config, Ports ports, ClusterState state, LongSupplier followedTakeovers) {
-        this.followedTakeovers = followedTakeovers;
+    LeaderContext(NodeConfig config, Ports ports, ClusterState state) {
         this.config = config;
         this.ports = ports;
         this.state = state;
@@ -68,11 +65,6 @@ final class LeaderContext {
     /** For how long this controller has led. */
     long sinceNanos() {
         return now() - startNanos;
-    }
-
-    /** Whether this node already follows a later controller, though the control log has yet to say that it no longer leads. */
-    boolean superseded() {
-        return followedTakeovers.getAsLong() > state.takeovers();
     }
 
     void leave() {

@@ -7,19 +7,15 @@ import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Ports;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Proposal;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a controller for as long as this node leads the control log. Each new lead starts afresh. */
 public final class Leadership implements ControlLog.Listener {
     private final NodeConfig config;
     private final Ports ports;
-    private final LongSupplier followedTakeovers;
     private @Nullable Controller controller;
 
-    /** @param followedTakeovers how many this node knows of as a member */
-    public Leadership(NodeConfig config, Ports ports, LongSupplier followedTakeovers) {
-        this.followedTakeovers = followedTakeovers;
+    public Leadership(NodeConfig config, Ports ports) {
         this.config = config;
         this.ports = ports;
     }
@@ -33,7 +29,7 @@ public final class Leadership implements ControlLog.Listener {
 
     private void takeLead(ClusterState state) {
         following();
-        controller = new Controller(new LeaderContext(config, ports, state, followedTakeovers));
+        controller = new Controller(new LeaderContext(config, ports, state));
         controller.start();
     }
 

@@ -10,10 +10,12 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
- * P7: grants each member the right to take writes, for as long as the controller hears a majority of the voters.
+ * P7: grants each member the right to take writes, for as long as a majority of the voters confirms this controller's lead.
+ * A lease runs from a moment before any successor was elected, so a successor knows when all earlier leases have ended.
  *
  * <p>P4: a lease follows the decisions on the same link, so a node that renews it knows of all that came before. Once the
  * leases from before a decision no longer {@link Lease#vouches vouch}, every node knows of it or refuses to say what is current.
@@ -25,9 +27,6 @@ final class Leases {
     private final LeaderContext context;
     private final Roster roster;
     private final Freshness freshness;
-    private final OwnPauses pauses;
-    private final ProvenLead lead;
-    private final Map<String, Long> signOfLife = new HashMap<>();
     private final Set<Peer> owed = new LinkedHashSet<>();
     private final Map<Peer, Long> vouchingUntilNanos = new HashMap<>();
     private final Map<Peer, Long> followedGeneration = new HashMap<>();
@@ -38,12 +37,10 @@ final class Leases {
 
     private long firstGeneration;
 
-    Leases(LeaderContext context, Roster roster, Freshness freshness, OwnPauses pauses, ProvenLead lead) {
+    Leases(LeaderContext context, Roster roster, Freshness freshness) {
         this.context = context;
         this.roster = roster;
         this.freshness = freshness;
-        this.pauses = pauses;
-        this.lead = lead;
     }
 
     /** Call once the control log has this controller's takeover. */
@@ -94,18 +91,8 @@ final class Leases {
         over.forEach(notice -> notice.then.run());
     }
 
-    /** Call for each sign of life from a node, whether it is a member or not. */
-    void alive(String node) {
-        note(node);
-        lead.majorityHeard(majorityArrivedNanos());
-    }
-
-    private void note(String node) {
-        signOfLife.merge(node, pauses.earliestArrival(context.now()), Math::max);
-    }
-
     void renew(Peer member) {
-        grant(member, majorityHeardNanos());
+        grant(member, leadConfirmedNanos());
     }
 
     /** The member's heartbeat is to be answered with the next message that goes to all. */
@@ -115,7 +102,7 @@ final class Leases {
 
     void renewOwed() {
         if (owed.isEmpty()) return;
-        long majority = majorityHeardNanos();
+        long majority = leadConfirmedNanos();
         owed.stream().filter(context.state()::isMember).forEach(member -> grant(member, majority));
         owed.clear();
     }
@@ -123,7 +110,7 @@ final class Leases {
     /** Call when the horizon has moved, since a lease carries it. */
     void renewAll() {
         owed.clear();
-        long majority = majorityHeardNanos();
+        long majority = leadConfirmedNanos();
         context.state().members().forEach(member -> grant(member.peer(), majority));
     }
 
@@ -132,8 +119,6 @@ final class Leases {
         Roster.Heard heard = roster.latest(peer);
         // A member that has confirmed nothing to this controller may have missed decisions before its takeover.
         if (heard == null || !followedGeneration.containsKey(peer)) return;
-        // The successor waits only for the leases from before its takeover.
-        if (context.superseded()) return;
         long toMemberClock = heard.heartbeat().sentNanos() - heard.nanos();
         long until = Math.min(heard.nanos(), majorityNanos) + Lease.LENGTH.toNanos();
         vouchingUntilNanos.merge(peer, Lease.vouchesUntil(until), Math::max);
@@ -147,21 +132,10 @@ final class Leases {
                         freshness.allProducers()));
     }
 
-    /** A controller that is itself cut off must not keep its side's leases alive. */
-    private long majorityHeardNanos() {
-        long arrived = majorityArrivedNanos();
-        lead.majorityHeard(arrived);
-        return Math.min(arrived, lead.trustedNanos());
-    }
-
-    private long majorityArrivedNanos() {
+    /** A controller that is cut off, or is deposed and does not know it, must not keep its side's leases alive. */
+    private long leadConfirmedNanos() {
         long now = context.now();
-        note(context.self().name());
-        long[] heard = context.ports().controlLog().voters().stream()
-                .distinct()
-                .mapToLong(name -> signOfLife.getOrDefault(name, Lease.never(now)))
-                .sorted()
-                .toArray();
-        return heard.length < Planner.LEAST_NODES / 2 + 1 ? Lease.never(now) : heard[(heard.length - 1) / 2];
+        OptionalLong unconfirmed = context.ports().controlLog().unconfirmedNanos();
+        return unconfirmed.isPresent() ? now - unconfirmed.getAsLong() : Lease.never(now);
     }
 }

@@ -8,7 +8,6 @@ final class OwnPauses {
     static final long LONGEST_LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private long lookedNanos;
-    private long heldUpSinceNanos = Long.MAX_VALUE;
 
     OwnPauses(long now) {
         lookedNanos = now;
@@ -17,13 +16,7 @@ final class OwnPauses {
     /** Returns for how much of the time since the last look the controller was surely listening. */
     long look(long now) {
         long gap = now - lookedNanos;
-        heldUpSinceNanos = gap > LONGEST_LOOK_NANOS ? lookedNanos : Long.MAX_VALUE;
         lookedNanos = now;
         return Math.min(gap, LONGEST_LOOK_NANOS);
-    }
-
-    /** The earliest that a message handled now can have arrived: after a hold-up, it may have waited since its start. */
-    long earliestArrival(long now) {
-        return Math.min(now - lookedNanos > LONGEST_LOOK_NANOS ? lookedNanos : now, heldUpSinceNanos);
     }
 }

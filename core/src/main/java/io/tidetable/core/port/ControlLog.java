@@ -1,6 +1,7 @@
 package io.tidetable.core.port;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executor;
 
@@ -36,6 +37,12 @@ public interface ControlLog {
 
     /** Never blocks. It is followed by the record's commit or by {@code following}. */
     void propose(byte[] record);
+
+    /**
+     * How long ago a majority of the voters last confirmed the lead that the listener knows of. No other node had been elected
+     * by then. While a majority answers, that is about a tenth of a second at most. Empty before the first time. Never blocks.
+     */
+    OptionalLong unconfirmedNanos();
 
     /** Hands leadership to another voter, if there is one. */
     default void resign() {

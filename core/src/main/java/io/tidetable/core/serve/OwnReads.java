@@ -45,7 +45,8 @@ public final class OwnReads {
             return;
         }
         Runnable afterUpdates = () -> {
-            // A node that has no log knows of no updates, and might own the row by the time that the caller has room for it.
+            // A node that has no log knows of no updates, and might own the row by the time that the caller has room
+            // for it.
             if (logs.owns(partition)) reads.read(atLeast(logs.lastStamp(account, row), read), caller);
             else caller.reply(reads.view().unserved(read.id(), partition));
         };

@@ -93,6 +93,7 @@ public final class ControlGroup {
     private void tick() {
         if (leader != null && seats.hasQuorum(leader)) {
             electionAt = world.now() + world.dice.between(300, 600) * MILLI;
+            leader.confirm();
             seats.tend(leader.server);
             scheduleCommit();
         } else if (world.now() >= electionAt) {

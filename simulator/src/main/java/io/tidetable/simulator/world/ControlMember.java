@@ -3,17 +3,25 @@ package io.tidetable.simulator.world;
 import io.tidetable.core.port.ControlLog;
 import io.tidetable.core.port.VoterCandidates;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One process's view of the {@link ControlGroup}. It may believe that it leads when it no longer does. */
 final class ControlMember implements ControlLog {
+    /** One spell as leader. */
+    private static final class Lead {
+        long confirmedAt;
+    }
+
     final Server server;
     final long startedAt;
     private @Nullable Listener listener;
     private Executor executor = Runnable::run;
     private boolean believesItLeads;
+    private Lead latest = new Lead();
+    private @Nullable Lead heard;
 
     ControlMember(Server server) {
         this.server = server;
@@ -31,6 +39,12 @@ final class ControlMember implements ControlLog {
     @Override
     public void propose(byte[] record) {
         group().propose(this, record);
+    }
+
+    @Override
+    public OptionalLong unconfirmedNanos() {
+        if (heard == null || heard.confirmedAt == 0) return OptionalLong.empty();
+        return OptionalLong.of(server.world.now() - heard.confirmedAt);
     }
 
     /** Any voter may win, as when the chosen one does not answer. */
@@ -81,7 +95,18 @@ final class ControlMember implements ControlLog {
     void lead(byte[] snapshot) {
         follow();
         believesItLeads = true;
-        tell(to -> to.leading(snapshot));
+        Lead lead = new Lead();
+        latest = lead;
+        confirm();
+        tell(to -> {
+            heard = lead;
+            to.leading(snapshot);
+        });
+    }
+
+    /** Call only while it is the true leader. */
+    void confirm() {
+        if (group().seats.hasQuorum(this)) latest.confirmedAt = server.world.now();
     }
 
     void follow() {
