@@ -22,6 +22,8 @@ None of the losers was built: the choice follows from the released formats, and 
 - `@Tag` pins each record's old hash as a number. `@Since` marks a new component. `StoredCodec` puts `0xff` and the format before a stored record; no bare stored record starts with that byte.
 - The golden file was written by the released jars, from a generator that fills each component with a different value. It holds the components' names too, because a round trip alone does not notice that two longs have changed places.
 - A stream's state rides in the same `Consumed` as its offsets. The offset is its version, so setting it is a compare-and-set and needs no lock. A stream keeps the states since its oldest remembered commit, because a backup pins an epoch that may be a few commits old.
+- The catalog's fake sources became `Declarations` and `DeployTimes`. `ReleasedCatalog` converts a catalog where it enters the state: from a snapshot, from a replayed deploy, and from a backup.
+  Each fake source leaves an empty one behind, and the fake table stays empty, because stage ids in lineage count the tables. The released client packs events by one of those sources, so the client port adds that one to its map.
 - The released client's wrappers are decoded at the client port and turned into options. Its reads are encoded again and join the batched path, so a service that is not upgraded keeps most of its speed.
 
 ## Wrong guesses

@@ -14,7 +14,6 @@ import io.tidetable.api.Table;
 import io.tidetable.api.Tuple;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.wire.Bundle;
-import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Resent;
 import io.tidetable.wire.UnnamedChanges;
@@ -305,8 +304,7 @@ class DeadLetterTest {
     /** The catalog has no source that keeps the fields of changes. The running job began that many epochs after the letter's. */
     private static List<Object> totalAfterUpgrade(int epochsLater) {
         try (Rig rig = new Rig(totalling(1), 4, 2)) {
-            rig.catalog = new Catalog(
-                    rig.catalog.version(),
+            rig.catalog = rig.catalog.withSchemas(
                     rig.catalog.tables(),
                     rig.catalog.sources().stream()
                             .filter(source -> !source.name().startsWith("retry:changes:"))

@@ -9,7 +9,6 @@ import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
 import io.tidetable.core.port.Program;
-import io.tidetable.wire.Catalog;
 import io.tidetable.wire.RowUpdate;
 import java.time.Duration;
 import java.util.List;
@@ -105,10 +104,8 @@ class DeployTest {
             try (Rig rig = new Rig(job -> job.table("t").expireAfter(Duration.ofSeconds(30)), 1, 1)) {
                 rig.deploy(next);
                 rig.deploy(job -> job.table("t"));
-                assertThat(rig.catalog.tables().stream()
-                                .map(Catalog.Table::expiryMillis)
-                                .filter(millis -> millis > 0))
-                        .containsExactly(30_000L);
+                assertThat(rig.catalog.times().formerLifetimeMillis()).isEqualTo(30_000L);
+                assertThat(rig.catalog.rowsMayExpire()).isTrue();
             }
         }
     }

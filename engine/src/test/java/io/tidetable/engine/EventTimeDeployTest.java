@@ -95,12 +95,7 @@ class EventTimeDeployTest {
     void timersStayWithTheFoldsIfALookUpOnTheirTableCannotShareTheirRound() {
         try (Rig rig = new Rig(screened(false), 1, 1)) {
             // In a catalog without the mark, as an earlier release's, the stages count as known and are not refused.
-            rig.catalog = new Catalog(
-                    rig.catalog.version(),
-                    rig.catalog.tables(),
-                    rig.catalog.sources().stream()
-                            .filter(source -> !source.name().endsWith("event-time-1"))
-                            .toList());
+            rig.catalog = rig.catalog.declaring(draft -> draft.sharedRoundsFrom = 0);
             rig.deploy(screened(true));
             for (long at = 100; at <= 500; at += 100)
                 rig.send("events", Packing.pack("direct", at), Packing.pack("screened", at));

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidetable.api.Flow;
 import io.tidetable.api.Job;
 import io.tidetable.api.KeyedFlow;
-import io.tidetable.wire.Catalog;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -22,12 +21,7 @@ class OldLookUpTest {
     void aClusterRollsBackToItAfterAJobWithoutIt() {
         try (Rig rig = new Rig(job(LookUp.AT_ONCE), 1, 1)) {
             // That release planned the look-up as if it did not wait, and set no mark.
-            rig.catalog = new Catalog(
-                    rig.catalog.version(),
-                    rig.catalog.tables(),
-                    rig.catalog.sources().stream()
-                            .filter(source -> !source.name().endsWith("event-time-1"))
-                            .toList());
+            rig.catalog = rig.catalog.declaring(draft -> draft.sharedRoundsFrom = 0);
             rig.deploy(job(LookUp.NONE));
 
             rig.deploy(job(LookUp.IN_EVENT_TIME));

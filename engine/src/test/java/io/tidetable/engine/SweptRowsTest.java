@@ -8,7 +8,6 @@ import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
 import io.tidetable.api.Table;
 import io.tidetable.core.port.Rows;
-import io.tidetable.wire.Catalog;
 import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.WatchDates;
 import java.time.Duration;
@@ -86,7 +85,7 @@ class SweptRowsTest {
             long added = Rig.time(rig.committed);
             rig.deploy(sessions(true));
             open(rig, "new");
-            rig.catalog = rig.catalog.with(new Catalog.Source("declared:watches", List.of(), false));
+            rig.catalog = rig.catalog.withTimes(rig.catalog.times().withWatches(Map.of()));
             rig.opened += 20;
 
             rig.catalog = WatchDates.withDate(rig.catalog, "sessions", added);

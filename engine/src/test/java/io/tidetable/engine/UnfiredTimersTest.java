@@ -12,7 +12,6 @@ import io.tidetable.api.Table;
 import io.tidetable.api.Timer;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Rows;
-import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Restoring;
@@ -164,10 +163,7 @@ class UnfiredTimersTest {
     @Test
     void afterAnUpgradeTimersKeepOnlyTheRowsThatTheEarlierReleaseStillHad() {
         try (Rig rig = new Rig(UnfiredTimersTest::carts, 1, 1)) {
-            List<Catalog.Source> undated = rig.catalog.sources().stream()
-                    .filter(source -> !source.name().equals("declared:timers"))
-                    .toList();
-            rig.catalog = new Catalog(rig.catalog.version(), rig.catalog.tables(), undated);
+            rig.catalog = rig.catalog.withTimes(rig.catalog.times().withTimers(TimerDates.NONE));
             rig.program = rig.engine.load(TimersTest.PAUSED, rig.catalog, 1);
             click(rig, 3);
             rig.opened += 20;

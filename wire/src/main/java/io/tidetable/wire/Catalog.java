@@ -1,7 +1,7 @@
 package io.tidetable.wire;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The schemas that a cluster knows. Tables, sources and fields are numbered by position. They are only ever appended,
@@ -16,7 +16,9 @@ public record Catalog(
         List<Table> tables,
         List<Source> sources,
         @Since(Format.V6) List<Duty> duties,
-        @Since(Format.V6) List<String> undatedWatches) {
+        @Since(Format.V6) List<String> undatedWatches,
+        @Since(Format.V6) Declarations declarations,
+        @Since(Format.V6) DeployTimes times) {
     /** Table 0 holds the records that could not be processed. Its keys start with their partition and a dash. */
     public static final String DEAD_LETTERS = "dead_letters";
 
@@ -56,15 +58,6 @@ public record Catalog(
     /** Before the source's name, in the dead letter of a record that must be decoded before the source can take it. */
     public static final String UNDECODED_PREFIX = "undecoded:";
 
-    /** Sources of this prefix take nothing. They keep facts about the deploys in a form that clients of every release can decode. */
-    public static final String DECLARED_PREFIX = "declared:";
-
-    /** Its fields name the job's stages, in the order that gives them their ids on every node. */
-    public static final String DECLARED_ORDER = DECLARED_PREFIX + "order";
-
-    /** Its fields name the sources that have gained fields, and their sizes are the {@link #firstWidth}s. */
-    public static final String FIRST_WIDTHS = DECLARED_PREFIX + "widths";
-
     /** A restore gives this prefix to the cluster's own tables and sources, which are empty, to free their names. */
     public static final String REPLACED_PREFIX = "replaced:";
 
@@ -82,7 +75,7 @@ public record Catalog(
     public record Source(String name, List<Field> fields, boolean live) {}
 
     public Catalog(int version, List<Table> tables, List<Source> sources) {
-        this(version, tables, sources, List.of(), List.of());
+        this(version, tables, sources, List.of(), List.of(), Declarations.NONE, DeployTimes.NONE);
     }
 
     /** Whether a table or source is there only to keep its number from being used again. */
@@ -122,32 +115,53 @@ public record Catalog(
      * checksum of the first sending.
      */
     public int firstWidth(String source) {
-        int widths = sourceIndex(FIRST_WIDTHS);
-        if (widths >= 0)
-            for (Field entry : sources.get(widths).fields()) if (entry.name().equals(source)) return entry.size();
-        return sources.get(sourceIndex(source)).fields().size();
+        return declarations
+                .firstWidths()
+                .getOrDefault(source, sources.get(sourceIndex(source)).fields().size());
     }
 
-    /** With that source in place of the one of its name, or else after all others. */
-    public Catalog with(Source source) {
-        List<Source> all = new ArrayList<>(sources);
-        int place = sourceIndex(source.name());
-        if (place < 0) all.add(source);
-        else all.set(place, source);
-        return new Catalog(version, tables, List.copyOf(all), duties, undatedWatches);
+    /** Whether any row or output record may have a deadline. */
+    public boolean rowsMayExpire() {
+        return times.formerLifetimeMillis() > 0 || tables.stream().anyMatch(table -> table.expiryMillis() > 0);
+    }
+
+    public Catalog withSchemas(List<Table> otherTables, List<Source> otherSources) {
+        return new Catalog(
+                version,
+                List.copyOf(otherTables),
+                List.copyOf(otherSources),
+                duties,
+                undatedWatches,
+                declarations,
+                times);
+    }
+
+    /** This catalog with the declarations and times of another. */
+    public Catalog withHistoryOf(Catalog other) {
+        return new Catalog(version, tables, sources, duties, undatedWatches, other.declarations, other.times);
+    }
+
+    public Catalog declaring(Consumer<Declarations.Draft> change) {
+        var draft = new Declarations.Draft(declarations);
+        change.accept(draft);
+        return new Catalog(version, tables, sources, duties, undatedWatches, draft.finish(), times);
+    }
+
+    public Catalog withTimes(DeployTimes other) {
+        return new Catalog(version, tables, sources, duties, undatedWatches, declarations, other);
     }
 
     public Catalog withDuties(List<Duty> declared) {
-        return new Catalog(version, tables, sources, declared, undatedWatches);
+        return new Catalog(version, tables, sources, declared, undatedWatches, declarations, times);
     }
 
     public Catalog withUndatedWatches(List<String> undated) {
-        return new Catalog(version, tables, sources, duties, undated);
+        return new Catalog(version, tables, sources, duties, undated, declarations, times);
     }
 
     /** The same schemas, for a deploy of the same job. */
     public Catalog nextVersion() {
-        return new Catalog(version + 1, tables, sources, duties, undatedWatches);
+        return new Catalog(version + 1, tables, sources, duties, undatedWatches, declarations, times);
     }
 
     /** The table's number, or -1. */

@@ -6,7 +6,7 @@ import io.netty.buffer.Unpooled;
 /**
  * The binary form of records, for messages and stored state.
  *
- * <p>A record is its components in order. Numbers are big-endian and of fixed size. Strings, byte arrays and lists
+ * <p>A record is its components in order. Numbers are big-endian and of fixed size. Strings, byte arrays, lists and maps
  * start with a varint count. An enum is its ordinal. A sealed interface adds the record's {@link Tag}.
  *
  * <p>Names are no part of the form, so anything may be renamed. A record grows by a component that is marked {@link Since},

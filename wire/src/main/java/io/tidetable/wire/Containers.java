@@ -5,11 +5,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The binary forms that depend on the value: lists, enums and sealed interfaces. {@link Form} finds their methods by name. */
+/** The binary forms that depend on the value: lists, maps, enums and sealed interfaces. {@link Form} finds their methods by name. */
 final class Containers {
     private Containers() {}
 
@@ -29,6 +31,31 @@ final class Containers {
         int size(Object list) {
             int size = Packed.varintSize(((List<?>) list).size());
             for (Object item : (List<?>) list) size += element.size(item);
+            return size;
+        }
+    }
+
+    /** Entries go by the order of their keys, so that equal maps have equal bytes. */
+    record OfMap(Form value) {
+        void write(ByteBuf out, Object map) {
+            Scalars.writeCount(out, ((Map<?, ?>) map).size());
+            new TreeMap<Object, Object>((Map<?, ?>) map).forEach((key, item) -> {
+                Scalars.write(out, (String) key);
+                value.write(out, item);
+            });
+        }
+
+        Object read(ByteBuf in) {
+            Map<String, Object> entries = new TreeMap<>();
+            for (int left = Scalars.readCount(in); left > 0; left--)
+                entries.put(Scalars.readString(in), value.read(in));
+            return entries;
+        }
+
+        int size(Object map) {
+            int size = Packed.varintSize(((Map<?, ?>) map).size());
+            for (Map.Entry<?, ?> entry : ((Map<?, ?>) map).entrySet())
+                size += Scalars.size((String) entry.getKey()) + value.size(entry.getValue());
             return size;
         }
     }

@@ -11,6 +11,7 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /**
  * How one Java type is written, read and sized; see {@link Codec} for the format. A record's form is put together from
@@ -30,6 +31,14 @@ record Form(MethodHandle writer, MethodHandle reader, MethodHandle sizer) {
                         new Containers.OfList(
                                 of(list.getActualTypeArguments()[0], format).erased()),
                         List.class);
+            }
+            if (type instanceof ParameterizedType map && map.getRawType() == Map.class) {
+                if (map.getActualTypeArguments()[0] != String.class)
+                    throw new IllegalArgumentException(type + " needs strings as keys");
+                return ofObject(
+                        new Containers.OfMap(
+                                of(map.getActualTypeArguments()[1], format).erased()),
+                        Map.class);
             }
             Class<?> raw = (Class<?>) type;
             if (raw.isEnum()) return ofObject(new Containers.OfEnum(raw.getEnumConstants()), raw);
@@ -111,6 +120,7 @@ record Form(MethodHandle writer, MethodHandle reader, MethodHandle sizer) {
         if (type == String.class) return "";
         if (type == byte[].class) return new byte[0];
         if (type == List.class) return List.of();
+        if (type == Map.class) return Map.of();
         if (type.isEnum()) return type.getEnumConstants()[0];
         if (!type.isRecord()) throw new IllegalArgumentException(type + " has no zero value");
         RecordComponent[] components = type.getRecordComponents();

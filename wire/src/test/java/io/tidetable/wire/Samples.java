@@ -4,7 +4,9 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Combinators;
@@ -15,6 +17,11 @@ final class Samples {
 
     /** Follows the types, so a new message is covered without being listed. */
     static Arbitrary<Object> of(Type type) {
+        if (type instanceof ParameterizedType map && map.getRawType() == Map.class)
+            return Arbitraries.maps(of(String.class), of(map.getActualTypeArguments()[1]))
+                    .ofMaxSize(3)
+                    .map(TreeMap::new)
+                    .asGeneric();
         if (type instanceof ParameterizedType list)
             return of(list.getActualTypeArguments()[0]).list().ofMaxSize(3).asGeneric();
         Class<?> raw = (Class<?>) type;

@@ -1,12 +1,13 @@
 package io.tidetable.cli.data;
 
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.OutputFloors;
 import io.tidetable.wire.Outputs;
+import io.tidetable.wire.upgrade.ReleasedCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -18,19 +19,24 @@ final class BackupCatalog {
     /** Nodes lay out rows by what this file says, so it must not be damaged. */
     private record Checked(int crc32c, JsonNode catalog) {}
 
+    /** All that a catalog had up to 0.6.0. */
+    private record Schemas(int version, List<Catalog.Table> tables, List<Catalog.Source> sources) {}
+
     private BackupCatalog() {}
 
     /** Leaves out what an earlier restore replaced, and outputs' records, whose epochs would mean nothing in another cluster. */
     static Catalog of(Catalog cluster) {
-        return new Catalog(
-                cluster.version(),
-                cluster.tables().stream()
-                        .filter(table -> !Catalog.isReplaced(table.name()) && !Outputs.isLog(table.name()))
-                        .toList(),
-                cluster.sources().stream()
-                        .filter(source -> !Catalog.isReplaced(source.name())
-                                && !source.name().equals(OutputFloors.SOURCE))
-                        .toList());
+        List<Catalog.Table> tables = cluster.tables().stream()
+                .filter(table -> !Catalog.isReplaced(table.name()) && !Outputs.isLog(table.name()))
+                .toList();
+        List<Catalog.Source> sources = cluster.sources().stream()
+                .filter(source -> !Catalog.isReplaced(source.name()))
+                .toList();
+        // A restore takes the duties from the job, and gives the sources other numbers.
+        return new Catalog(cluster.version(), tables, sources)
+                .withHistoryOf(cluster)
+                .withTimes(cluster.times().withOutputFloors(Map.of()))
+                .declaring(draft -> draft.sharedRoundsFrom = 0);
     }
 
     static void write(Catalog catalog, Path dir) throws IOException {
@@ -43,8 +49,9 @@ final class BackupCatalog {
     }
 
     static Catalog read(Path dir, BackupManifest manifest) throws IOException {
-        Catalog catalog =
-                manifest.hasDeadlinesAndKeys() ? read(dir.resolve(FILE)) : fromImportSources(manifest.sources());
+        Catalog catalog = manifest.hasDeadlinesAndKeys()
+                ? readFile(dir.resolve(FILE), manifest)
+                : fromImportSources(manifest.sources());
         // The manifests of formats 1 and 2 have no checksum, so only this shows damage to their names.
         boolean agrees = manifest.tables().stream()
                         .map(BackupManifest.Table::name)
@@ -57,17 +64,15 @@ final class BackupCatalog {
         return catalog;
     }
 
-    private static Catalog read(Path file) throws IOException {
+    private static Catalog readFile(Path file, BackupManifest manifest) throws IOException {
         if (!Files.exists(file)) throw new IOException(file + " is missing from the backup");
         try {
             Checked checked = JsonMapper.shared().readValue(file, Checked.class);
             if (BackupChecksums.of(checked.catalog) != checked.crc32c)
                 throw new IOException(file + " is damaged: its checksum is wrong");
-            // Backups of 0.6.0 lack these lists, and a restore needs neither.
-            return JsonMapper.shared()
-                    .treeToValue(checked.catalog, Catalog.class)
-                    .withDuties(List.of())
-                    .withUndatedWatches(List.of());
+            if (manifest.hasTypedCatalog()) return JsonMapper.shared().treeToValue(checked.catalog, Catalog.class);
+            Schemas old = JsonMapper.shared().treeToValue(checked.catalog, Schemas.class);
+            return of(ReleasedCatalog.converted(new Catalog(old.version, old.tables, old.sources)));
         } catch (JacksonException e) {
             throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
         }

@@ -53,8 +53,7 @@ public final class BackupCommand extends DataCommand {
     /** Without expiry and timers an idle cluster commits no epochs, so the time of its last says nothing. */
     static BackupManifest.Clock clock(Snapshot snapshot, ClientOptions cluster) {
         Catalog catalog = snapshot.catalog();
-        if (!catalog.hasTimers() && catalog.tables().stream().allMatch(table -> table.expiryMillis() == 0))
-            return BackupManifest.Clock.UNKNOWN;
+        if (!catalog.hasTimers() && !catalog.rowsMayExpire()) return BackupManifest.Clock.UNKNOWN;
         try (Operator operator = Operator.of(cluster)) {
             // A controller that has just taken over knows only the epochs that it has committed itself.
             List<Status.EpochTiming> epochs = Futures.await(operator.status()).recentEpochs();

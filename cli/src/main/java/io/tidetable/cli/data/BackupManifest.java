@@ -104,6 +104,10 @@ record BackupManifest(
         return format >= 3;
     }
 
+    boolean hasTypedCatalog() {
+        return format >= 5;
+    }
+
     Restoring restoring() {
         return new Restoring(id, clock.batchMillis, clock.calendarMillis);
     }

@@ -129,8 +129,7 @@ record BackupSinks(List<Sink> sinks, LogRows rows) {
 
     /** The job need not declare those logs, since a sink may outlive its output. */
     Catalog withLogs(Catalog backup) {
-        return new Catalog(
-                backup.version(),
+        return backup.withSchemas(
                 Stream.concat(backup.tables().stream(), sinks.stream().map(Sink::log))
                         .toList(),
                 backup.sources());

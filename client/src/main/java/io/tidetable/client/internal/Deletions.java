@@ -121,9 +121,7 @@ final class Deletions {
 
     /** As {@link #touchAll}, if any table's rows expire. */
     long touchExpiring() {
-        return client.map().catalog().tables().stream().anyMatch(table -> table.expiryMillis() != 0)
-                ? touchAll()
-                : session.sync();
+        return client.map().catalog().rowsMayExpire() ? touchAll() : session.sync();
     }
 
     /** Has a new epoch commit, which an idle cluster would not do. */

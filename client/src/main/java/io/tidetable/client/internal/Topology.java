@@ -112,7 +112,6 @@ final class Topology {
                     name,
                     schemas.keySet().stream()
                             .filter(known -> !Catalog.isReplaced(known) && !known.contains(Outputs.PREFIX))
-                            .filter(known -> !known.startsWith(Catalog.DECLARED_PREFIX))
                             .toList());
         return schema;
     }

@@ -6,6 +6,7 @@ import io.tidetable.wire.Status;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 
 /**
  * R11: batch time. It never goes back and rows expire by it, so calendar clocks that ran ahead would destroy rows for good.
@@ -107,9 +108,11 @@ final class BatchClock {
     }
 
     private static long harmlessToRowsMillis(Catalog catalog) {
-        return catalog.tables().stream()
-                .filter(table -> table.expiryMillis() > 0)
-                .mapToLong(table -> table.expiryMillis() / HARMLESS_DIVISOR)
+        return LongStream.concat(
+                        catalog.tables().stream().mapToLong(Catalog.Table::expiryMillis),
+                        LongStream.of(catalog.times().formerLifetimeMillis()))
+                .filter(lifetime -> lifetime > 0)
+                .map(lifetime -> lifetime / HARMLESS_DIVISOR)
                 .min()
                 .orElse(Long.MAX_VALUE);
     }

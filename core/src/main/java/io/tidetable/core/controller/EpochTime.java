@@ -92,8 +92,9 @@ final class EpochTime {
         return epochMillis > state.committedMillis()
                 && state.committed() > 0
                 && prepared.stream().anyMatch(ToController.Prepared::updatesLeft)
-                && state.job().catalog().tables().stream()
-                        .anyMatch(table -> table.expiryMillis() != 0 && !Outputs.isLog(table.name()));
+                && (state.job().catalog().times().formerLifetimeMillis() > 0
+                        || state.job().catalog().tables().stream()
+                                .anyMatch(table -> table.expiryMillis() != 0 && !Outputs.isLog(table.name())));
     }
 
     /** The next epoch gets the batch time of the last commit. */

@@ -77,8 +77,7 @@ final class InputAdmission {
         boolean hasRoom = alignment.takesInput(reports.byMember().values());
         boolean needsEpoch = allowances.heldWorkBack() || state.purges().awaitsRequestIds();
         Catalog catalog = state.job().catalog();
-        boolean needsTime =
-                catalog.hasTimers() || catalog.tables().stream().anyMatch(table -> table.expiryMillis() != 0);
+        boolean needsTime = catalog.hasTimers() || catalog.rowsMayExpire();
         Allowances.Plan plan = allowances.open(reports, needsTime, hasRoom);
         admitsInput = hasRoom && plan.allowance().work() == Allowance.Work.ALL;
         manifest = Manifest.admitting(reports.byMember(), state, plan.admissible());

@@ -4,7 +4,6 @@ import io.tidetable.wire.Catalog;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 
 /**
  * Gives a cluster the tables and sources of a backup in place of its own. Those that go keep their numbers, under names
@@ -12,9 +11,6 @@ import java.util.regex.Pattern;
  * another table.
  */
 final class RestoredCatalog {
-    /** Other sources with that prefix are marks, which say something of the cluster's own jobs and not of the backup's. */
-    private static final Pattern REPLACED_BY_A_RESTORE = Pattern.compile(Catalog.REPLACED_PREFIX + "\\d+:");
-
     private RestoredCatalog() {}
 
     static Catalog of(Catalog own, Catalog backup) {
@@ -39,7 +35,8 @@ final class RestoredCatalog {
         for (Catalog.Table table : backup.tables())
             if (!table.name().equals(Catalog.DEAD_LETTERS)) tables.put(table.name(), table);
         for (Catalog.Source source : backup.sources()) sources.putIfAbsent(source.name(), source);
-        return new Catalog(own.version(), List.copyOf(tables.values()), List.copyOf(sources.values()));
+        return new Catalog(own.version(), List.copyOf(tables.values()), List.copyOf(sources.values()))
+                .withHistoryOf(backup);
     }
 
     /** An import source shares its table's fate. */
@@ -50,7 +47,7 @@ final class RestoredCatalog {
             return tables.containsKey(table) ? source.name() : Catalog.IMPORT_PREFIX + prefix + table;
         }
         int place = backup.sourceIndex(source.name());
-        boolean stays = REPLACED_BY_A_RESTORE.matcher(source.name()).lookingAt()
+        boolean stays = Catalog.isReplaced(source.name())
                 || (place >= 0 && backup.sources().get(place).fields().equals(source.fields()));
         return stays ? source.name() : prefix + source.name();
     }

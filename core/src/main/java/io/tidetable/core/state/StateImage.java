@@ -6,6 +6,7 @@ import io.tidetable.wire.Format;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Since;
 import io.tidetable.wire.StoredCodec;
+import io.tidetable.wire.upgrade.ReleasedCatalog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -98,6 +99,8 @@ record StateImage(
         state.takeovers = takeovers;
         state.recent = new ArrayList<>(recent);
         state.jobs = new ArrayList<>(jobs);
+        state.jobs.replaceAll(
+                job -> new JobVersion(job.spec(), ReleasedCatalog.converted(job.catalog()), job.firstEpoch()));
         state.stops = stops;
         state.outputHolds = outputHolds;
         state.uncounted = new UncountedEpochs(uncounted);

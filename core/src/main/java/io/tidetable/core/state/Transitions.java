@@ -9,6 +9,7 @@ import io.tidetable.wire.OutputFloors;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Restoring;
 import io.tidetable.wire.TimerDates;
+import io.tidetable.wire.upgrade.ReleasedCatalog;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -84,7 +85,7 @@ final class Transitions {
         if (restoring) state.stops = List.of();
         // No row has expired in the empty cluster of a restore.
         long timeMillis = restoring ? 0 : state.recent.getLast().timeMillis();
-        Catalog catalog = TimerDates.dated(deploy.catalog(), timeMillis);
+        Catalog catalog = TimerDates.dated(ReleasedCatalog.converted(deploy.catalog()), timeMillis);
         Optional<Restoring> before =
                 state.jobs.isEmpty() ? Optional.empty() : state.job().spec().restoring();
         if (before.isPresent() && !restoring) {

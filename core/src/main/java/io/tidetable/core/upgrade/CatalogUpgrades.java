@@ -55,7 +55,7 @@ public final class CatalogUpgrades {
      * another job's, and their epochs do not tell.
      */
     private Supplier<Catalog> withNamedChanges(JobVersion running) {
-        if (running.catalog().sourceIndex(Catalog.DECLARED_ORDER) >= 0
+        if (!running.catalog().declarations().order().isEmpty()
                 || state.streams().stream()
                         .anyMatch(each -> each.stream().name().startsWith(Restoring.STREAM_PREFIX)))
             return running::catalog;

@@ -26,9 +26,8 @@ public final class UndatedWatches {
      */
     static Optional<Catalog> judged(ClusterState state) {
         Catalog catalog = state.job().catalog();
-        boolean seenByALaterRelease = catalog.sourceIndex(Catalog.DECLARED_ORDER) >= 0
-                || TimerDates.areIn(catalog)
-                || WatchDates.areIn(catalog);
+        boolean seenByALaterRelease =
+                !catalog.declarations().order().isEmpty() || TimerDates.areIn(catalog) || WatchDates.areIn(catalog);
         if (seenByALaterRelease || catalog.version() == 1) return Optional.empty();
         List<Integer> watched = IntStream.range(0, catalog.tables().size())
                 .filter(table ->

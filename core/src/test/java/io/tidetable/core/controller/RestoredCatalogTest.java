@@ -20,15 +20,10 @@ class RestoredCatalogTest {
     }
 
     @Test
-    void aMarkOfTheClustersOwnJobGoesAndKeepsItsNumber() {
-        var mark = new Catalog.Source("replaced:event-time-1", List.of(), false);
-        var backup = new Catalog(9, List.of(), List.of(new Catalog.Source("plays", List.of(), true)));
+    void whatTheClustersOwnDeploysDeclaredGivesWayToTheBackups() {
+        Catalog own = new Catalog(1, List.of(), List.of()).declaring(draft -> draft.sharedRoundsFrom = 1);
+        Catalog backup = new Catalog(9, List.of(), List.of()).declaring(draft -> draft.order = List.of("stage"));
 
-        Catalog restored = RestoredCatalog.of(new Catalog(1, List.of(), List.of(mark)), backup);
-
-        assertThat(restored.sourceIndex(mark.name())).isNegative();
-        assertThat(restored.sourceIndex("plays")).isOne();
-        assertThat(RestoredCatalog.of(restored, backup).sources().getFirst())
-                .isEqualTo(restored.sources().getFirst());
+        assertThat(RestoredCatalog.of(own, backup).declarations()).isEqualTo(backup.declarations());
     }
 }

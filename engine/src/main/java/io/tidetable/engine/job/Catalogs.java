@@ -4,6 +4,7 @@ import static io.tidetable.engine.job.DeclaredSchema.plain;
 import static io.tidetable.engine.job.Definition.require;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.DeployTimes;
 import io.tidetable.wire.FieldChanges;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Limits;
@@ -21,9 +22,6 @@ public final class Catalogs {
     public static final int CAUSE = 0, STAGE = 1, SOURCE = 2, RECORD = 3, TIME = 4;
 
     public static final int CAUSE_BYTES = 2048;
-
-    /** A table without rows. It has the shortest lifetime that a deploy has lengthened or taken away. */
-    private static final String FORMER_LIFETIMES = "former:lifetimes";
 
     static final Catalog.Field KEY = key("key");
 
@@ -46,6 +44,7 @@ public final class Catalogs {
     public static Catalog extend(Definition job, @Nullable Catalog previous) {
         Map<String, Catalog.Table> tables = new LinkedHashMap<>(Map.of(DEAD_LETTERS.name(), DEAD_LETTERS));
         Map<String, Catalog.Source> sources = new LinkedHashMap<>();
+        DeployTimes times = previous == null ? DeployTimes.NONE : previous.times();
         if (previous != null) {
             for (Catalog.Table table : previous.tables()) tables.put(table.name(), table);
             for (Catalog.Source source : previous.sources())
@@ -57,7 +56,8 @@ public final class Catalogs {
                     table.name,
                     new Catalog.Table(
                             table.name, merge(table, old == null ? List.of() : old.fields()), table.expiryMillis));
-            if (old != null) rememberLifetime(old.expiryMillis(), table.expiryMillis, tables);
+            if (old != null && hasGrownOrGone(old.expiryMillis(), table.expiryMillis))
+                times = times.withFormerLifetime(old.expiryMillis());
         }
         for (DeclaredSource source : job.all(DeclaredSource.class)) {
             Catalog.Source old = sources.get(source.name);
@@ -76,25 +76,17 @@ public final class Catalogs {
                     Stream.concat(Stream.of(KEY), table.fields().stream()).toList());
         int version = previous == null ? 1 : previous.version() + 1;
         Catalog declared = new Catalog(version, List.copyOf(tables.values()), List.copyOf(sources.values()));
-        // A stage whose source comes before the mark counts as an earlier release's.
-        job.timing.mark(job, previous).ifPresent(mark -> sources.put(mark.name(), mark));
+        if (previous != null) declared = declared.withHistoryOf(previous);
+        declared = job.timing.declare(job, declared.withTimes(times), previous);
         for (DeclaredStage stage : job.stages) {
             String name = retrySource(stage, declared);
             addLive(sources, name, job.timing.remembered(sources.get(name), Planner.placed(stage.input(), declared)));
         }
-        if (!job.timing.rounds.isVersion1())
-            for (DeclaredSequence stage : job.timing.sequences)
-                sources.compute(stage.orderSource(), (_, old) -> stage.order(old));
-        return new Catalog(version, declared.tables(), List.copyOf(sources.values()));
+        return declared.withSchemas(declared.tables(), List.copyOf(sources.values()));
     }
 
-    /** Rows keep the deadlines that they were written with, so batch time must go on allowing for a lifetime that has grown or gone. */
-    private static void rememberLifetime(long oldMillis, long nowMillis, Map<String, Catalog.Table> tables) {
-        if (oldMillis == 0 || (nowMillis > 0 && nowMillis <= oldMillis)) return;
-        tables.merge(
-                FORMER_LIFETIMES,
-                new Catalog.Table(FORMER_LIFETIMES, List.of(), oldMillis),
-                (known, added) -> known.expiryMillis() < added.expiryMillis() ? known : added);
+    private static boolean hasGrownOrGone(long oldLifetimeMillis, long newLifetimeMillis) {
+        return oldLifetimeMillis > 0 && (newLifetimeMillis == 0 || newLifetimeMillis > oldLifetimeMillis);
     }
 
     /** The source that takes a stage's dead letters again. A stage whose input has changed gets a new one. */

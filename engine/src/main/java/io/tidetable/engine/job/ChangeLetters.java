@@ -21,7 +21,7 @@ public final class ChangeLetters {
             String name = name(table.name, fields, catalog);
             if (catalog.sourceIndex(name) < 0) sources.add(new Catalog.Source(name, List.copyOf(fields), false));
         }
-        return new Catalog(catalog.version(), catalog.tables(), List.copyOf(sources));
+        return catalog.withSchemas(catalog.tables(), sources);
     }
 
     /** For the catalog of such a job, before another is deployed in its place. */

@@ -1,7 +1,6 @@
 package io.tidetable.engine.job;
 
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.FieldType;
 import io.tidetable.wire.WatchDates;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,19 +17,16 @@ import org.jspecify.annotations.Nullable;
  * ids and packed records follow that order, in the shuffle and in lineage. A job that loops over a {@code Set.of} or a
  * {@code HashMap} declares them in another order in each JVM, so the catalog keeps the order, and every node adopts it.
  *
- * <p>It is kept as the field names of a source that takes nothing. A job that an earlier release deployed has none, and
+ * <p>A job that an earlier release deployed has none, and
  * goes by the order in which it declares itself.
  */
 public final class DeclaredOrder {
-    private static final String SOURCE = Catalog.DECLARED_ORDER;
     private static final String FIELD = "field ";
 
     private final Map<String, Integer> places = new LinkedHashMap<>();
 
     DeclaredOrder(@Nullable Catalog catalog) {
-        int source = catalog == null ? -1 : catalog.sourceIndex(SOURCE);
-        if (catalog == null || source < 0) return;
-        for (Catalog.Field entry : catalog.sources().get(source).fields()) places.put(entry.name(), places.size());
+        if (catalog != null) for (String entry : catalog.declarations().order()) places.put(entry, places.size());
     }
 
     /** The catalog for a deploy. Fields keep the places that they had, so that waiting records and dead letters still fit. */
@@ -42,13 +38,10 @@ public final class DeclaredOrder {
                 before.places.keySet().stream().filter(entry -> entry.startsWith(FIELD)), fieldEntries(job));
         Catalog catalog = SourceFields.deploy(job, ChangeLetters.deploy(job, Catalogs.extend(job, previous)), previous);
         if (previous != null) catalog = WatchDates.deploy(catalog, previous);
-        var order = new Catalog.Source(
-                SOURCE,
-                Stream.concat(stageEntries(job).stream(), fields.distinct())
-                        .map(entry -> DeclaredSchema.plain(entry, FieldType.BOOLEAN, 0))
-                        .toList(),
-                false);
-        return job.timing.withDates(FirstWidths.record(catalog.with(order), previous), previous);
+        List<String> order =
+                Stream.concat(stageEntries(job).stream(), fields.distinct()).toList();
+        return job.timing.withDates(
+                FirstWidths.record(catalog.declaring(draft -> draft.order = order), previous), previous);
     }
 
     /** Fields that are new go last. */

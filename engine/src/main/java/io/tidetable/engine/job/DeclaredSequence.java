@@ -77,21 +77,17 @@ final class DeclaredSequence {
         job.timing.sequences.add(this);
     }
 
-    String orderSource() {
-        return "order:" + held.table.name;
-    }
-
     /**
-     * The source by which the catalog remembers under which key and time the records wait. It takes nothing.
+     * The key and the time under which the records wait.
      *
      * @throws IllegalArgumentException if an earlier job had others, since its records lie in the wrong rows or order for this one
      */
-    Catalog.Source order(Catalog.@Nullable Source old) {
-        if (old != null && !old.fields().equals(placing))
+    List<Catalog.Field> order(@Nullable List<Catalog.Field> old) {
+        if (old != null && !old.equals(placing))
             throw new IllegalArgumentException(
                     "records may be waiting for stage '%s' by the key and time %s, so those cannot change to %s: give the stage a new name"
-                            .formatted(name, names(old.fields()), names(placing)));
-        return new Catalog.Source(orderSource(), placing, false);
+                            .formatted(name, names(old), names(placing)));
+        return placing;
     }
 
     private static List<String> names(List<Catalog.Field> fields) {

@@ -98,11 +98,16 @@ final class DeclaredTiming {
         return fields;
     }
 
-    /** The source by which a catalog says how its job's stages in event time are planned, if it needs one. */
-    Optional<Catalog.Source> mark(Definition job, @Nullable Catalog previous) {
-        if (sequences.isEmpty() || rounds.isVersion1()) return Optional.empty();
+    /** Records how the job's stages in event time are planned. The catalog must still lack the sources of new stages. */
+    Catalog declare(Definition job, Catalog catalog, @Nullable Catalog previous) {
+        if (sequences.isEmpty() || rounds.isVersion1()) return catalog;
         EventRounds.check(job, previous);
-        return Optional.of(EventRounds.MARK);
+        return catalog.declaring(draft -> {
+            if (draft.sharedRoundsFrom == 0)
+                draft.sharedRoundsFrom = catalog.sources().size();
+            for (DeclaredSequence stage : sequences)
+                draft.waitingOrder.compute(stage.held.table.name, (_, old) -> stage.order(old));
+        });
     }
 
     /**

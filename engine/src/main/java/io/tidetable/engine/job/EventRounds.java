@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param byStage the round that each stage shares with the others on its table, if their records arrive in different ones
  */
 record EventRounds(int version, Map<String, Integer> byStage) {
-    /** The catalog of a job that has stages in event time by version 2 has this source, which takes nothing. */
-    static final Catalog.Source MARK = new Catalog.Source(Catalog.REPLACED_PREFIX + "event-time-1", List.of(), false);
-
     static final EventRounds VERSION_1 = new EventRounds(1, Map.of());
 
     /** The first round works out the clock. */
@@ -55,7 +52,7 @@ record EventRounds(int version, Map<String, Integer> byStage) {
     }
 
     static boolean isMarked(Catalog catalog) {
-        return catalog.sourceIndex(MARK.name()) >= 0;
+        return catalog.declarations().sharedRoundsFrom() > 0;
     }
 
     /** Refuses stages that cannot share a round, unless the cluster has them already, as after the restore of an old backup. */
@@ -68,11 +65,13 @@ record EventRounds(int version, Map<String, Integer> byStage) {
                         + " table that another feeds, so a row cannot have them in the order of their times: give the later stage a table of its own");
     }
 
-    /** A look-up of version 1 has no table of waiting records. It shows by its source, which is older than the mark. */
+    /** A look-up of version 1 has no table of waiting records. It shows by its source, which is older than the first shared rounds. */
     private static boolean isKnown(DeclaredSequence stage, Catalog previous) {
         int source = previous.sourceIndex(Catalog.RETRY_PREFIX + stage.name);
         return previous.tableIndex(stage.held.table.name) >= 0
-                || (source >= 0 && (!isMarked(previous) || source < previous.sourceIndex(MARK.name())));
+                || (source >= 0
+                        && (!isMarked(previous)
+                                || source < previous.declarations().sharedRoundsFrom()));
     }
 
     /** The stages whose table has one in another round. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record Plan(
         int version,
         int rounds,
+        boolean rowsMayExpire,
         List<Target> tables,
         List<Stage> stages,
         int firstRestoringStage,

@@ -125,7 +125,16 @@ public final class Planner {
             for (EventClock.Report kind : EventClock.Report.values())
                 stages.add(stages.get(clock.stage())
                         .with(clock.stageOf(kind), clock.row().foldOf(kind)));
-        return new Plan(catalog.version(), rounds, tables, stages, firstRestoringStage, inlets, watches, timing);
+        return new Plan(
+                catalog.version(),
+                rounds,
+                catalog.rowsMayExpire(),
+                tables,
+                stages,
+                firstRestoringStage,
+                inlets,
+                watches,
+                timing);
     }
 
     /** A record that came late would only be late again, so it goes straight to the job's own fold. */

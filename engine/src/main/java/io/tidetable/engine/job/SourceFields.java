@@ -2,7 +2,6 @@ package io.tidetable.engine.job;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.DroppedFields;
-import io.tidetable.wire.FieldType;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -13,15 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Remembers which of a source's fields the jobs have declared. The source itself keeps every field that it has ever had, so
  * there a rename looks like one more field, and a record that was packed before it would have the default for that.
- * The names are kept as the fields of sources that take nothing.
  */
 final class SourceFields {
-    /** Before a source's name: its fields that some job has dropped. */
-    private static final String DROPPED = Catalog.DECLARED_PREFIX + "dropped:";
-
-    /** Before the name of a stage in event time: the fields that the last job with that stage declared. */
-    private static final String WAITING = Catalog.DECLARED_PREFIX + "waiting:";
-
     private SourceFields() {}
 
     /** @throws IllegalArgumentException if records may wait for event time with a field that seems to be renamed */
@@ -29,25 +21,29 @@ final class SourceFields {
         Catalog catalog = extended;
         for (DeclaredSource source : job.all(DeclaredSource.class)) {
             Set<String> dropped = without(names(catalog, source.name), names(source.fields));
-            dropped.addAll(names(catalog, DROPPED + source.name));
-            if (!dropped.isEmpty()) catalog = catalog.with(listing(DROPPED + source.name, dropped));
+            dropped.addAll(everDropped(source, catalog));
+            if (!dropped.isEmpty())
+                catalog = catalog.declaring(draft -> draft.everDropped.put(source.name, List.copyOf(dropped)));
             catalog = DroppedFields.noted(catalog, source.name, names(source.fields));
         }
         for (DeclaredSequence stage : job.timing.sequences) {
             if (!(stage.input instanceof DeclaredSource)) continue;
             if (previous != null) refuseRename(stage, previous);
-            catalog = catalog.with(listing(WAITING + stage.name, names(stage.input.fields)));
+            catalog = catalog.declaring(
+                    draft -> draft.waitingFields.put(stage.name, List.copyOf(names(stage.input.fields))));
         }
         return catalog;
     }
 
     /** The fields that a job has dropped, whether or not a later one has brought them back. */
     static Set<String> everDropped(DeclaredSchema schema, Catalog catalog) {
-        return schema instanceof DeclaredSource ? names(catalog, DROPPED + schema.name) : Set.of();
+        return schema instanceof DeclaredSource
+                ? Set.copyOf(catalog.declarations().everDropped().getOrDefault(schema.name, List.of()))
+                : Set.of();
     }
 
     private static void refuseRename(DeclaredSequence stage, Catalog previous) {
-        Set<String> before = names(previous, WAITING + stage.name);
+        Collection<String> before = previous.declarations().waitingFields().getOrDefault(stage.name, List.of());
         if (before.isEmpty()) before = names(previous, DeclaredTiming.HELD_PREFIX + stage.name);
         Set<String> lost = without(before, names(stage.input.fields));
         Set<String> gained = without(names(stage.input.fields), before);
@@ -56,15 +52,6 @@ final class SourceFields {
                 ("the records that may be waiting for stage '%s' have %s and lack %s, so they would be folded without those values:"
                                 + " go on declaring the old fields beside the new ones, or give the stage a new name")
                         .formatted(stage.name, lost, gained));
-    }
-
-    private static Catalog.Source listing(String source, Set<String> names) {
-        return new Catalog.Source(
-                source,
-                names.stream()
-                        .map(name -> DeclaredSchema.plain(name, FieldType.BOOLEAN, 0))
-                        .toList(),
-                false);
     }
 
     /** None if the catalog lacks that source. */

@@ -73,7 +73,7 @@ final class RunningEpoch implements EpochRun {
 
     @Override
     public void succeed(long parentMillis) {
-        if (program.plan.tables().stream().allMatch(table -> table.expiryMillis() == 0)) return;
+        if (!program.plan.rowsMayExpire()) return;
         for (TaskState task : tasks)
             if (!task.updates.isEmpty()) task.updatesMillis = Math.min(parentMillis, task.timeMillis);
     }

@@ -1,11 +1,16 @@
 package io.tidetable.node.client.released;
 
 import io.netty.buffer.ByteBuf;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Codec;
+import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Format;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.upgrade.ReleasedCatalog;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -32,8 +37,29 @@ final class Version5 implements Dialect {
 
     @Override
     public void write(ByteBuf out, Reply reply) {
-        if (reply instanceof Reply.ClusterMap map && map.cutOff())
-            retiredReplies.write(out, new RetiredReply.LastMap(map));
-        else replies.write(out, reply);
+        if (!(reply instanceof Reply.ClusterMap map)) replies.write(out, reply);
+        else if (map.cutOff()) retiredReplies.write(out, new RetiredReply.LastMap(withWidths(map)));
+        else replies.write(out, withWidths(map));
+    }
+
+    /** The client packs events by the first widths, and looks for those in a source that takes nothing. */
+    private static Reply.ClusterMap withWidths(Reply.ClusterMap map) {
+        Catalog catalog = map.catalog();
+        List<Catalog.Field> widths = catalog.declarations().firstWidths().entrySet().stream()
+                .map(width -> new Catalog.Field(
+                        width.getKey(), FieldType.BYTES, width.getValue(), List.of(), Long.MIN_VALUE, false))
+                .toList();
+        if (widths.isEmpty()) return map;
+        List<Catalog.Source> sources = new ArrayList<>(catalog.sources());
+        sources.add(new Catalog.Source(ReleasedCatalog.FIRST_WIDTHS, widths, false));
+        return new Reply.ClusterMap(
+                map.id(),
+                map.cluster(),
+                map.generation(),
+                map.epoch(),
+                map.intervalMillis(),
+                map.nodes(),
+                map.owners(),
+                catalog.withSchemas(catalog.tables(), sources));
     }
 }

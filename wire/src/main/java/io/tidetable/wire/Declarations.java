@@ -1,0 +1,67 @@
+package io.tidetable.wire;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What the deploys so far have declared beside their schemas. Each deploy starts from its predecessor's.
+ *
+ * @param order the current job's stages, and the fields of the records between stages, in the order that gives them their ids on
+ *     every node. It is empty for a job that a release before 0.6.0 deployed.
+ * @param sharedRoundsFrom how many sources the catalog had when a job's stages in event time first shared their rounds, or 0 if
+ *     none has yet
+ * @param firstWidths the {@link Catalog#firstWidth} of each source that has gained fields
+ * @param everDropped by source: the fields that some job has dropped, even if a later job has brought them back
+ * @param undeclared by source: the fields that the current job does not declare
+ * @param waitingFields by stage in event time: the fields that the last job with that stage gave its records
+ * @param waitingOrder by table of waiting records: the key and the time under which the records wait
+ * @param unnamedChanges by table: the first epoch of its {@link UnnamedChanges}
+ */
+public record Declarations(
+        List<String> order,
+        int sharedRoundsFrom,
+        Map<String, Integer> firstWidths,
+        Map<String, List<String>> everDropped,
+        Map<String, List<String>> undeclared,
+        Map<String, List<String>> waitingFields,
+        Map<String, List<Catalog.Field>> waitingOrder,
+        Map<String, Long> unnamedChanges) {
+    public static final Declarations NONE =
+            new Declarations(List.of(), 0, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+
+    /** A copy that may be changed; see {@link Catalog#declaring}. */
+    public static final class Draft {
+        public List<String> order;
+        public int sharedRoundsFrom;
+        public final Map<String, Integer> firstWidths;
+        public final Map<String, List<String>> everDropped;
+        public final Map<String, List<String>> undeclared;
+        public final Map<String, List<String>> waitingFields;
+        public final Map<String, List<Catalog.Field>> waitingOrder;
+        public final Map<String, Long> unnamedChanges;
+
+        Draft(Declarations from) {
+            order = from.order;
+            sharedRoundsFrom = from.sharedRoundsFrom;
+            firstWidths = new TreeMap<>(from.firstWidths);
+            everDropped = new TreeMap<>(from.everDropped);
+            undeclared = new TreeMap<>(from.undeclared);
+            waitingFields = new TreeMap<>(from.waitingFields);
+            waitingOrder = new TreeMap<>(from.waitingOrder);
+            unnamedChanges = new TreeMap<>(from.unnamedChanges);
+        }
+
+        Declarations finish() {
+            return new Declarations(
+                    order,
+                    sharedRoundsFrom,
+                    firstWidths,
+                    everDropped,
+                    undeclared,
+                    waitingFields,
+                    waitingOrder,
+                    unnamedChanges);
+        }
+    }
+}
