@@ -112,7 +112,7 @@ final class JsonLinesReader {
                 } catch (RefusedException e) {
                     cause = e;
                 }
-                if (listener != LineListener.NONE)
+                if (!listener.equals(LineListener.NONE))
                     part.lines.add(new Line(number, LineHashes.ofJson(chunk, from, to), cause));
                 else if (cause != null) part.lines.add(new Line(number, 0, cause));
             }
