@@ -17,3 +17,5 @@ Left, since no loader suits both kinds: a change that is made only in a lambda, 
 To check every deploy in a loader of its own was rejected on paper. The controller would need room for a large constant twice, and an accepted deploy would still change the version before it.
 
 **Test:** `StaticFieldsTest`, in which the case of the lambda is expected to fail. **Cost:** such a job's code starts cold after each deploy.
+
+**Since 0.7.0:** Each version now has its own class loader, and the analysis is deleted. See [deploys and imports](../deploys-and-imports.md).

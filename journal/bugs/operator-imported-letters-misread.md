@@ -13,3 +13,5 @@ Leaving out a value whose field the cluster lacks was tried and dropped: the dep
 **Still open:** a line without `fields`, from an earlier release's export or a backup's file, says nothing of its layout, so no fix is possible. It is read as before, with a remark. A refusal would strand the usual case, in which the layouts agree.
 
 **Tests:** `ImportedLettersTest`, `LayoutTest`. **Cost:** those lines are longer, and an earlier release cannot import them. Letters that are imported before their job is deployed must be imported again.
+
+**Since 0.7.0:** Backups now give the layout, and `import` refuses a line without it. See [deploys and imports](../deploys-and-imports.md).

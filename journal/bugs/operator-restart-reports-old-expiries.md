@@ -13,3 +13,5 @@ The date lasts while every job watches the table, and is in backups. Replay send
 
 **Still open:** an earlier release did not record when a watch began, so one that it added has no date. A date at the upgrade would drop the true expiries that were still to be reported.
 `SweptRowsTest.expectedToFailAWatchThatAnEarlierReleaseAddedReportsNoOldRow` shows it.
+
+**Since 0.7.0:** A watch that an earlier release left undated now holds epochs until a deploy dates it. See [deploys and imports](../deploys-and-imports.md).

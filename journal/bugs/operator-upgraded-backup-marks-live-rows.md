@@ -1,4 +1,4 @@
-# After an upgrade, a backup can mark live rows as expired (open)
+# After an upgrade, a backup can mark live rows as expired
 
 Found by a model testing the operator's tools.
 
@@ -10,3 +10,5 @@ A backup before the next deploy marks those rows as expired, and `import` of its
 **Why it stays:** only the job can say which integer fields are timers. Taking each for one would revive rows that had truly expired. The backup command would have to run the job's code, or nodes would have to mark the rows. Neither has been built.
 
 **Test:** `bugs/operator-upgraded-backup-marks-live-rows`.
+
+**Since 0.7.0:** Such a backup is now refused until a deploy has named the timers. See [deploys and imports](../deploys-and-imports.md).

@@ -1,4 +1,4 @@
-# A rollback of a job that never ran loses pending expiries and rows that timers kept (open)
+# A rollback of a job that never ran loses pending expiries and rows that timers kept
 
 Found by a model testing the operator's tools.
 
@@ -9,3 +9,5 @@ Found by a model testing the operator's tools.
 **Why it stays:** the dates would have to come from the last job that committed an epoch. That is safe only if no copy has swept such rows under the job in between, also in an aborted epoch or a load. Otherwise copies would differ, which is worse. No fix has been tried.
 
 **Test:** `RollbackDatesTest`, with and without the rollback.
+
+**Since 0.7.0:** A deploy that drops a timer or a watch is now refused unless it names it. See [deploys and imports](../deploys-and-imports.md).

@@ -24,10 +24,7 @@ import io.tidetable.engine.table.Store;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import java.util.WeakHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -39,15 +36,11 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     private final OffHeap keyMemory = new NativeBlocks();
     private final Function<JobSpec, Job> jobs;
     private final Watchdog watchdog;
-    private final Set<CompiledProgram> programs =
-            Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+    private final LoadedVersions versions;
     private final TimerCounts timers = new TimerCounts();
 
-    /** Null if the jobs come from no jar, and so cannot be loaded again. */
-    private final @Nullable LoadedVersions versions;
-
     public OffHeapEngine() {
-        this(JarLoader::instantiate, CHECK_EVERY, new LoadedVersions());
+        this(JarLoader::instantiate, CHECK_EVERY, LoadedVersions.unloadingReplaced());
     }
 
     /**
@@ -57,10 +50,10 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
      * @param checkEvery one in how many records is folded twice, to see that the fold is deterministic
      */
     public OffHeapEngine(Function<JobSpec, Job> jobs, int checkEvery) {
-        this(jobs, checkEvery, null);
+        this(jobs, checkEvery, LoadedVersions.keepingAll());
     }
 
-    private OffHeapEngine(Function<JobSpec, Job> jobs, int checkEvery, @Nullable LoadedVersions versions) {
+    private OffHeapEngine(Function<JobSpec, Job> jobs, int checkEvery, LoadedVersions versions) {
         this.versions = versions;
         this.jobs = jobs;
         this.watchdog = new Watchdog(checkEvery);
@@ -102,16 +95,10 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     @Override
     public Program load(JobSpec job, Catalog catalog, int partitions) {
         store.learn(catalog);
-        return versions == null
-                ? compile(job, catalog, partitions)
-                : versions.load(catalog.version(), () -> compile(job, catalog, partitions));
-    }
-
-    private CompiledProgram compile(JobSpec job, Catalog catalog, int partitions) {
-        Plan plan = Planner.plan(Definition.of(job, jobs, catalog), catalog);
-        var program = new CompiledProgram(plan, partitions, job.restoring().isPresent(), store, watchdog, timers);
-        programs.add(program);
-        return program;
+        return versions.load(catalog.version(), () -> {
+            Plan plan = Planner.plan(Definition.of(job, jobs, catalog), catalog);
+            return new CompiledProgram(plan, partitions, job.restoring().isPresent(), store, watchdog, timers);
+        });
     }
 
     @Override
@@ -146,9 +133,7 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
 
     /** Lets go of the large buffers and the replaced jobs that past work has left, and returns whether a collection would now free any. Any thread. */
     public boolean shrinkBuffers() {
-        boolean any = versions != null && versions.unloadIdle();
-        for (CompiledProgram program : List.copyOf(programs)) any |= program.shrinkBuffers();
-        return any;
+        return versions.shrink();
     }
 
     /** Off-heap bytes that rows have freed and the process still holds. Any thread. */

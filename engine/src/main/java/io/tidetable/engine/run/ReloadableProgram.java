@@ -9,8 +9,6 @@ import io.tidetable.wire.KeyField;
 import io.tidetable.wire.RowUpdate;
 import java.lang.ref.SoftReference;
 import java.util.List;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReadWriteLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class ReloadableProgram implements Program {
     final int version;
     private final Supplier<CompiledProgram> compile;
-
-    /** Shared by all versions. A reload waits until no replaced version is in use, so that all of those can make room for it. */
-    private final ReadWriteLock replacedInUse;
+    private final LoadTurns turns;
 
     /** The protocol thread asks these of a replaced version too, and must not wait for a reload. */
     private final ExpiryRules expiry;
@@ -33,10 +29,10 @@ final class ReloadableProgram implements Program {
     private volatile SoftReference<CompiledProgram> cached;
     private volatile boolean used;
 
-    ReloadableProgram(int version, Supplier<CompiledProgram> compile, ReadWriteLock replacedInUse) {
+    ReloadableProgram(int version, Supplier<CompiledProgram> compile, LoadTurns turns) {
         this.version = version;
         this.compile = compile;
-        this.replacedInUse = replacedInUse;
+        this.turns = turns;
         CompiledProgram program = compile.get();
         expiry = program.expiry;
         untilReplaced = program;
@@ -47,8 +43,11 @@ final class ReloadableProgram implements Program {
         untilReplaced = null;
     }
 
-    boolean unloadIfIdle() {
-        boolean idle = untilReplaced == null && !used && !cached.refersTo(null);
+    /** It must not look at a replaced version: a reference that is read during a collection keeps its object for that one. */
+    boolean shrink() {
+        CompiledProgram program = untilReplaced;
+        if (program != null) return program.shrinkBuffers();
+        boolean idle = !used && !cached.refersTo(null);
         used = false;
         if (idle) cached.clear();
         return idle;
@@ -58,34 +57,27 @@ final class ReloadableProgram implements Program {
         CompiledProgram program = untilReplaced;
         if (program != null) return work.apply(program);
         used = true;
-        Lock inUse = replacedInUse.readLock();
-        inUse.lock();
+        turns.beginUse();
         program = cached.get();
         if (program == null) {
-            inUse.unlock();
-            program = reloadAndLock();
+            turns.endUse();
+            program = turns.load(this::reloadForUse);
         }
         try {
             return work.apply(program);
         } finally {
-            inUse.unlock();
+            turns.endUse();
         }
     }
 
-    /** Returns with the read lock held. */
-    private CompiledProgram reloadAndLock() {
-        replacedInUse.writeLock().lock();
-        try {
-            CompiledProgram program = cached.get();
-            if (program == null) {
-                program = compile.get();
-                cached = new SoftReference<>(program);
-            }
-            replacedInUse.readLock().lock();
-            return program;
-        } finally {
-            replacedInUse.writeLock().unlock();
+    private CompiledProgram reloadForUse() {
+        CompiledProgram program = cached.get();
+        if (program == null) {
+            program = compile.get();
+            cached = new SoftReference<>(program);
         }
+        turns.beginUseInTurn();
+        return program;
     }
 
     @Override
@@ -153,9 +145,9 @@ final class ReloadableProgram implements Program {
         return live().keyFields();
     }
 
-    /** For the work of an epoch's first run. Such work may hang in the job's code, so it holds no lock. */
-    private CompiledProgram live() {
-        CompiledProgram program = untilReplaced;
+    /** For the work of an epoch's first run. Such work may hang in the job's code, so no load waits for it. */
+    CompiledProgram live() {
+        CompiledProgram program = cached.get();
         return program != null ? program : with(Function.identity());
     }
 }

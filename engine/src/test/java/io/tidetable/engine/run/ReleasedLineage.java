@@ -14,7 +14,7 @@ public final class ReleasedLineage {
 
     public static List<byte[]> of(Program program, List<byte[]> inputs) {
         return inputs.stream()
-                .map(input -> of(((CompiledProgram) program).plan, input))
+                .map(input -> of(((ReloadableProgram) program).live().plan, input))
                 .toList();
     }
 
