@@ -108,10 +108,10 @@ An open row that names no test has none yet.
 | a file that the release registered and never sent | no fix possible | The release kept only a length, so it cannot be told from a file that was sent and then edited near its end. --apply-whole sends it. |
 | a never-admitted node's foreign ledger | fixed | Its retirements are not passed on until it has met that ledger's cluster (RegroupTest.theRetirementsInAnotherClustersFolderAreNotPassedOn). |
 | two processes with one id | fixed | The second took the first's place at its restart, with no row lost. It now stops with the cause (NamesakeTest, and seen on real processes). |
-| a drained node of five keeps its seat | open | Seen on real processes: after its removal, two lost disks stop the control log for good. Four nodes are outside the promises; drain and the manual now say to add the successor first. |
+| a drained node of five keeps its seat | fixed | [Such a drain is refused](permanent-stops.md#a-drained-voter) (`DrainedVoterTest`). |
 | a checkpoint's repair waits for pieces | fixed | A repair writes a base of the partial epoch (PiecesAtTheLimitTest.moreNodesLetItEnd). Other checkpoints still wait. |
 | leftover updates meet expired rows | fixed | memory-later-piece-meets-expired-row.md. PiecesAfterAnOutageTest failed before. |
-| one update or timer that multiplies | open | It runs without a limit. LimitsOfPiecesTest.expectedToFailOneUpdateThatOverflowsAloneStillHasALimit. |
+| one update or timer that multiplies | fixed | [It has one event's limit](permanent-stops.md#one-update-or-timer-that-makes-too-much) (`GivenUpUpdateTest`). |
 | other input waits for a stored batch | open | One small post waited 32 s. No later epoch can be read before the batch is whole, and ingest's batches have not been made smaller. LimitsOfPiecesTest.expectedToFailAnotherStreamIsAnsweredBeforeTheLastPiece. |
 | a deploy during pieces splits a post between two jobs | as designed | Each event is applied once, and the post shows whole. Holding the deploy would take away the cure for a job that hangs or fills memory (DeployInPiecesTest). |
 | static fields | fixed in part | Arrays, maps and objects in static fields are covered. StaticFieldsTest.expectedToFailSoItDoesIfALambdaAssignsTheField shows what is left. |
@@ -151,7 +151,7 @@ An open row that names no test has none yet.
 | `erase` saves expired rows after a restart | fixed | `SweptRowsTest` ([operator-erase-keeps-reloaded-expired-rows](bugs/operator-erase-keeps-reloaded-expired-rows.md)). |
 | `erase` saves expired rows after a long failover | fixed | `SweptRowsTest` ([operator-erase-restart-saves-expired](bugs/operator-erase-restart-saves-expired.md)). |
 | `erase` saves rows that expired before a watch | fixed | `SweptRowsTest` ([operator-erase-watched-keeps-old-rows](bugs/operator-erase-watched-keeps-old-rows.md)). |
-| expired rows keep a restart waiting for room | fixed in part | `LoadsOfGoneRowsTest` ([core-expired-rows-block-restart](bugs/core-expired-rows-block-restart.md)). One partition still needs room for the most that it has held since its base. |
+| expired rows keep a restart waiting for room | fixed | `LoadsOfGoneRowsTest` ([core-expired-rows-block-restart](bugs/core-expired-rows-block-restart.md)). A partition's peak [counts against memory](permanent-stops.md#a-partitions-peak). |
 | a deploy during a backup changes its expired rows | fixed | `DeployDuringBackupTest` ([backup-deploy-changes-expired-rows](bugs/backup-deploy-changes-expired-rows.md)). |
 | an update of a later job's table gets no lifetime | did not repeat | By reading: an update is checked against the current catalog, and is stamped with no epoch before that job's first, so no earlier job runs it. |
 | seed 95373 never levels its disks | fixed | [The check was wrong](bugs/simulator-ticking-clock-never-settles.md). |
@@ -169,7 +169,6 @@ An open row that names no test has none yet.
 These were seen once or read in the code, and have not been tried:
 
 - Under a job that is not deterministic, a partition that is moving may get [no checkpoint for a minute](bugs/outside-late-replay-not-accepted.md).
-- A deposed controller that [hears nothing from its successor](bugs/deposed-controller-trusts-old-heartbeats.md) may still renew leases.
 - During a drain, seven unmarked reads lacked a new producer's first batch, up to 19 ms past the bound.
 - With the named Kafka broker frozen, readers stalled for up to 28 s, and a sink for about a minute. Reads were marked stale.
 - A change of `isolation.level` by a deploy may stop a sound topic.
