@@ -1,5 +1,6 @@
 package io.tidetable.wire;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -11,6 +12,11 @@ import java.util.stream.Collectors;
  * @param named the duties that the deploy may drop. One that the running job lacks is ignored, so that a deploy can be run again.
  */
 public record DutyChange(List<Duty> running, List<Duty> next, List<Duty> named) {
+    /** Whether the new job has duties, and none of the running job's. */
+    public boolean isAnotherJob() {
+        return !next.isEmpty() && Collections.disjoint(running, next);
+    }
+
     /**
      * Why the deploy must be refused, if it must.
      *

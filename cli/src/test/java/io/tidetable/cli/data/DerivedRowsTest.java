@@ -47,9 +47,8 @@ class DerivedRowsTest {
     @BeforeAll
     static void start() throws IOException {
         Path jar = LedgerJob.writeJar(Members.class, folder.resolve("job.jar"));
-        cluster = LocalCluster.start(
-                folder.resolve("cluster"),
-                LocalCluster.Options.DEFAULTS.with("partitions", 4).with("job", jar));
+        cluster = LocalCluster.start(folder.resolve("cluster"), LocalCluster.Options.DEFAULTS.with("partitions", 4));
+        Run.on(cluster, "job", "deploy", jar).json(); // The default job has had no input, so its duties need no names.
     }
 
     @AfterAll
@@ -87,6 +86,15 @@ class DerivedRowsTest {
         Run.on(cluster, "job", "deploy", "--param", "stage=sum", "--drop", "stage:counts.tally")
                 .json();
         Run.on(cluster, "job", "deploy", "--again").json();
+    }
+
+    @Test
+    void anotherJobMustNameWhatItDropsOnceTheClusterHasHadInput() throws IOException {
+        Run.on(cluster, "update", "counts", "zed", "--set", "count=1").json();
+        Path other = LedgerJob.writeJar(LedgerJob.class, folder.resolve("other.jar"));
+
+        assertThat(Run.on(cluster, "job", "deploy", other, "--drop-param", "*").error())
+                .contains("--drop writers:counts --drop writers:notices --drop changes:members");
     }
 
     private static Path file(String line) throws IOException {

@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.JobVersion;
 import io.tidetable.core.state.Sinks;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +88,7 @@ final class Deploys {
                         withSinks(before, context.state().job().spec(), catalog),
                         withSinks(catalog.duties(), job, catalog),
                         dropped);
-                call.propose(new Decision.Deploy(job, catalog), () -> duties.problem(this::hasBacklog));
+                call.propose(new Decision.Deploy(job, catalog), () -> objection(duties));
                 wake.run();
             });
         }
@@ -97,6 +99,14 @@ final class Deploys {
                 .filter(output -> SinkState.topicOf(output, job).isPresent())
                 .map(output -> new Duty(Duty.Kind.SINK, output));
         return Stream.concat(duties.stream(), sinks).toList();
+    }
+
+    /** A cluster's first job is often only the default one. Until it has had input, a different job may take its place. */
+    private Optional<String> objection(DutyChange duties) {
+        ClusterState state = context.state();
+        boolean unused = state.streams().isEmpty()
+                && IntStream.range(0, state.partitions()).allMatch(partition -> state.head(partition) == 0);
+        return unused && duties.isAnotherJob() ? Optional.empty() : duties.problem(this::hasBacklog);
     }
 
     private boolean hasBacklog(Duty duty) {
