@@ -3,6 +3,7 @@ package io.tidetable.kafka;
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
+import io.tidetable.client.OverlapException;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.StreamState;
@@ -17,8 +18,12 @@ public final class StreamStates {
             Tidetable cluster, Reply.StreamOffset at, StreamState state, EventBatch batch) {
         return cluster.send(at.stream(), at.nextOffset(), at.nextOffset() + 1, batch, state)
                 .thenApply(committed -> committed.state().equals(state))
-                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof ConflictException
+                .exceptionallyCompose(failure -> isOvertaken(Futures.cause(failure))
                         ? CompletableFuture.completedFuture(false)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    private static boolean isOvertaken(Throwable failure) {
+        return failure instanceof ConflictException || failure instanceof OverlapException;
     }
 }
