@@ -15,6 +15,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.SinkState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -236,6 +237,14 @@ public final class Intake {
         if (isKeptOut(position.stream()) && hasNewEvents(request, position)) {
             lag.pushedBack(position.stream(), queuedNanos);
             return Optional.of(memoryIsFull(request.id()));
+        }
+        if (!fullOutputs.isEmpty() && hasNewEvents(request, position) && !SinkState.isStream(request.stream())) {
+            lag.pushedBack(position.stream(), queuedNanos);
+            return Optional.of(new Reply.Refused(
+                    request.id(),
+                    Refusal.BUSY,
+                    "no events are taken, because the Kafka sinks of " + fullOutputs
+                            + " have used up their budgets for unwritten records"));
         }
         // The last quarter is kept for streams that lack their share, or other streams could hold all the room.
         boolean lacksShare = stream.idle() || (reporter.shares().calmTicks() == 0 && !stream.hasShare());
