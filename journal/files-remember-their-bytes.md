@@ -47,6 +47,17 @@ Looking at the job between batches would not do, since 100 MB are under way. So 
 The command then reads the rest again, from the stream's state. If the new field is none of the unknown names, it only sends the rest again.
 One batch that is being applied in pieces at the moment of the deploy still goes to the new job as it was packed.
 
+## Cost
+
+Whole commands on 4 million JSON lines, with five nodes and the command on four cores of a busy machine. The versions ran in turn, so read the table as "no slower", and no more.
+
+| file | 0.6.0, seconds | now, seconds |
+| --- | --- | --- |
+| new | 8.4, 6.4, 5.6 | 8.3, 5.9, 5.3 |
+| grown by one line | 5.6, 6.0, 5.6 | 4.3, 3.3, 3.3 |
+
+A new file is hashed once more than before, to look for a stream of an earlier release. A CSV file at a known path is parsed twice. Neither gzip nor CSV was timed.
+
 ## What is left
 
 A part of an earlier file, at a new path and with another first event, is new events. So is a copy at a new path whose first event was edited, and a join that begins with new lines. A file to which another, sent earlier, is appended has simply grown. 0.6.0 caught some of those by chance.
