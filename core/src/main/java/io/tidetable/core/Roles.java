@@ -17,6 +17,7 @@ import io.tidetable.core.port.Peer;
 import io.tidetable.core.serve.FrontDoor;
 import io.tidetable.core.serve.OwnReads;
 import io.tidetable.core.serve.Reads;
+import io.tidetable.wire.Problem;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -73,14 +74,15 @@ final class Roles {
     }
 
     private ToController.Heartbeat heartbeat() {
-        List<String> problems = Stream.of(
-                        rows.programs.problems(),
-                        rows.replicas.problems(),
-                        log.logs.problems(),
-                        upkeep.scrub.problems(),
-                        context.ports().engine().problems(),
-                        context.ports().sources().problems())
-                .flatMap(List::stream)
+        List<Problem> problems = Stream.of(
+                        rows.programs.problems().stream().map(Problem.Code.JOB::fault),
+                        rows.replicas.problems().stream().map(Problem.Code.PARTITION::fault),
+                        log.logs.problems().stream().map(Problem.Code.UPDATE_LOG::fault),
+                        upkeep.scrub.problems().stream().map(Problem.Code.DISK_DAMAGE::fault),
+                        upkeep.scrub.notices().stream().map(Problem.Code.DISK_DAMAGE::notice),
+                        context.ports().engine().problems().stream().map(Problem.Code.JOB::fault),
+                        context.ports().sources().problems().stream())
+                .flatMap(each -> each)
                 .toList();
         return new ToController.Heartbeat(
                 context.now(),
@@ -93,7 +95,6 @@ final class Roles {
                 membership.retiring(),
                 rows.checkpointer.load(epochs.intake.backlogBytes()),
                 problems,
-                upkeep.scrub.notices(),
                 new ToController.Producers(epochs.intake.producersDigest(), lease.allProducers()));
     }
 

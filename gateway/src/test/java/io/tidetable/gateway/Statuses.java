@@ -34,6 +34,7 @@ public final class Statuses {
                 List.of(new Status.HotKey("viewers", hotKey, 30, 0.3)),
                 new Status.Counters(7, 1, 100, 5, 0, 0, 0, 0, 0, 0),
                 Release.CURRENT,
+                List.of(),
                 0);
     }
 }

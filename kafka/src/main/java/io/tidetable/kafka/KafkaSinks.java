@@ -7,6 +7,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Problem;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
@@ -74,7 +75,7 @@ public final class KafkaSinks implements AutoCloseable {
         }));
     }
 
-    public List<String> problems() {
+    public List<Problem> problems() {
         return running.values().stream().flatMap(Sink::problems).toList();
     }
 

@@ -6,7 +6,7 @@ import io.tidetable.core.port.Sources;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.KafkaFormat;
-import io.tidetable.wire.Status;
+import io.tidetable.wire.Problem;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -123,13 +123,15 @@ public final class KafkaSources implements Sources, AutoCloseable {
     }
 
     @Override
-    public List<String> problems() {
-        List<String> problems = new ArrayList<>();
-        feeds.forEach((source, feed) ->
-                feed.problems().forEach(problem -> problems.add(feed.task().settings() + ": " + problem)));
+    public List<Problem> problems() {
+        List<Problem> problems = new ArrayList<>();
+        feeds.forEach((source, feed) -> feed.problems()
+                .forEach(problem ->
+                        problems.add(Problem.Code.KAFKA_SOURCE.fault(feed.task().settings() + ": " + problem))));
         running.forEach((settings, fields) -> {
             if (feeds.containsKey(settings))
-                fields.note(settings.missing()).ifPresent(note -> problems.add(Status.NOTE + settings + ": " + note));
+                fields.note(settings.missing())
+                        .ifPresent(note -> problems.add(Problem.Code.KAFKA_SOURCE.note(settings + ": " + note)));
         });
         return problems;
     }

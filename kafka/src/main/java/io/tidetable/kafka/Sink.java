@@ -5,7 +5,7 @@ import io.tidetable.client.ClientOptions;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
 import io.tidetable.core.port.Sources;
-import io.tidetable.wire.Status;
+import io.tidetable.wire.Problem;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -50,13 +50,13 @@ final class Sink implements AutoCloseable {
         thread.start();
     }
 
-    Stream<String> problems() {
+    Stream<Problem> problems() {
         SinkReporter reporting = reporter;
         return Stream.concat(
                 Stream.of(trouble, backlog.problem().orElse(null), reporting == null ? null : reporting.problem())
                         .filter(Objects::nonNull)
-                        .map(text -> settings + ": " + text),
-                backlog.note().stream().map(text -> Status.NOTE + settings + ": " + text));
+                        .map(text -> Problem.Code.KAFKA_SINK.fault(settings + ": " + text)),
+                backlog.note().stream().map(text -> Problem.Code.KAFKA_SINK.note(settings + ": " + text)));
     }
 
     private void run() {

@@ -6,6 +6,7 @@ import io.tidetable.gateway.http.PostedBatches;
 import io.tidetable.kafka.KafkaSinks;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Problem;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -56,9 +57,10 @@ record NodeSources(Sources fetched, PostedBatches port, KafkaSinks sinks, Suppli
     }
 
     @Override
-    public List<String> problems() {
-        List<String> ofPorts = fullPorts.get().stream()
+    public List<Problem> problems() {
+        List<Problem> ofPorts = fullPorts.get().stream()
                 .map(name -> "its " + name + " port has its limit of connections, and turns further clients away")
+                .map(Problem.Code.FULL_PORT::fault)
                 .toList();
         return Stream.of(fetched.problems(), sinks.problems(), ofPorts)
                 .flatMap(List::stream)

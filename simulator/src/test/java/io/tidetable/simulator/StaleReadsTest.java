@@ -349,7 +349,6 @@ class StaleReadsTest extends Script {
                 List.of(),
                 usual.load(),
                 List.of(),
-                List.of(),
                 usual.producers());
         Objects.requireNonNull(leader().incarnation())
                 .node()

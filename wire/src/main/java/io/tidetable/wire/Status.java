@@ -7,9 +7,10 @@ import java.util.List;
  *
  * @param controller empty if the answering node reaches none; the rest is then its last knowledge
  * @param lagMillis the age of the oldest input that the committed epoch may lack
- * @param problems what is wrong or being waited for, in plain words, and then any {@link #NOTE}s; only notes when healthy
+ * @param problems what is wrong or being waited for, in plain words, with the faults first; each is a {@link Problem#line}
  * @param barrier the nodes that the open epoch is waiting for
  * @param owners for each partition an index into {@code nodes}, or -1
+ * @param problemCodes the code of each of the {@code problems}, in the same order
  * @param release that of the nodes, which all run the same one
  * @param keysKnownSinceMillis the time since which every partition knows callers' idempotency keys, or 0 if none has forgotten any
  */
@@ -31,10 +32,8 @@ public record Status(
         List<HotKey> hotKeys,
         Counters counters,
         @Since(Format.V6) String release,
+        @Since(Format.V6) List<Problem.Code> problemCodes,
         @Since(Format.V6) long keysKnownSinceMillis) {
-
-    /** Starts a line that may show a mistake, or may be as intended. It does not count against health. */
-    public static final String NOTE = "note: ";
 
     /**
      * @param recovering being loaded, or starting a new log segment

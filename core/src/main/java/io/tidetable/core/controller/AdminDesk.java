@@ -4,6 +4,7 @@ import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.Decision;
+import io.tidetable.wire.Problem;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -86,7 +87,7 @@ final class AdminDesk {
         return List.of(decision instanceof Decision.Deploy deploy ? deploys.takingEffect(deploy) : decision);
     }
 
-    List<String> erasureNotes() {
+    List<Problem> erasureNotes() {
         return purges.notes();
     }
 

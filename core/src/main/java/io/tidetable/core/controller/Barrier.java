@@ -10,6 +10,7 @@ import io.tidetable.core.state.Layout;
 import io.tidetable.core.state.Proposal;
 import io.tidetable.core.state.Sinks;
 import io.tidetable.core.upgrade.UndatedWatches;
+import io.tidetable.wire.Problem;
 import io.tidetable.wire.Status;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -331,9 +332,11 @@ final class Barrier {
                         .toList();
     }
 
-    List<String> problems() {
-        List<String> all = new ArrayList<>(problems.all());
-        UndatedWatches.problem(state.job().catalog()).ifPresent(all::add);
+    List<Problem> problems() {
+        List<Problem> all = new ArrayList<>(problems.all());
+        UndatedWatches.problem(state.job().catalog())
+                .map(Problem.Code.UNDATED_CHANGES::fault)
+                .ifPresent(all::add);
         long openFor = context.now() - openNanos;
         if (phase == Phase.OPEN && openFor > 2 * state.intervalNanos())
             all.add(EpochProblems.overdue(epoch.epoch(), millis(openFor), waitingFor()));

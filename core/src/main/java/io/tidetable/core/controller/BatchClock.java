@@ -1,8 +1,8 @@
 package io.tidetable.core.controller;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Problem;
 import io.tidetable.wire.Restoring;
-import io.tidetable.wire.Status;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -136,20 +136,26 @@ final class BatchClock {
     }
 
     /** It makes up a stop of minutes by itself, so the cluster must not need an operator to be healthy after one. */
-    Optional<String> problem() {
+    Optional<Problem> problem() {
         if (behindMillis < WORTH_TELLING.toMillis()) return Optional.empty();
-        String weight = behindMillis < PROBATION.toMillis() ? Status.NOTE : "";
-        return Optional.of(weight
-                + "batch time is %d s behind the nodes' clocks; if they are right, run accept-clock, and the rows that are due by then expire"
-                        .formatted(TimeUnit.MILLISECONDS.toSeconds(behindMillis)));
+        return Optional.of(new Problem(
+                Problem.Code.CLOCK_BEHIND,
+                severity(),
+                "batch time is %d s behind the nodes' clocks; if they are right, run accept-clock, and the rows that are due by then expire"
+                        .formatted(TimeUnit.MILLISECONDS.toSeconds(behindMillis))));
     }
 
     /** For a job with timers, which wait for clocks that are behind batch time. */
-    Optional<String> leadProblem() {
+    Optional<Problem> leadProblem() {
         if (-behindMillis < WORTH_TELLING.toMillis()) return Optional.empty();
-        String weight = -behindMillis < PROBATION.toMillis() ? Status.NOTE : "";
-        return Optional.of(weight
-                + "batch time is %d s ahead of the nodes' clocks, so timers that are set from batch time fire that much later; check the clocks. If they are right, the lead is gone after twice that time"
-                        .formatted(TimeUnit.MILLISECONDS.toSeconds(-behindMillis)));
+        return Optional.of(new Problem(
+                Problem.Code.CLOCK_AHEAD,
+                severity(),
+                "batch time is %d s ahead of the nodes' clocks, so timers that are set from batch time fire that much later; check the clocks. If they are right, the lead is gone after twice that time"
+                        .formatted(TimeUnit.MILLISECONDS.toSeconds(-behindMillis))));
+    }
+
+    private Problem.Severity severity() {
+        return Math.abs(behindMillis) < PROBATION.toMillis() ? Problem.Severity.NOTE : Problem.Severity.FAULT;
     }
 }

@@ -10,6 +10,7 @@ import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Grouping;
 import io.tidetable.core.state.Proposal;
 import io.tidetable.core.state.Trio;
+import io.tidetable.wire.Problem;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
@@ -209,7 +210,12 @@ final class Controller {
                 Status status = board.status(
                         barrier.waitingFor(),
                         planner.awaited(),
-                        Stream.of(barrier.problems(), sidelines.problems(), admin.erasureNotes())
+                        Stream.of(
+                                        barrier.problems(),
+                                        sidelines.problems().stream()
+                                                .map(Problem.Code.UNFIT_NODE::fault)
+                                                .toList(),
+                                        admin.erasureNotes())
                                 .flatMap(List::stream)
                                 .toList());
                 context.send(

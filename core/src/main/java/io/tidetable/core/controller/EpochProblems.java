@@ -1,6 +1,7 @@
 package io.tidetable.core.controller;
 
 import io.tidetable.core.message.ToController;
+import io.tidetable.wire.Problem;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -10,7 +11,7 @@ final class EpochProblems {
     private final InputAdmission input;
     private final EpochTime time;
     private final Restore restore;
-    private List<String> timerNotes = List.of();
+    private List<Problem> timerNotes = List.of();
 
     EpochProblems(InputAdmission input, EpochTime time, Restore restore) {
         this.input = input;
@@ -28,18 +29,20 @@ final class EpochProblems {
         timerNotes = List.of();
     }
 
-    List<String> all() {
-        List<String> problems = new ArrayList<>(timerNotes);
+    List<Problem> all() {
+        List<Problem> problems = new ArrayList<>(timerNotes);
         if (!input.full().isEmpty())
-            problems.add("input is pushed back on, because memory is at its limit on " + input.full());
+            problems.add(Problem.Code.MEMORY_FULL.fault(
+                    "input is pushed back on, because memory is at its limit on " + input.full()));
         restore.problem().ifPresent(problems::add);
-        input.problem().ifPresent(problems::add);
-        input.lateEvents().ifPresent(problems::add);
+        input.problem().map(Problem.Code.INPUT_HELD::fault).ifPresent(problems::add);
+        input.lateEvents().map(Problem.Code.LATE_EVENTS::fault).ifPresent(problems::add);
         time.problem().ifPresent(problems::add);
         return problems;
     }
 
-    static String overdue(long epoch, long openMillis, List<String> waitingFor) {
-        return "epoch %d has waited %d ms for %s".formatted(epoch, openMillis, waitingFor);
+    static Problem overdue(long epoch, long openMillis, List<String> waitingFor) {
+        return Problem.Code.OVERDUE_EPOCH.fault(
+                "epoch %d has waited %d ms for %s".formatted(epoch, openMillis, waitingFor));
     }
 }

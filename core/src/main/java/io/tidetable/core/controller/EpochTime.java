@@ -4,6 +4,7 @@ import io.tidetable.core.message.ToController;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Problem;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -122,7 +123,7 @@ final class EpochTime {
         clock.accept();
     }
 
-    Optional<String> problem() {
+    Optional<Problem> problem() {
         return clock.problem()
                 .or(() -> clock.leadProblem().filter(_ -> state.job().catalog().hasTimers()));
     }

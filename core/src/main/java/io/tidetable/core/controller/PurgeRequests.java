@@ -3,10 +3,10 @@ package io.tidetable.core.controller;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import io.tidetable.wire.ErasureState;
+import io.tidetable.wire.Problem;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.Status;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,14 +81,14 @@ final class PurgeRequests {
     }
 
     /** For the status: the erasures that will not end until somebody acts. */
-    List<String> notes() {
+    List<Problem> notes() {
         return state.purges()
                 .pending()
                 .filter(this::needsKeys)
                 .limit(MOST_NOTES)
-                .map(erasure -> Status.NOTE
-                        + "erasure %d needs its keys again: run erase TABLES KEYS --resume %<d"
-                                .formatted(erasure.number()))
+                .map(erasure ->
+                        Problem.Code.ERASURE.note("erasure %d needs its keys again: run erase TABLES KEYS --resume %<d"
+                                .formatted(erasure.number())))
                 .toList();
     }
 

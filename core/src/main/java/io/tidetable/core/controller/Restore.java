@@ -1,8 +1,8 @@
 package io.tidetable.core.controller;
 
 import io.tidetable.core.state.ClusterState;
+import io.tidetable.wire.Problem;
 import io.tidetable.wire.Restoring;
-import io.tidetable.wire.Status;
 import java.util.Optional;
 
 /** What a restore that is under way means for epochs. */
@@ -14,12 +14,12 @@ record Restore(ClusterState state) {
                 : Optional.empty();
     }
 
-    Optional<String> problem() {
+    Optional<Problem> problem() {
         return state.job()
                 .spec()
                 .restoring()
                 .map(
-                        _ -> Status.NOTE
-                                + "a restore has not finished, so the cluster takes no events or updates. If it was interrupted, run it again");
+                        _ -> Problem.Code.RESTORE.note(
+                                "a restore has not finished, so the cluster takes no events or updates. If it was interrupted, run it again"));
     }
 }

@@ -8,17 +8,17 @@ import io.tidetable.core.port.VoterCandidates;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Trio;
+import io.tidetable.wire.Problem;
 import io.tidetable.wire.Release;
 import io.tidetable.wire.Status;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts together the cluster's status. */
@@ -39,7 +39,7 @@ public final class StatusBoard {
         this.freshness = freshness;
     }
 
-    Status status(List<String> barrier, Set<String> awaited, List<String> otherProblems) {
+    Status status(List<String> barrier, Set<String> awaited, List<Problem> otherProblems) {
         ClusterState state = context.state();
         Map<Peer, ToController.Heartbeat> heartbeats = roster.heartbeats();
         if (counts == null || counts.version() != state.version()) counts = PartitionCounts.of(state);
@@ -54,42 +54,26 @@ public final class StatusBoard {
         Status.Partitions partitions = partitions(state, counts, nodes, context.tuning());
         long lagNanos = context.now() - freshness.freshNanos();
         boolean fresh = lagNanos <= 2 * state.intervalNanos();
-        List<String> problems = new ArrayList<>();
-        if (!awaited.isEmpty())
-            problems.add("waiting for " + awaited
-                    + ", without which some update logs cannot be recovered; retire a machine that is gone for good");
-        if (state.members().size() < Planner.LEAST_NODES)
-            problems.add("only %d nodes are up, and the promises need %d"
-                    .formatted(state.members().size(), Planner.LEAST_NODES));
-        Drains.stuck(state, controlLog.voters()).ifPresent(problems::add);
-        // The control log looks at its voters only once a second, and a repair of little data can be quicker.
-        List<String> lostVoters = controlLog.voters().stream()
-                .filter(name -> state.member(name) == null)
-                .toList();
-        if (!controlLog.problem().isEmpty()) problems.add(controlLog.problem());
-        else if (!lostVoters.isEmpty() && state.members().size() >= Planner.LEAST_NODES)
-            problems.add("the voters " + lostVoters + " are not up, and have not been replaced yet");
-        new VoterCandidates(state.seatCandidates())
-                .needlessMajority(controlLog.voters())
-                .ifPresent(domain -> problems.add("most voters are in the failure domain '" + domain
-                        + "', so its loss would stop the cluster; one of its votes is being moved to another domain"));
-        if (partitions.recovering() > 0) problems.add(partitions.recovering() + " partitions are recovering");
+        List<Problem> all = new ArrayList<>(nodeProblems(awaited));
+        if (partitions.recovering() > 0)
+            all.add(Problem.Code.RECOVERING.fault(partitions.recovering() + " partitions are recovering"));
         if (partitions.shortOfCopies() > 0)
-            problems.add(partitions.shortOfCopies() + " partitions are short of three whole copies");
-        if (!fresh) problems.add("input is more than two intervals behind, so reads are marked stale");
-        Set<String> notes = new TreeSet<>();
-        otherProblems.forEach(line -> (line.startsWith(Status.NOTE) ? notes : problems).add(line));
-        heartbeats.forEach((peer, heartbeat) -> {
-            for (String line : heartbeat.problems()) {
-                if (line.startsWith(Status.NOTE)) notes.add(line);
-                else problems.add(peer.name() + ": " + line);
-            }
-        });
-        problems.addAll(
-                roster.stalledLinks().problems(context.tuning().stallAfter().toNanos()));
-        boolean healthy = problems.isEmpty();
+            all.add(Problem.Code.SHORT_OF_COPIES.fault(
+                    partitions.shortOfCopies() + " partitions are short of three whole copies"));
+        if (!fresh)
+            all.add(Problem.Code.STALE.fault("input is more than two intervals behind, so reads are marked stale"));
+        all.addAll(otherProblems);
         heartbeats.forEach(
-                (peer, heartbeat) -> heartbeat.notices().forEach(notice -> problems.add(peer.name() + ": " + notice)));
+                (peer, heartbeat) -> heartbeat.problems().forEach(problem -> all.add(problem.reportedBy(peer.name()))));
+        for (String link :
+                roster.stalledLinks().problems(context.tuning().stallAfter().toNanos()))
+            all.add(Problem.Code.STALLED_LINK.fault(link));
+        List<Problem> problems = all.stream()
+                .distinct()
+                .sorted(Comparator.comparing(Problem::severity))
+                .limit(MOST_PROBLEMS)
+                .toList();
+        boolean healthy = problems.stream().noneMatch(problem -> problem.severity() == Problem.Severity.FAULT);
         Tally tally = context.tally();
         return new Status(
                 Long.toHexString(state.cluster()),
@@ -100,9 +84,7 @@ public final class StatusBoard {
                 TimeUnit.NANOSECONDS.toMillis(Math.min(lagNanos, context.sinceNanos())),
                 state.intervalMillis(),
                 state.job().number(),
-                Stream.concat(problems.stream(), notes.stream())
-                        .limit(MOST_PROBLEMS)
-                        .toList(),
+                problems.stream().map(Problem::line).toList(),
                 barrier,
                 partitions,
                 nodes,
@@ -111,15 +93,48 @@ public final class StatusBoard {
                 tally.hotKeys,
                 tally.counters(),
                 Release.CURRENT,
+                problems.stream().map(Problem::code).toList(),
                 nodes.stream()
                         .mapToLong(node -> node.load().keysKnownSinceMillis())
                         .max()
                         .orElse(0));
     }
 
+    /** What is wrong with the number of nodes, and with the voters. */
+    private List<Problem> nodeProblems(Set<String> awaited) {
+        ClusterState state = context.state();
+        ControlLog controlLog = context.ports().controlLog();
+        List<Problem> problems = new ArrayList<>();
+        if (!awaited.isEmpty())
+            problems.add(Problem.Code.AWAITED_NODES.fault("waiting for " + awaited
+                    + ", without which some update logs cannot be recovered; retire a machine that is gone for good"));
+        if (state.members().size() < Planner.LEAST_NODES)
+            problems.add(Problem.Code.TOO_FEW_NODES.fault("only %d nodes are up, and the promises need %d"
+                    .formatted(state.members().size(), Planner.LEAST_NODES)));
+        Drains.stuck(state, controlLog.voters())
+                .map(Problem.Code.STUCK_DRAIN::fault)
+                .ifPresent(problems::add);
+        // The control log looks at its voters only once a second, and a repair of little data can be quicker.
+        List<String> lostVoters = controlLog.voters().stream()
+                .filter(name -> state.member(name) == null)
+                .toList();
+        if (!controlLog.problem().isEmpty()) problems.add(Problem.Code.VOTERS.fault(controlLog.problem()));
+        else if (!lostVoters.isEmpty() && state.members().size() >= Planner.LEAST_NODES)
+            problems.add(Problem.Code.VOTERS.fault(
+                    "the voters " + lostVoters + " are not up, and have not been replaced yet"));
+        new VoterCandidates(state.seatCandidates())
+                .needlessMajority(controlLog.voters())
+                .ifPresent(
+                        domain -> problems.add(
+                                Problem.Code.VOTERS.fault(
+                                        "most voters are in the failure domain '" + domain
+                                                + "', so its loss would stop the cluster; one of its votes is being moved to another domain")));
+        return problems;
+    }
+
     /** What a node can say when it reaches no controller. */
     public static Status lastKnown(
-            ClusterState state, Tuning tuning, List<String> voters, List<String> problems, long lagNanos) {
+            ClusterState state, Tuning tuning, List<String> voters, List<Problem> problems, long lagNanos) {
         var counts = PartitionCounts.of(state);
         List<Status.NodeStatus> nodes = nodes(state, voters, counts, _ -> NO_LOAD);
         return new Status(
@@ -131,7 +146,7 @@ public final class StatusBoard {
                 TimeUnit.NANOSECONDS.toMillis(lagNanos),
                 state.intervalMillis(),
                 state.jobs().isEmpty() ? 0 : state.job().number(),
-                problems,
+                problems.stream().map(Problem::line).toList(),
                 List.of(),
                 partitions(state, counts, nodes, tuning),
                 nodes,
@@ -140,6 +155,7 @@ public final class StatusBoard {
                 List.of(),
                 new Tally().counters(),
                 Release.CURRENT,
+                problems.stream().map(Problem::code).toList(),
                 0);
     }
 

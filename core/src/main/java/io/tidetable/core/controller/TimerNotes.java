@@ -2,7 +2,7 @@ package io.tidetable.core.controller;
 
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.state.StreamId;
-import io.tidetable.wire.Status;
+import io.tidetable.wire.Problem;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +16,7 @@ final class TimerNotes {
     private TimerNotes() {}
 
     /** @param missing the streams that had a backlog, and gave the epoch nothing */
-    static List<String> of(
+    static List<Problem> of(
             Collection<ToController.Prepared> reports, List<StreamId> missing, Predicate<StreamId> pushedBack) {
         long overdueSeconds = TimeUnit.MILLISECONDS.toSeconds(reports.stream()
                 .mapToLong(report -> report.timers().overdueMillis())
@@ -34,7 +34,7 @@ final class TimerNotes {
         return Stream.of(overdue, held, ahead, reports.stream().flatMap(report -> report.timers().notes().stream()))
                 .flatMap(notes -> notes)
                 .distinct()
-                .map(note -> Status.NOTE + note)
+                .map(Problem.Code.TIMERS::note)
                 .toList();
     }
 

@@ -9,6 +9,7 @@ import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.core.state.StreamTime;
+import io.tidetable.wire.Problem;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.StreamState;
@@ -35,7 +36,6 @@ public sealed interface ToController extends Message {
 
     /**
      * @param sentNanos the sender's clock
-     * @param notices what the status shows without being unhealthy for it
      * @param warm partitions that it is ready to take over
      * @param knocking the nodes that have lately asked it how to join
      */
@@ -47,8 +47,7 @@ public sealed interface ToController extends Message {
             List<String> knocking,
             List<String> retiring,
             Status.NodeLoad load,
-            List<String> problems,
-            List<String> notices,
+            List<Problem> problems,
             Producers producers)
             implements ToController {}
 

@@ -3,6 +3,7 @@ package io.tidetable.core.port;
 import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Problem;
 import io.tidetable.wire.Reply;
 import java.util.List;
 import java.util.Map;
@@ -78,7 +79,7 @@ public interface Sources {
         return List.of();
     }
 
-    default List<String> problems() {
+    default List<Problem> problems() {
         return List.of();
     }
 }

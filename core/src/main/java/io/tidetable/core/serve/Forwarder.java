@@ -9,6 +9,7 @@ import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.ControlLog;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
+import io.tidetable.wire.Problem;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -107,10 +108,10 @@ public final class Forwarder {
     }
 
     private Reply ownView(long id) {
-        List<String> problems =
-                new ArrayList<>(List.of("node '" + context.self().name() + "' reaches no controller"));
+        List<Problem> problems = new ArrayList<>(List.of(
+                Problem.Code.NO_CONTROLLER.fault("node '" + context.self().name() + "' reaches no controller")));
         String control = context.ports().controlLog().problem();
-        if (!control.isEmpty()) problems.add(control);
+        if (!control.isEmpty()) problems.add(Problem.Code.VOTERS.fault(control));
         // Like a new controller, a node that has heard of no horizon counts from its own start.
         long lagNanos = context.now() - Math.max(lease.freshNanos(), startedNanos);
         return new Reply.StatusReport(

@@ -40,7 +40,7 @@ public final class Settled {
                                 || problem.contains("damage was found")
                                 || problem.contains("ahead of the nodes' clocks")
                                 || (problem.contains("its disk has failed") && Mount.namesInjected(problem))
-                                || problem.startsWith(Status.NOTE + "the event time"));
+                                || problem.startsWith("note: the event time"));
     }
 
     /** The partition that an event clock writes in every epoch while it awaits input, if it does, with its present head. */

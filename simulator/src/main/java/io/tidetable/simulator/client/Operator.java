@@ -3,6 +3,7 @@ package io.tidetable.simulator.client;
 import io.tidetable.simulator.job.History;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Problem;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -79,7 +80,7 @@ public final class Operator {
 
     public void acceptClockIfAsked() {
         status(status -> {
-            if (status.problems().stream().anyMatch(problem -> problem.contains("accept-clock")))
+            if (status.problemCodes().contains(Problem.Code.CLOCK_BEHIND))
                 connections.call(clients.anyServer(), Request.AcceptClock::new, _ -> {});
         });
     }
