@@ -96,8 +96,9 @@ public final class SharedSettings {
             names = "--client-buffer-size",
             paramLabel = "SIZE",
             converter = Units.Size.class,
-            description = "Memory for large requests on their way in, and as much for unread replies.")
-    long clientBufferBytes = ClientLimits.DEFAULTS.bufferBytes();
+            description =
+                    "Memory for large requests on their way in, and as much for unread replies. Default: 256MiB, or less under a memory-limit of 3GiB.")
+    Optional<Long> clientBufferBytes = Optional.empty();
 
     @Option(
             names = "--handover-limit",
@@ -129,7 +130,10 @@ public final class SharedSettings {
     }
 
     ClientLimits clientLimits() {
-        return new ClientLimits(connections, inFlight, clientBufferBytes);
+        return new ClientLimits(
+                connections,
+                inFlight,
+                clientBufferBytes.orElse(memoryLimits().scaled(ClientLimits.DEFAULTS.bufferBytes())));
     }
 
     /** However many nodes share a machine, each gets enough to hold some rows. */

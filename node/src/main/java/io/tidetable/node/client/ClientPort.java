@@ -22,6 +22,8 @@ import java.util.function.Consumer;
 
 /** One incarnation's client connections. Requests are handled on the loops that read them. */
 public final class ClientPort implements AutoCloseable {
+    static final int MOST_READ_BYTES = 64 << 10;
+
     private static final SparseLog LOG = new SparseLog(ClientPort.class);
 
     private final ClientPolicy policy;
@@ -33,7 +35,7 @@ public final class ClientPort implements AutoCloseable {
     private final Map<EventLoop, ReadBatch> readBatches = new ConcurrentHashMap<>();
     private final Consumer<Lookups> reads;
     private final Budget requestBudget;
-    private final Budget replyBudget;
+    private final ReplyBudget replyBudget;
 
     /**
      * @param protocol the loop from which most late replies come
@@ -52,7 +54,7 @@ public final class ClientPort implements AutoCloseable {
         this.node = node;
         this.reads = reads;
         requestBudget = new Budget(policy.limits().bufferBytes());
-        replyBudget = new Budget(policy.limits().bufferBytes());
+        replyBudget = new ReplyBudget(policy.limits().bufferBytes());
     }
 
     /**
@@ -65,7 +67,7 @@ public final class ClientPort implements AutoCloseable {
         boolean room = channels.size() <= limits().connections();
         channel.config().setWriteBufferWaterMark(ReplyWriter.PAUSE);
         // A buffer that shrinks to the usual packet is often filled, which costs another system call.
-        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1024, 2048, 64 << 10));
+        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1024, 2048, MOST_READ_BYTES));
         if (encrypted)
             channel.pipeline().addLast(policy.tls().orElseThrow().server().newHandler(channel.alloc()));
         ClientSession session = new ClientSession(channel, this, hello -> {
@@ -101,7 +103,7 @@ public final class ClientPort implements AutoCloseable {
                 loop, _ -> new ReadBatch((SingleThreadEventLoop) loop, pace, reads, meters()));
     }
 
-    Budget replyBudget() {
+    ReplyBudget replyBudget() {
         return replyBudget;
     }
 

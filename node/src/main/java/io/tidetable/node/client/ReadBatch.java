@@ -51,8 +51,18 @@ final class ReadBatch {
             Transport.submit(loop, this::endTurn);
         }
         paced = pacing.onRequest(turnNanos);
-        if (lookups.size() == ReadFrames.CAPACITY) answer();
+        if (lookups.size() == ReadFrames.CAPACITY) {
+            answer();
+            flushAllBut(asker);
+        }
         return true;
+    }
+
+    /** The others have been read for this turn. Thousands of them may follow, and their gathered replies must not add up. */
+    private void flushAllBut(ClientSession reading) {
+        for (ClientSession asker : unflushed) if (!asker.equals(reading)) asker.flush();
+        unflushed.clear();
+        unflushed.add(reading);
     }
 
     /** Whether the last read that still waits here is that connection's. */

@@ -7,29 +7,27 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.WriteBufferWaterMark;
 import io.tidetable.node.client.released.Dialect;
-import io.tidetable.node.net.SparseLog;
 import io.tidetable.wire.Reply;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers one connection's replies into few writes. What the client leaves unread beyond a small allowance is charged
- * to a shared budget, and a connection that finds the budget spent is closed. It lives on the connection's event loop.
+ * Gathers one connection's replies into few writes. Whatever the socket does not take at once counts against the node's
+ * {@link ReplyBudget}. It lives on the connection's event loop.
  */
 final class ReplyWriter {
     /** Unread replies at which the connection's requests are no longer read. */
     static final WriteBufferWaterMark PAUSE = new WriteBufferWaterMark(64 << 10, 128 << 10);
 
-    private static final SparseLog LOG = new SparseLog(ReplyWriter.class);
     private static final int WRITE_BYTES = 64 << 10;
     /** One connection may not take all of the budget. */
     private static final long UNREAD_BYTES = 64 << 20;
 
     private final Channel channel;
-    private final Budget budget;
+    private final ReplyBudget budget;
     private @Nullable ByteBuf gathered;
-    private long charged;
+    private long unreadBytes;
 
-    ReplyWriter(Channel channel, Budget budget) {
+    ReplyWriter(Channel channel, ReplyBudget budget) {
         this.channel = channel;
         this.budget = budget;
     }
@@ -53,9 +51,10 @@ final class ReplyWriter {
         ByteBuf bytes = gathered;
         if (bytes == null) return;
         gathered = null;
-        if (channel.isWritable()) {
-            var _ = channel.writeAndFlush(bytes, channel.voidPromise());
-        } else charge(bytes.readableBytes(), channel.writeAndFlush(bytes));
+        int size = bytes.readableBytes();
+        int capacity = bytes.capacity();
+        ChannelFuture written = channel.writeAndFlush(bytes);
+        if (!written.isDone()) hold(size, capacity, written);
     }
 
     void flushAndClose() {
@@ -68,16 +67,13 @@ final class ReplyWriter {
         return gathered;
     }
 
-    private void charge(int size, ChannelFuture written) {
-        if (charged + size > UNREAD_BYTES || !budget.tryTake(size)) {
-            LOG.warn("closed the connection from {}, which does not read its replies", channel.remoteAddress());
-            var _ = channel.close();
-            return;
-        }
-        charged += size;
+    private void hold(int size, int capacity, ChannelFuture written) {
+        unreadBytes += size;
+        budget.hold(channel, capacity);
         var _ = written.addListener(_ -> {
-            charged -= size;
-            budget.giveBack(size);
+            unreadBytes -= size;
+            budget.release(channel, capacity);
         });
+        if (unreadBytes > UNREAD_BYTES) ReplyBudget.hangUp(channel);
     }
 }

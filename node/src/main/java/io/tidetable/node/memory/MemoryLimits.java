@@ -47,7 +47,7 @@ public record MemoryLimits(long processBytes, long rowBytes) {
         if (rowBytes <= 0) throw new IllegalArgumentException("row-memory-limit must be above 0");
     }
 
-    /** The default size of a queue on the heap. Full ones must fit the heap's part, which nothing else enforces. */
+    /** The default size of a queue or a buffer. Full ones must fit a small node's memory, which nothing else enforces. */
     public long scaled(long usualBytes) {
         return (long) (usualBytes * Math.min(1, (double) processBytes / ROOMY_PROCESS_BYTES));
     }
