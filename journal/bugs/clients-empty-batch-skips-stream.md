@@ -1,4 +1,4 @@
-# One sender can move another's stream ahead (open)
+# One sender can move another's stream ahead (fixed later)
 
 Found by a model testing the clients.
 
@@ -17,4 +17,4 @@ Found by a model testing the clients.
 
 Whoever may post to a stream can just as well fill its offsets with events. What can be done is to tell the other sender, who now never gets success for such offsets, [not even in a failover](clients-rival-passes-for-lost-try.md).
 
-**Test:** [bugs/clients-empty-batch-skips-stream](../../bugs/clients-empty-batch-skips-stream/run), which is expected to fail.
+**Since fixed:** see [Retries](../retries.md).

@@ -1,4 +1,4 @@
-# A retry after `key-lifetime` is applied again (open; no fix is possible)
+# A retry after `key-lifetime` is applied again (fixed later)
 
 Found by a model testing the core; the manual admitted it.
 
@@ -15,4 +15,4 @@ For other keys the answer states the lifetime, which [now holds](core-key-lifeti
 
 A repeat under another account is another update on purpose. Otherwise one account could swallow another's update by guessing its key.
 
-**Test:** [bugs/core-late-retry-applied-twice](../../bugs/core-late-retry-applied-twice/run), which is expected to fail.
+**Since fixed:** see [Retries](../retries.md).

@@ -1,6 +1,6 @@
 # An acknowledged add became a dead letter beside an event
 
-Left by [the fix for adds that overflow](core-overflow-drops-saved-update.md), whose author, a model, listed it. **Fixed for ordinary epochs, and open during pieces.**
+Left by [the fix for adds that overflow](core-overflow-drops-saved-update.md), whose author, a model, listed it. **Fixed for ordinary epochs, and [later](../retries.md) during pieces.**
 
 **Showed:** one post raised a field of 300 rows to 2^63 - 1, while each row got an update that added 1 to it. Some updates got 200 and were not applied.
 

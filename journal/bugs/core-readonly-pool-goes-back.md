@@ -1,4 +1,4 @@
-# After `READONLY`, a Redis pool goes back in time at a cut-off node (fixed in part)
+# After `READONLY`, a Redis pool goes back in time at a cut-off node (fixed in part, and later whole)
 
 Found by a model testing the core.
 
@@ -23,4 +23,4 @@ The manual promises rows in the first run, so the node gives them in the second 
 - Close the connection. The pool connects again, and gets the same rows.
 - Have the majority hold back the account's updates while a node is missing. Then one lost node stops writes.
 
-The script is `bugs/core-readonly-pool-goes-back`.
+**Since fixed:** see [Retries](../retries.md).
