@@ -89,7 +89,8 @@ class LateRetriesTest extends SmallEpochs {
         long epoch = state.committed();
         add(1, UNTIMED);
         runEpochs(2);
-        ByteBuffer copy = FingerprintPage.start(0, 1);
+        byte[] page = FingerprintPage.blank(0, 1);
+        ByteBuffer copy = FingerprintPage.keysOf(page);
         // As if another cluster had saved key 5 in place of key 0.
         FingerprintPage.forEach(backedUp(epoch), (fingerprint, seconds, tag) -> {
             assertThat(fingerprint)
@@ -98,7 +99,7 @@ class LateRetriesTest extends SmallEpochs {
         });
         assertThat(copy.hasRemaining()).isFalse();
 
-        var restore = new Request.RestoreKeys(0, new UsedKeys(partition(ACCOUNT), List.of(), copy.array()));
+        var restore = new Request.RestoreKeys(0, new UsedKeys(partition(ACCOUNT), List.of(), page));
         assertThat(answer(owner(partition(ACCOUNT)), restore)).isInstanceOf(Reply.Judged.class);
 
         assertExpired(add(5, UNTIMED));

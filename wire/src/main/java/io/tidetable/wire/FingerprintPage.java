@@ -31,9 +31,15 @@ public record FingerprintPage(byte[] bytes, long next) {
         return Math.min(Math.max(1, (timeMillis + 999) / 1000), 0xffff_ffffL);
     }
 
-    /** The bytes of a page, with room for so many keys. */
-    public static ByteBuffer start(long forgottenSeconds, int keys) {
-        return ByteBuffer.allocate(Long.BYTES + keys * ENTRY_BYTES).putLong(forgottenSeconds);
+    /** The bytes of a page, with room for so many keys behind {@link #keysOf}. */
+    public static byte[] blank(long forgottenSeconds, int keys) {
+        byte[] page = new byte[Long.BYTES + keys * ENTRY_BYTES];
+        ByteBuffer.wrap(page).putLong(forgottenSeconds);
+        return page;
+    }
+
+    public static ByteBuffer keysOf(byte[] page) {
+        return ByteBuffer.wrap(page).position(Long.BYTES);
     }
 
     public static void put(ByteBuffer page, long fingerprint, long seconds, int tag) {
@@ -51,13 +57,13 @@ public record FingerprintPage(byte[] bytes, long next) {
     }
 
     public static void forEach(byte[] page, Visitor visitor) {
-        for (ByteBuffer in = ByteBuffer.wrap(page).position(Long.BYTES); in.hasRemaining(); )
+        for (ByteBuffer in = keysOf(page); in.hasRemaining(); )
             visitor.visit(in.getLong(), Integer.toUnsignedLong(in.getInt()), in.getChar());
     }
 
     /** A page without keys, which says that those up to that time are not known. */
     public static byte[] forgottenUpTo(long timeMillis) {
-        return start(seconds(timeMillis), 0).array();
+        return blank(seconds(timeMillis), 0);
     }
 
     /** Whether restoring the page would change nothing. */
@@ -66,10 +72,11 @@ public record FingerprintPage(byte[] bytes, long next) {
     }
 
     public static byte[] without(byte[] page, LongPredicate unwanted) {
-        ByteBuffer out = start(forgottenSeconds(page), page.length / ENTRY_BYTES);
+        byte[] kept = new byte[page.length];
+        ByteBuffer out = ByteBuffer.wrap(kept).putLong(forgottenSeconds(page));
         forEach(page, (fingerprint, seconds, tag) -> {
             if (!unwanted.test(fingerprint)) put(out, fingerprint, seconds, tag);
         });
-        return Arrays.copyOf(out.array(), out.position());
+        return Arrays.copyOf(kept, out.position());
     }
 }

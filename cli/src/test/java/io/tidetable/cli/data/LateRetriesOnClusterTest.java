@@ -26,7 +26,7 @@ class LateRetriesOnClusterTest {
             keys.forEach(key -> addOne(first, key).json());
             // Keys age only while epochs commit.
             for (int epoch = 0; epoch < 30; epoch++)
-                Run.on(first, "update", "totals", "bob", "--set", "sum=1").json();
+                Run.on(first, "update", "totals", "ann", "--add", "sum=0").json();
             keys.forEach(key -> assertThat(addOne(first, key).error()).contains("its answer has expired"));
             Run.on(first, "backup", backup).json();
         }
@@ -35,8 +35,16 @@ class LateRetriesOnClusterTest {
 
             keys.forEach(key -> assertThat(addOne(second, key).error()).contains("its answer has expired"));
             addOne(second, "case-18").json();
-            assertThat(Run.on(second, "get", "totals", "ann", "--sync").json().at("/rows/0/sum").asInt()).isEqualTo(3);
-            assertThat(Run.on(second, "status").json().get("keys_known_since_millis").asLong()).isZero();
+            assertThat(Run.on(second, "get", "totals", "ann", "--sync")
+                            .json()
+                            .at("/rows/0/sum")
+                            .asInt())
+                    .isEqualTo(3);
+            assertThat(Run.on(second, "status")
+                            .json()
+                            .get("keys_known_since_millis")
+                            .asLong())
+                    .isZero();
         }
     }
 

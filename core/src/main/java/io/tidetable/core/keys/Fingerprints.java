@@ -137,13 +137,12 @@ public final class Fingerprints {
     public synchronized FingerprintPage page(long position) {
         if (closed) throw new IllegalStateException("these fingerprints have been freed");
         if (directory.length == 0)
-            return new FingerprintPage(
-                    FingerprintPage.start(forgottenSeconds, 0).array(), FingerprintPage.END);
+            return new FingerprintPage(FingerprintPage.blank(forgottenSeconds, 0), FingerprintPage.END);
         Shard shard = shardOf(position << Integer.SIZE);
-        ByteBuffer out = FingerprintPage.start(forgottenSeconds, shard.count);
+        byte[] page = FingerprintPage.blank(forgottenSeconds, shard.count);
+        ByteBuffer out = FingerprintPage.keysOf(page);
         shard.forEach((fingerprint, seconds, tag) -> FingerprintPage.put(out, fingerprint, seconds, tag));
-        return new FingerprintPage(
-                out.array(), (shard.prefix >>> Integer.SIZE) + (FingerprintPage.END >>> shard.depth));
+        return new FingerprintPage(page, (shard.prefix >>> Integer.SIZE) + (FingerprintPage.END >>> shard.depth));
     }
 
     /** Adds the bytes of a {@link FingerprintPage}. */

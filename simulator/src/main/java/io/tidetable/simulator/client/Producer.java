@@ -118,7 +118,7 @@ final class Producer {
         byte[] bytes = packed.toByteArray();
         // A batch behind a gap is no input yet, so it only counts as having arrived when it is known to have.
         boolean mayWait = unruly && from > committed;
-        boolean standalone = dice.chance(0.3);
+        boolean standalone = (from + end) % 3 == 0;
         var rules = new TimeRules(from < acceptsLateTo ? TimeRules.Late.ACCEPTED : TimeRules.Late.REFUSED, true);
         connections.call(
                 to,
