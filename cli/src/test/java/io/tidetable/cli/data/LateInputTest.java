@@ -53,7 +53,7 @@ class LateInputTest {
         assertThat(post("fast", 0, "", 9000).statusCode()).isEqualTo(200);
         Futures.await(client.send("fast", 0, batch("producers", 9000)));
         try (Producer producer = client.producer(ProducerOptions.of("producers").withStream("closed", 0))) {
-            var unused = producer.send(batch("producers", 1000));
+            var _ = producer.send(batch("producers", 1000));
         }
         Futures.await(client.send("fast", 0, batch("files", 9000)));
         ingest("finished", lines(1000)).json();

@@ -3,8 +3,11 @@ package io.tidetable.cli.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.cli.data.LedgerJob;
+import io.tidetable.cli.data.Run;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Update;
+import io.tidetable.wire.Deployment;
+import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,7 +30,7 @@ class VisitsTest extends KafkaFixture {
 
     @AfterEach
     void bringBackTidewater() {
-        client.admin().deploy(new JobSpec(jar, List.of()), Set.of("*"));
+        replaceJob(new JobSpec(jar, List.of()), runsVisits());
     }
 
     @Test
@@ -78,6 +81,24 @@ class VisitsTest extends KafkaFixture {
         }
         awaitVisits("eve", 1);
         for (int user = 0; user < users; user++) awaitVisits(longName + user, visitsEach);
+        client.session().update(Update.of("visits_time", "now").delete());
+    }
+
+    @Test
+    void aRecordThatEventTimeHasPassedIsADeadLetterWhichMakesTheStatusUnhealthy() throws Exception {
+        broker.createTopic("late", 2);
+        producer.send(visit("late", 1, "fay", 2_000_000)).get();
+        producer.send(visit("late", 1, "gus", 3_000_000)).get();
+        deployVisits("kafka.visits.topic", "late", "kafka.visits.bootstrap.servers", broker.address());
+        Futures.await(client.refresh());
+        awaitVisits("fay", 1);
+
+        producer.send(visit("late", 0, "hal", 1_000_000)).get();
+        awaitProblem("event time had gone on without [kafka:late:" + broker.topicId("late") + ":0]");
+        assertThat(client.status().join().healthy()).isFalse();
+
+        assertThat(Run.on(cluster, "dead-letters", "resend").exitCode()).isZero();
+        soon().until(() -> !client.status().join().problems().toString().contains("had gone on without"));
         client.session().update(Update.of("visits_time", "now").delete());
     }
 
@@ -162,7 +183,20 @@ class VisitsTest extends KafkaFixture {
         for (int i = 0; i < namesAndValues.length; i += 2)
             parameters.add(new JobSpec.Parameter(namesAndValues[i], namesAndValues[i + 1]));
         byte[] visits = Files.readAllBytes(LedgerJob.writeJar(VisitsJob.class, folder.resolve("visits.jar")));
-        client.admin().deploy(new JobSpec(visits, parameters), Set.of("*"));
+        replaceJob(new JobSpec(visits, parameters), !runsVisits());
         client.session().sync();
+    }
+
+    /** @param other whether it is another job than the running one, all of whose duties it then drops */
+    private static void replaceJob(JobSpec job, boolean other) {
+        client.admin()
+                .deploy(Deployment.of(job)
+                        .withoutParameters(Set.of("*"))
+                        .dropping(other ? client.map().catalog().duties() : List.of()));
+    }
+
+    private static boolean runsVisits() {
+        Futures.await(client.refresh());
+        return client.map().catalog().duties().contains(new Duty(Duty.Kind.WRITERS, "users"));
     }
 }

@@ -15,7 +15,7 @@ record BehindStreams(SortedSet<StreamId> streams) {
     static BehindStreams of(Collection<ToController.Report> reports, Optional<StreamId> stored) {
         SortedSet<StreamId> streams = new TreeSet<>();
         reports.forEach(report -> streams.addAll(report.input().behind()));
-        stored.ifPresent(streams::add);
+        streams.addAll(stored.stream().toList());
         return new BehindStreams(streams);
     }
 
