@@ -3,6 +3,7 @@ package io.tidetable.gateway.http;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Listing;
+import io.tidetable.client.OverlapException;
 import io.tidetable.client.ReadResult;
 import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
@@ -12,11 +13,13 @@ import io.tidetable.client.UnmetConditionException;
 import io.tidetable.client.json.JsonText;
 import io.tidetable.client.json.UpdateJson;
 import io.tidetable.gateway.serve.Clients;
+import io.tidetable.gateway.serve.Failure;
 import io.tidetable.gateway.serve.HeavyWork;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -117,13 +120,10 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
                                         events.offset() + batch.count(),
                                         () -> client.send(events.stream(), events.offset(), batch)),
                                 listing(request, events, batch))))
-                .thenApply(committed -> {
-                    session.advanceTo(committed.epoch());
-                    return Response.json(200, out -> {
-                        out.name("epoch").number(committed.epoch());
-                        out.name("next_offset").number(committed.nextOffset());
-                    });
-                });
+                .thenApply(committed -> atOffset(session, 200, committed.epoch(), committed.nextOffset(), _ -> {}))
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof OverlapException overlap
+                        ? CompletableFuture.completedFuture(uncompared(session, overlap))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** The post is packed again in its turn, since a deploy may come in between. */
@@ -159,6 +159,31 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
         return node.catalogVersion().getAsInt() > client.map().catalog().version()
                 ? client.refresh()
                 : CompletableFuture.completedFuture(null);
+    }
+
+    /** Its sender may have sent those events before, so the session moves on to an epoch that holds them. */
+    private static Response uncompared(Session session, OverlapException overlap) {
+        Failure.Kind kind = Failure.Kind.UNCOMPARED;
+        return atOffset(session, kind.status(), overlap.epoch(), overlap.nextOffset(), out -> {
+            out.name("uncompared_from").number(overlap.from());
+            out.name("uncompared_to").number(overlap.to());
+            out.name("error").string(kind.code());
+            out.name("message")
+                    .string("offsets " + overlap.from() + " to " + overlap.to()
+                            + " are taken, by events that can no longer be"
+                            + " compared with these, so nothing of this post was applied now. If you have sent these events"
+                            + " before, go on from next_offset. If not, use another stream");
+        });
+    }
+
+    private static Response atOffset(
+            Session session, int status, long epoch, long nextOffset, Consumer<JsonText> more) {
+        session.advanceTo(epoch);
+        return Response.json(status, out -> {
+            out.name("epoch").number(epoch);
+            out.name("next_offset").number(nextOffset);
+            more.accept(out);
+        });
     }
 
     private static JsonText atEpoch(JsonText out, long epoch, boolean stale) {

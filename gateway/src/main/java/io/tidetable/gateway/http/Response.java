@@ -5,7 +5,6 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import io.tidetable.client.ConflictException;
-import io.tidetable.client.OverlapException;
 import io.tidetable.client.json.JsonText;
 import io.tidetable.gateway.serve.Failure;
 import java.util.function.Consumer;
@@ -32,11 +31,6 @@ record Response(int status, CharSequence type, byte[] body, boolean isFailure) {
             out.name("message").string(failure.message());
             if (failure.getCause() instanceof ConflictException conflict)
                 out.name("next_offset").number(conflict.nextOffset());
-            if (failure.getCause() instanceof OverlapException overlap) {
-                out.name("next_offset").number(overlap.nextOffset());
-                out.name("uncompared_from").number(overlap.from());
-                out.name("uncompared_to").number(overlap.to());
-            }
         });
         return new Response(failure.kind().status(), HttpHeaderValues.APPLICATION_JSON, body, true);
     }

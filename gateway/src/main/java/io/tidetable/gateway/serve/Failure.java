@@ -3,7 +3,6 @@ package io.tidetable.gateway.serve;
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutcomeUnknownException;
-import io.tidetable.client.OverlapException;
 import io.tidetable.client.RefusedException;
 import io.tidetable.wire.Refusal;
 import java.util.Locale;
@@ -87,13 +86,6 @@ public final class Failure extends RuntimeException {
             when refused.reason() == Refusal.LEAP ->
                 Kind.LEAP.because(cause.getMessage()
                         + ". Mend the dates, or send the post again with &accept=leap if the leap is real");
-            case OverlapException overlap ->
-                new Failure(
-                        Kind.UNCOMPARED,
-                        "offsets %d to %d are taken, by events that can no longer be compared with these, so nothing of this post was"
-                                        .formatted(overlap.from(), overlap.to())
-                                + " applied now. If you have sent these events before, go on from next_offset. If not, use another stream",
-                        cause);
             case RefusedException refused -> new Failure(kindOf(refused.reason()), cause.getMessage(), cause);
             case OutcomeUnknownException _ -> new Failure(Kind.UNKNOWN, cause.getMessage(), cause);
             default -> {

@@ -177,9 +177,9 @@ class HttpCallsTest {
         assertThat(overlap.status()).isEqualTo(422);
         assertThat(overlap.json().get("error").asString()).isEqualTo("uncompared");
         assertThat(gateway.node.received(Request.Produce.class)).allMatch(Request.Produce::standalone);
-        assertThat(List.of("uncompared_from", "uncompared_to", "next_offset"))
+        assertThat(List.of("uncompared_from", "uncompared_to", "next_offset", "epoch"))
                 .map(name -> overlap.json().get(name).asLong())
-                .containsExactly(2L, 3L, 9L);
+                .containsExactly(2L, 3L, 9L, 1L);
     }
 
     @Test
