@@ -7,8 +7,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class GrowthTest {
-    record Before(int number, List<Item> items) {
-        record Item(String name) {}
+    record Before(int number, List<OldItem> items) {
+        record OldItem(String name) {}
     }
 
     record After(
@@ -18,7 +18,7 @@ class GrowthTest {
         record Extra(boolean on, String text, List<Integer> numbers, FieldType type, StreamState state) {}
     }
 
-    private static final Before BEFORE = new Before(3, List.of(new Before.Item("a")));
+    private static final Before BEFORE = new Before(3, List.of(new Before.OldItem("a")));
     private static final After AFTER = new After(
             3,
             List.of(new After.Item(7, "a")),

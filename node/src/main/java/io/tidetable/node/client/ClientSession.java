@@ -146,12 +146,12 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     public boolean takeUndecoded(ByteBuf in, int at, int length) {
         // Reads left over from a pause go first, or a client that reads slowly would add to them after each reply.
         answerReads();
-        return dialect == Dialect.CURRENT && mayRead && readBatch.add(this, in, at, length);
+        return dialect.equals(Dialect.CURRENT) && mayRead && readBatch.add(this, in, at, length);
     }
 
     /** An earlier release's read is written anew, so that it is answered in a batch too. */
     private boolean takeTranslated(Request request) {
-        if (dialect == Dialect.CURRENT || !mayRead || !(request instanceof Request.Read)) return false;
+        if (dialect.equals(Dialect.CURRENT) || !mayRead || !(request instanceof Request.Read)) return false;
         byte[] frame = Request.CODEC.encode(request);
         return readBatch.add(this, Unpooled.wrappedBuffer(frame), 0, frame.length);
     }
