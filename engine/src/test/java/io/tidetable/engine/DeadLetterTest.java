@@ -145,7 +145,7 @@ class DeadLetterTest {
     @Test
     void aNewLetterTakesTheKeyOfNoneFromAnotherCluster() {
         try (Rig rig = new Rig(counting(false), 1, 1)) {
-            // Each is the first letter of partition 0 in its own cluster's epoch 2: by the first release, and by this.
+            // Each is the first letter of partition 0 in its own cluster's epoch 2: by 0.1.0, and by this.
             List<String> foreign = List.of("0-2-0", "0-2-0-77");
             for (String key : foreign) rig.send("import:dead_letters", Packing.pack(key, "restored"));
             rig.commit();

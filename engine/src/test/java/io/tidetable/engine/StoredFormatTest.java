@@ -16,9 +16,9 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
-/** The checksums are those that the first release gave, but for that of lineage in columns. Data that it stored depends on every one. */
+/** The checksums are those that 0.1.0 gave, but for that of lineage in columns. Data that it stored depends on every one. */
 class StoredFormatTest {
-    /** The first release gave a later stage its records by sending partition. For events in this order, that is their own. */
+    /** 0.1.0 gave a later stage its records by sending partition. For events in this order, that is their own. */
     private static final Comparator<byte[]> BY_PARTITION = Comparator.comparingInt(
             event -> Partitioning.of(1, Packing.sized(event, new PackedReader(event, 0, event.length)), 2));
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * generation:8 | index in the generation:4 | records in the base:4 | records synced before its group:4
  * </pre>
  *
- * The last number tells damage from a write that a crash has torn. Frames of the first five releases end before it.
+ * The last number tells damage from a write that a crash has torn. Frames of releases up to 0.5.0 end before it.
  *
  * Used by one thread at a time, but for {@link #verify}.
  */

@@ -102,7 +102,7 @@ record BackupSinks(List<Sink> sinks, LogRows rows) {
         }
     }
 
-    /** The manifest has checked these files, if it lists them. Backups of the fifth release and before have none. */
+    /** The manifest has checked these files, if it lists them. Backups of 0.5.0 and before have none. */
     static BackupSinks read(Path dir) throws IOException {
         Path file = dir.resolve(FILE);
         LogRows rows = (sink, keyAndRow) -> forEachRow(sink, dir, keyAndRow);

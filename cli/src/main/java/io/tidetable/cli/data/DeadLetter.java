@@ -21,7 +21,7 @@ import tools.jackson.databind.util.RawValue;
 /**
  * A row of the dead-letter table.
  *
- * @param identity its key: its partition, its epoch, a count and, unless the first release made it, its time, joined by dashes
+ * @param identity its key: its partition, its epoch, a count and, unless 0.1.0 made it, its time, joined by dashes
  * @param source the source that takes the record again, at the stage where it failed
  */
 record DeadLetter(

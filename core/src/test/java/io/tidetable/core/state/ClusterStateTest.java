@@ -13,7 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ClusterStateTest {
-    /** As the first release stored it: n1 is draining, and stream s is at 3. */
+    /** As 0.1.0 stored it: n1 is draining, and stream s is at 3. */
     private static final String FORMAT_1 = """
 AAAAAQAAAAAAAAABAAAAAAAAAAcAAAH0AAAAAAAAAAAAAAAAAAAAAgAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAgAAAAAAAAAA
 AAAAAAAAAAAAAAAAAAAAAQAAAAAAAAAJAQJuMQAAAAAAAAAFAWE/8AAAAAAAAAABAAAAAAEAAAAAAAAAAAAAAAAAAAAAAAAAAAEA
