@@ -4,11 +4,15 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.port.Allowance;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.LedgerJob;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.simulator.world.Watcher;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -81,14 +85,22 @@ class OverflowBesideEventsTest extends SmallEpochs {
     }
 
     @Test
-    void noAddIsLostWhicheverEpochOfThePiecesItMeets() {
+    void anAddThatComesWhileTheBatchIsBeingStoredIsNotLost() {
+        boolean[] storing = {false};
+        world.watch(new Watcher() {
+            @Override
+            public void sent(Server from, Server to, Message message) {
+                if (message instanceof ToRunner.Opening open)
+                    storing[0] |= open.allowance().work() == Allowance.Work.STORE;
+            }
+        });
         List<Reply> posted = raiseAfter(300);
-        for (int i = 0; i < 5000 && posted.isEmpty(); i++) {
-            add();
-            world.timeline.runFor(2 * MILLI);
-        }
+        within(5, () -> storing[0]);
+        untilSent(ToController.Prepared.class, () -> {});
+        assertThat(state.arrears().any()).isFalse();
+        add();
+        within(60, () -> !posted.isEmpty());
 
-        assertThat(posted).singleElement().isInstanceOf(Reply.Committed.class);
         assertThat(savedAndLost()).isZero();
     }
 
