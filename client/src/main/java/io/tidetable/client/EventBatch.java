@@ -1,7 +1,10 @@
 package io.tidetable.client;
 
+import io.tidetable.wire.BatchKind;
+import io.tidetable.wire.BatchOptions;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.KafkaEntry;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.TimeRules;
@@ -19,6 +22,8 @@ public final class EventBatch {
     private static final int NULL = -2;
 
     private final Schema source;
+    private final BatchKind kind;
+    private final long kafkaFormat;
     private final Catalog.Field[] fields;
     private final PackedWriter events = new PackedWriter();
     private final PackedWriter values = new PackedWriter();
@@ -33,8 +38,28 @@ public final class EventBatch {
     private Optional<Boolean> acceptsLeap = Optional.empty();
 
     public EventBatch(Schema source) {
+        this(source, BatchKind.EVENTS);
+    }
+
+    /** For Tidetable's own tools, which send other kinds than events. They add the entries by {@link #addPacked}. */
+    public EventBatch(Schema source, BatchKind kind) {
+        this(source, kind, 0);
+    }
+
+    /**
+     * For Tidetable's own reader of Kafka. Here {@link #endEvent} adds a {@link KafkaEntry#EVENT}.
+     *
+     * @param kafkaFormat see {@link BatchOptions}
+     */
+    public static EventBatch ofKafkaRecords(Schema source, long kafkaFormat) {
+        return new EventBatch(source, BatchKind.KAFKA_RECORDS, kafkaFormat);
+    }
+
+    private EventBatch(Schema source, BatchKind kind, long kafkaFormat) {
         this.source = source;
-        mostEventBytes = Limits.eventBytes(source.name());
+        this.kind = kind;
+        this.kafkaFormat = kafkaFormat;
+        mostEventBytes = kind.mostEntryBytes(source.name());
         fields = source.fields().toArray(Catalog.Field[]::new);
         starts = new int[fields.length];
         ends = new int[fields.length];
@@ -62,9 +87,12 @@ public final class EventBatch {
         return this;
     }
 
-    /** What {@link #acceptLate} and {@link #acceptLeap} come to. */
-    public TimeRules timeRules(boolean bulk) {
-        return new TimeRules(acceptsLate ? TimeRules.Late.ACCEPTED : TimeRules.Late.REFUSED, !acceptsLeap.orElse(bulk));
+    /** What its kind and its settings come to. Event time never refuses Kafka's records, because they can go nowhere else. */
+    public BatchOptions options(boolean bulk) {
+        TimeRules rules = kind == BatchKind.KAFKA_RECORDS
+                ? TimeRules.UNREFUSABLE
+                : new TimeRules(acceptsLate ? TimeRules.Late.ACCEPTED : TimeRules.Late.REFUSED, !acceptsLeap.orElse(bulk));
+        return new BatchOptions(kind, kafkaFormat, mostSourceFields, rules, false, false);
     }
 
     /**
@@ -77,9 +105,7 @@ public final class EventBatch {
         return this;
     }
 
-    public int mostSourceFields() {
-        return mostSourceFields;
-    }
+    
 
     public EventBatch setLong(int field, long value) {
         Catalog.Field target = begin(field);
@@ -156,7 +182,10 @@ public final class EventBatch {
         int bytes = values.size();
         for (; width > source.firstWidth() && isDefault(width - 1); width--)
             bytes -= ends[width - 1] - starts[width - 1];
-        beginRecord(bytes);
+        if (kind == BatchKind.KAFKA_RECORDS) {
+            beginRecord(KafkaEntry.HEADER_BYTES + bytes);
+            events.varint(KafkaEntry.EVENT.header());
+        } else beginRecord(bytes);
         if (inOrder) events.raw(values.array(), 0, bytes);
         else for (int i = 0; i < width; i++) events.raw(values.array(), starts[i], ends[i] - starts[i]);
         discardEvent();

@@ -13,21 +13,12 @@ import org.jspecify.annotations.Nullable;
  * @param address as the cluster's map gives it
  * @param cutOffFor for how long the node has had no lease, or zero. The client sends no write meanwhile (P7).
  * @param catalogVersion the newest that the node knows, or 0
- * @param kafkaFormat that of all the client's batches, or 0; see {@link Request.PackedAs}
  */
 public record HomeNode(
-        String address, Reads reads, Supplier<Duration> cutOffFor, IntSupplier catalogVersion, long kafkaFormat) {
-    public HomeNode(String address, Reads reads, Supplier<Duration> cutOffFor, IntSupplier catalogVersion) {
-        this(address, reads, cutOffFor, catalogVersion, 0);
-    }
-
+        String address, Reads reads, Supplier<Duration> cutOffFor, IntSupplier catalogVersion) {
     /** For a client that may write whatever becomes of its node. */
     public HomeNode(String address, Reads reads) {
         this(address, reads, () -> Duration.ZERO, () -> 0);
-    }
-
-    public HomeNode packingAs(long format) {
-        return new HomeNode(address, reads, cutOffFor, catalogVersion, format);
     }
 
     /** The node checks no rights here, so whoever uses the client must. */

@@ -13,8 +13,9 @@ import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
 import io.tidetable.api.Tuple;
 import io.tidetable.core.port.EpochRun;
-import io.tidetable.wire.Bundle;
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.KafkaEntry;
 import io.tidetable.wire.Resent;
 import io.tidetable.wire.UnnamedChanges;
 import java.nio.charset.StandardCharsets;
@@ -87,11 +88,11 @@ class DeadLetterTest {
     void aBundlesEventsCountEachForItselfAndItsDamageStaysInside() {
         try (Rig rig = new Rig(counting(false), 4, 2)) {
             byte[] good = Packing.pack("a", Where.NOWHERE.ordinal(), 1L);
-            byte[] many = Bundle.pack(Packing.batch(Collections.nCopies(200, good)));
-            byte[] mixed = Bundle.pack(
-                    Packing.batch(List.of(good, Packing.pack("a", Where.FILTER.ordinal(), 1L), many, good)));
+            byte[] many = KafkaEntry.BUNDLE.of(Packing.batch(Collections.nCopies(200, good)));
+            byte[] mixed = KafkaEntry.BUNDLE.of(
+                    Packing.batch(List.of(good, Packing.pack("a", Where.FILTER.ordinal(), 1L), new byte[] {-1}, good)));
             byte[] cut = Arrays.copyOf(many, many.length - 1);
-            rig.send("events", many, mixed, Bundle.pack(new byte[0]), cut, good).commit();
+            rig.send("events", BatchKind.KAFKA_RECORDS, many, mixed, KafkaEntry.BUNDLE.of(new byte[0]), cut, KafkaEntry.EVENT.of(good)).commit();
 
             assertThat(rig.read("second", "a")).containsExactly(200L + 2 + 199 + 1);
             assertThat(rig.scan("dead_letters", rig.committed)).hasSize(3);
@@ -402,13 +403,11 @@ class DeadLetterTest {
 
     static Rig resend(Rig rig) {
         return rig.send(
-                "import:dead_letters",
-                rig.scan("dead_letters", rig.committed).entrySet().stream()
-                        .map(letter -> new Resent(
+                "import:dead_letters", BatchKind.RESENT_LETTERS, rig.scan("dead_letters", rig.committed).entrySet().stream()
+                        .map(letter -> Resent.entryOf(
                                         Packing.utf8(letter.getKey()),
                                         (String) letter.getValue().get(1),
-                                        sourceOf(letter.getValue(), rig))
-                                .withRecord(((String) letter.getValue().get(3)).getBytes(StandardCharsets.ISO_8859_1)))
+                                        sourceOf(letter.getValue(), rig), ((String) letter.getValue().get(3)).getBytes(StandardCharsets.ISO_8859_1)))
                         .toArray(byte[][]::new));
     }
 

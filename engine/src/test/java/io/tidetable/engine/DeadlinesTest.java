@@ -3,7 +3,7 @@ package io.tidetable.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.port.Rows;
-import io.tidetable.wire.Deadlines;
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.PackedReader;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -21,7 +21,7 @@ class DeadlinesTest {
             for (String key : List.of("until 7", "until 8", "until 9")) write(first, key);
 
             while (second.committed < 6) second.commit();
-            second.send("import:items", withDeadlines(first).toArray(byte[][]::new));
+            second.send("import:items", BatchKind.DATED_ROWS, withDeadlines(first).toArray(byte[][]::new));
             write(second, "until 12");
             assertThat(keys(second)).containsExactlyInAnyOrder("lasting", "until 8", "until 9", "until 12");
             assertThat(second.read("items", "until 8")).isEqualTo(first.read("items", "until 8"));
@@ -53,7 +53,7 @@ class DeadlinesTest {
                     in.skip(in.length());
                     event.write(page, start, in.position() - start);
                     event.writeBytes(Packing.sized(page, in));
-                    events.add(Deadlines.flagged(event.toByteArray(), 0, event.size()));
+                    events.add(event.toByteArray());
                 }
             }
         }

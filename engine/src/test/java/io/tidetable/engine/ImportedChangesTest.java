@@ -6,6 +6,7 @@ import io.tidetable.api.Changes;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.api.Table;
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Restoring;
@@ -49,7 +50,7 @@ class ImportedChangesTest {
     void aRowThatIsImportedWithoutChangesHasItsWholeLifetime() {
         try (Rig rig = new Rig(ImportedChangesTest::summing, 4, 2)) {
             rig.opened += 100;
-            rig.send("import:members", Deadlines.renewed(ANN, 0, ANN.length)).commit();
+            rig.send("import:members", BatchKind.DATED_ROWS, Deadlines.renewed(ANN, 0, ANN.length)).commit();
             rig.recoverAll();
             for (int epoch = 0; epoch < 4; epoch++) rig.commit();
             assertThat(rig.read("members", "ann")).containsExactly(7L);

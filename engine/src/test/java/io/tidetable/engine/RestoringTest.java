@@ -7,6 +7,7 @@ import io.tidetable.api.IntegerField;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.api.Table;
 import io.tidetable.api.Timer;
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Restoring;
@@ -68,7 +69,7 @@ class RestoringTest {
 
     private static void restore(Rig rig, String table, Object... keyDeadlineAndFields) {
         byte[] row = Packing.pack(keyDeadlineAndFields);
-        rig.send("import:" + table, Deadlines.flagged(row, 0, row.length));
+        rig.send("import:" + table, BatchKind.DATED_ROWS, row);
         for (int epoch = 0; epoch < 3; epoch++) rig.commit();
     }
 }

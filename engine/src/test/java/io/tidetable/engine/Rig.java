@@ -11,6 +11,7 @@ import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.core.port.Rows;
 import io.tidetable.core.port.TimeNews;
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.PackedReader;
@@ -25,6 +26,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Drives one engine as the protocol would, playing several nodes, and keeps the lineage. Batch time is 1,000 ms an epoch. */
@@ -96,9 +98,31 @@ final class Rig implements AutoCloseable {
         return sendBatch(source, "stream", batch);
     }
 
+    Rig send(String source, BatchKind kind, byte[]... entries) {
+        return sendBatch(source, "stream", kind, Packing.batch(List.of(entries)));
+    }
+
     Rig sendBatch(String source, String stream, byte[] batch) {
-        routed.add(program.route(new Program.Input(catalog.sourceIndex(source), stream, 0, List.of(batch)), routing));
+        return sendBatch(source, stream, BatchKind.EVENTS, batch);
+    }
+
+    Rig sendBatch(String source, String stream, BatchKind kind, byte[] batch) {
+        routed.add(program.route(new Program.Input(catalog.sourceIndex(source), stream, 0, kind, List.of(batch)), routing));
         return this;
+    }
+
+    /** Stores a batch, and commits it in two pieces: its first entry, and the rest. */
+    void applyInPieces(String source, String stream, Optional<BatchKind> kind, boolean givenUp, byte[]... entries) {
+        int number = catalog.sourceIndex(source);
+        var input = new Program.Input(number, stream, 0, kind.orElse(BatchKind.EVENTS), List.of(Packing.batch(List.of(entries))));
+        routed.add(program.store(input, routing).blocks());
+        commit();
+        for (Program.Piece piece : List.of(
+                new Program.Piece(number, stream, 0, kind, 0, 1, false, givenUp),
+                new Program.Piece(number, stream, 0, kind, 1, entries.length - 1, true, givenUp))) {
+            routed.add(program.route(piece, rows[0], committed, time(committed), routing, Program.Room.UNLIMITED));
+            commit();
+        }
     }
 
     Rig update(String table, String key, RowUpdate.Edit... edits) {

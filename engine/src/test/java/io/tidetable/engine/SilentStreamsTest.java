@@ -8,7 +8,9 @@ import io.tidetable.api.JobBuilder;
 import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
 import io.tidetable.core.port.EpochRun;
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.KafkaEntry;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -53,7 +55,10 @@ class SilentStreamsTest {
 
     @Test
     void itWaitsTenSecondsForAKafkaPartitionThatHasBeenReadToItsEnd() {
-        sendBoth(Catalog.KAFKA_STREAM_PREFIX + "topic-1");
+        byte[] entry = KafkaEntry.EVENT.of(Packing.pack("a", SLOW));
+        rig.sendBatch("events", "partition", BatchKind.KAFKA_RECORDS, Packing.batch(List.of(entry)));
+        send("fast", FAST);
+        rig.commit();
         assertThat(eventTimeAfter(11)).isEqualTo(FAST);
     }
 

@@ -12,7 +12,7 @@ import io.tidetable.api.Table;
 import io.tidetable.api.Timer;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Rows;
-import io.tidetable.wire.Deadlines;
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Restoring;
 import io.tidetable.wire.TimerDates;
@@ -128,7 +128,7 @@ class UnfiredTimersTest {
             Map.of("overdue", 20_000L, "gone", 50_000L, "beat", 50_000L, "recent", 95_000L)
                     .forEach((key, due) -> {
                         byte[] row = Packing.pack(key, due + 3000, due, "");
-                        rig.send("import:carts", Deadlines.flagged(row, 0, row.length));
+                        rig.send("import:carts", BatchKind.DATED_ROWS, row);
                     });
             rig.commit();
             rig.catalog = TimerDates.restored(

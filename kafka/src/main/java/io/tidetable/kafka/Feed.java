@@ -3,7 +3,6 @@ package io.tidetable.kafka;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.tidetable.client.ClientOptions;
-import io.tidetable.client.HomeNode;
 import io.tidetable.client.Tidetable;
 import io.tidetable.core.port.Sources;
 import io.tidetable.wire.Catalog;
@@ -90,8 +89,7 @@ final class Feed implements AutoCloseable {
         this.task = task;
         this.settings = task.settings();
         upgrade = new StreamUpgrade(task);
-        HomeNode home = clientOptions.home();
-        this.clientOptions = home == null ? clientOptions : clientOptions.withHome(home.packingAs(task.kafkaFormat()));
+        this.clientOptions = clientOptions;
         this.fields = fields;
         this.meters =
                 new FeedMeters(this, Tags.of("source", settings.source().name(), "topic", settings.topic()), registry);

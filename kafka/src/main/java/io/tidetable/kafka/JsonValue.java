@@ -4,7 +4,7 @@ import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
 import io.tidetable.client.json.EventJson;
-import io.tidetable.wire.Bundle;
+import io.tidetable.wire.KafkaEntry;
 
 /** Reads a record's value as JSON, in the forms that Kafka's producers give it. One thread. */
 final class JsonValue {
@@ -48,7 +48,7 @@ final class JsonValue {
     }
 
     /**
-     * Adds one event to the batch, which for an array is a {@link Bundle}.
+     * Adds one entry to the batch, which for an array is a {@link KafkaEntry#BUNDLE}.
      *
      * @throws RefusedException naming the cause, and the setting that would cure it
      */
@@ -73,7 +73,7 @@ final class JsonValue {
                 finish(event, parts);
                 startEvent();
             });
-            byte[] bundle = Bundle.pack(elements.toBytes());
+            byte[] bundle = KafkaEntry.BUNDLE.of(elements.toBytes());
             batch.addPacked(bundle, 0, bundle.length);
             census.count(elements);
         } finally {

@@ -51,14 +51,13 @@ final class Reader implements Runnable {
             KnownBrokers brokers,
             Topic topic,
             List<PartitionStream> streams,
-            FieldCensus fields,
-            int fetchBytes,
+            RecordDecoder events, int fetchBytes,
             Runnable endReading) {
         this.fetchBytes = fetchBytes;
         this.settings = settings;
         this.brokers = brokers;
         this.topic = topic;
-        this.events = new RecordDecoder(settings.format(), fields);
+        this.events = events;
         this.endReading = endReading;
         for (PartitionStream stream : streams) this.streams.put(stream.partition, stream);
     }

@@ -21,11 +21,17 @@ public final class RecordDecoder {
     private final FieldCensus fields;
     private final JsonValue json;
 
+    /** For records that are only looked at, or that go to whichever job runs. */
     RecordDecoder(RecordFormat format, FieldCensus fields) {
+        this(format, fields, 0);
+    }
+
+    /** @param kafkaFormat the one that a job must have to get the records */
+    RecordDecoder(RecordFormat format, FieldCensus fields, long kafkaFormat) {
         this.format = format;
         this.fields = fields;
         rawField = format.rawField();
-        batch = new EventBatch(format.schema());
+        batch = EventBatch.ofKafkaRecords(format.schema(), kafkaFormat);
         json = new JsonValue(format, fields, batch);
     }
 
@@ -113,7 +119,7 @@ public final class RecordDecoder {
     }
 
     private void addLetter(String cause, byte[] input) {
-        byte[] packed = new Rejected(cause, input).pack();
+        byte[] packed = new Rejected(cause, input).toEntry();
         batch.addPacked(packed, 0, packed.length);
     }
 }

@@ -43,7 +43,8 @@ final class Share implements AutoCloseable {
         for (int i = 0; i < threads; i++) {
             List<PartitionStream> own = new ArrayList<>();
             for (int at = i; at < streams.size(); at += threads) own.add(streams.get(at));
-            var reader = new Reader(settings, brokers, topic, own, fields, task.pendingBytes() / 2, endReading);
+            var events = new RecordDecoder(settings.format(), fields, task.kafkaFormat());
+var reader = new Reader(settings, brokers, topic, own, events, task.pendingBytes() / 2, endReading);
             readers.put(
                     reader,
                     Thread.ofPlatform()

@@ -6,6 +6,7 @@ import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
 import io.tidetable.client.Tidetable;
 import io.tidetable.kafka.upgrade.ReleasedSinkStarts;
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Rejected;
 import io.tidetable.wire.Reply;
@@ -40,8 +41,8 @@ record SinkStreams(Tidetable cluster, String output) implements SinkPump.Refusal
         OutputRecord record = alone.records().getFirst();
         var refused = new LastRefused(
                 alone.next().cluster(), record.shard(), alone.next().offset(record.shard()));
-        byte[] letter = new Rejected(cause, record.fields().packed()).pack();
-        EventBatch batch = emptyBatch();
+        byte[] letter = new Rejected(cause, record.fields().packed()).toEntry();
+        var batch = new EventBatch(cluster.source(Catalog.LETTER_SOURCE), BatchKind.KAFKA_RECORDS);
         batch.addPacked(letter, 0, letter.length);
         set(SinkState.refusalStream(output), _ -> new StreamState(LastRefused.CODEC.encode(refused)), batch);
     }

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.client.Row;
-import io.tidetable.wire.Bundle;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.DroppedFields;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.KafkaEntry;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Rejected;
 import java.nio.ByteBuffer;
@@ -109,7 +109,7 @@ class RecordDecoderTest {
         Catalog rolledBack = DroppedFields.noted(both, "events", Set.of("raw"));
         useAsDeployed(rolledBack);
         decoder.add(record("{}"));
-        assertThat(only()).startsWith(2, '{', '}');
+        assertThat(content(only())).startsWith(2, '{', '}');
 
         useAsDeployed(DroppedFields.noted(rolledBack, "events", Set.of("raw", "x")));
         assertThat(letter("{a").cause()).contains("malformed JSON");
@@ -126,7 +126,7 @@ class RecordDecoderTest {
     void aSingleBytesFieldTakesTheValueAsItIs() {
         use(Map.of("field.y", "key"), RAW, TEXT);
         decoder.add(record("{a"));
-        assertThat(only()).containsExactly(2, '{', 'a', 3, 'a', 'n', 'n');
+        assertThat(content(only())).containsExactly(2, '{', 'a', 3, 'a', 'n', 'n');
 
         Rejected large = letter("z".repeat(2 << 20));
         assertThat(large.cause()).contains("at most 8 bytes");
@@ -141,7 +141,7 @@ class RecordDecoderTest {
                 .input();
         use(Map.of("envelope", "payload.after", "field.y", "header:trace"), NUMBER, TEXT);
         decoder.addAgain(kept);
-        assertThat(show(only())).isEqualTo("[1, 12]");
+        assertThat(show(content(only()))).isEqualTo("[1, 12]");
     }
 
     @ParameterizedTest
@@ -203,9 +203,10 @@ class RecordDecoderTest {
     private String events(String value) {
         decoder.add(record(value));
         byte[] event = only();
-        if (!Bundle.isAt(event, 0, event.length)) return show(event);
+        if (KafkaEntry.at(event, 0, event.length) == KafkaEntry.EVENT) return show(content(event));
+ assertThat(KafkaEntry.at(event, 0, event.length)).isEqualTo(KafkaEntry.BUNDLE);
         return String.join(
-                "", split(event, Bundle.FLAG_BYTES).stream().map(this::show).toList());
+                "", split(event, KafkaEntry.HEADER_BYTES).stream().map(this::show).toList());
     }
 
     private Rejected letter(String value) {
@@ -214,8 +215,13 @@ class RecordDecoderTest {
     }
 
     private static Rejected rejected(byte[] event) {
-        assertThat(Rejected.isAt(event, 0, event.length)).isTrue();
-        return Rejected.unpack(event, 0, event.length);
+        assertThat(KafkaEntry.at(event, 0, event.length)).isEqualTo(KafkaEntry.REJECTED);
+        return Rejected.unpack(event, KafkaEntry.HEADER_BYTES, event.length);
+    }
+
+    private static byte[] content(byte[] event) {
+        assertThat(KafkaEntry.at(event, 0, event.length)).isEqualTo(KafkaEntry.EVENT);
+        return Arrays.copyOfRange(event, KafkaEntry.HEADER_BYTES, event.length);
     }
 
     private String show(byte[] event) {

@@ -60,7 +60,7 @@ class DeployInPiecesTest extends SmallEpochs {
     /** Returns the number of the running job. */
     private int store(String stream, int events) {
         serve();
-        ask(leader(), batch(stream, events));
+        ask(leader(), stream.equals(KAFKA) ? ofKafka(batch(stream, events), 0) : batch(stream, events));
         within(10, () -> state.arrears().batch().isPresent());
         return state.job().number();
     }

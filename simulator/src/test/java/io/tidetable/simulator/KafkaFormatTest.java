@@ -51,7 +51,8 @@ class KafkaFormatTest extends Script {
     }
 
     private void send(long offset, long format) {
-        Objects.requireNonNull(follower().incarnation()).node().handle(move(offset), new Caller() {
+        Request.Produce batch = ofKafka(move(offset), format);
+ Objects.requireNonNull(follower().incarnation()).node().handle(batch, new Caller() {
             @Override
             public void reply(Reply reply) {
                 replies.add(reply);
@@ -62,10 +63,7 @@ class KafkaFormatTest extends Script {
                 return "";
             }
 
-            @Override
-            public long kafkaFormat() {
-                return format;
-            }
+            
         });
     }
 }

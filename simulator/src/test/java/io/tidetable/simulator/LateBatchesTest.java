@@ -12,6 +12,7 @@ import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.BatchOptions;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Refusal;
@@ -193,10 +194,7 @@ class LateBatchesTest extends Script {
                 events.toByteArray(),
                 0,
                 StreamState.NONE,
-                rules,
-                false,
-                false,
-                0);
+                BatchOptions.PLAIN.withTimeRules(rules));
     }
 
     private long eventTimeAfter(int seconds) {

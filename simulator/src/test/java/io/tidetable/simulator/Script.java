@@ -17,13 +17,20 @@ import io.tidetable.simulator.world.Setup;
 import io.tidetable.simulator.world.Watcher;
 import io.tidetable.simulator.world.World;
 import io.tidetable.storage.Sizes;
+import io.tidetable.wire.BatchKind;
+import io.tidetable.wire.BatchOptions;
+import io.tidetable.wire.KafkaEntry;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -146,6 +153,16 @@ abstract class Script {
     }
 
     /** One event from account "a" to target "t". */
+    /** The same events, as a reader of Kafka sends them. */
+    static Request.Produce ofKafka(Request.Produce batch, long format) {
+        var entries = new ByteArrayOutputStream();
+        byte[] events = batch.events();
+        for (var in = new PackedReader(events, 0, events.length); in.hasMore(); )
+            entries.writeBytes(Packed.sized(KafkaEntry.EVENT.of(Arrays.copyOfRange(events, in.skip(in.length()), in.position()))));
+        return new Request.Produce(0, 0, batch.source(), batch.stream(), batch.from(), batch.to(), batch.count(), entries.toByteArray())
+                .with(BatchOptions.PLAIN.withKind(BatchKind.KAFKA_RECORDS).withKafkaFormat(format));
+    }
+
     Request.Produce move(long offset) {
         byte[] event = Ledger.event("e" + offset, ACCOUNT, new Ledger.Key(Ledger.TARGETS, "t"), 2);
         return new Request.Produce(0, 0, state.job().catalog().sourceIndex("moves"), "s", offset, offset + 1, 1, event);

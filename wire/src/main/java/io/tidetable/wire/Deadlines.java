@@ -2,7 +2,6 @@ package io.tidetable.wire;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -10,10 +9,8 @@ import java.util.List;
  * A row that is loaded in this form is no change of its table.
  *
  * <pre>
- * in an import event's place:  eleven bytes of 0xff | 0xfd | key | deadline | the row's fields
+ * an entry of {@link BatchKind#DATED_ROWS}:  key | deadline | the row's fields
  * </pre>
- *
- * No packed import event starts that way, since it starts with the length of its key.
  */
 public final class Deadlines {
     /** Batch time in milliseconds since 1970, or {@link #NEVER}, or {@link #RENEWED}. No job can give a field this name. */
@@ -25,10 +22,6 @@ public final class Deadlines {
     /** The row gets its table's whole lifetime, as after any other write. */
     public static final long RENEWED = -1;
 
-    public static final int FLAG_BYTES = 12;
-
-    private static final byte[] FLAG = {-1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -3};
-
     private Deadlines() {}
 
     /** These fields, with {@link #FIELD} at that position. */
@@ -38,26 +31,19 @@ public final class Deadlines {
         return all;
     }
 
-    public static boolean isAt(byte[] bytes, int from, int to) {
-        return Arrays.equals(bytes, from, Math.min(to, from + FLAG_BYTES), FLAG, 0, FLAG_BYTES);
-    }
-
     /** An import event in this form, with the deadline {@link #RENEWED}. */
     public static byte[] renewed(byte[] event, int from, int length) {
         PackedReader in = new PackedReader(event, from, from + length);
         in.skip(in.length());
-        int keyBytes = in.position() - from;
-        return ByteBuffer.allocate(FLAG_BYTES + length + 1)
-                .put(FLAG)
-                .put(event, from, keyBytes)
-                .put((byte) Packed.zigzag(RENEWED))
-                .put(event, from + keyBytes, length - keyBytes)
-                .array();
+        return renewed(event, from, in.position(), in.position(), from + length);
     }
 
-    public static byte[] flagged(byte[] record, int from, int length) {
-        byte[] bytes = Arrays.copyOf(FLAG, FLAG_BYTES + length);
-        System.arraycopy(record, from, bytes, FLAG_BYTES, length);
-        return bytes;
+    /** The same, of the key and the fields that lie between those positions. */
+    public static byte[] renewed(byte[] bytes, int keyFrom, int keyTo, int fieldsFrom, int fieldsTo) {
+        return ByteBuffer.allocate(keyTo - keyFrom + 1 + fieldsTo - fieldsFrom)
+                .put(bytes, keyFrom, keyTo - keyFrom)
+                .put((byte) Packed.zigzag(RENEWED))
+                .put(bytes, fieldsFrom, fieldsTo - fieldsFrom)
+                .array();
     }
 }

@@ -1,5 +1,7 @@
 package io.tidetable.wire;
 
+import java.io.ByteArrayOutputStream;
+
 /**
  * The packed form of events and rows: field values in schema order, each as its {@link FieldType} says. Fields missing
  * at the end have their defaults, and extra ones at the end are ignored. A batch is records, each behind a varint length.
@@ -24,6 +26,19 @@ public final class Packed {
         for (; (value & ~0x7fL) != 0; value >>>= 7) bytes[at++] = (byte) (value | 0x80);
         bytes[at] = (byte) value;
         return at + 1;
+    }
+
+    /** The bytes behind their length, which is also a batch of that one record. */
+    public static byte[] sized(byte[] bytes) {
+        byte[] sized = new byte[varintSize(bytes.length) + bytes.length];
+        System.arraycopy(bytes, 0, sized, putVarint(sized, 0, bytes.length), bytes.length);
+        return sized;
+    }
+
+    static byte[] concat(byte[]... parts) {
+        var whole = new ByteArrayOutputStream();
+        for (byte[] part : parts) whole.writeBytes(part);
+        return whole.toByteArray();
     }
 
     /** The position after {@code count} records of a batch whose records are known not to be too large. */

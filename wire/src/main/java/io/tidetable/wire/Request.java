@@ -25,13 +25,6 @@ public sealed interface Request {
     @Tag(0xdd1a)
     record MeantFor(long id, long cluster) implements Request {}
 
-    /**
-     * The connection's batches are Kafka records, packed in that {@link KafkaFormat}, so no job that has another may get them.
-     * Answered by {@link Reply.Done}.
-     */
-    @Tag(0x7aea)
-    record PackedAs(long id, long kafkaFormat) implements Request {}
-
     /** Answered by {@link Reply.ClusterMap}. */
     @Tag(0x4246)
     record GetMap(long id) implements Request {}
@@ -133,11 +126,7 @@ public sealed interface Request {
      * cannot be trimmed, so an overlap is a conflict.
      *
      * @param queuedMillis for how long its producer has had the batch, which makes reads stale as a backlog does; or {@link #BULK}
-     * @param finishes whether its sender has no more events for the stream, so that event time need not wait for any
      * @param state becomes the stream's state if this batch is the one that takes the stream to offset {@code to}
-     * @param sourceWidth unless it is 0, new events are refused once their source has more fields than this
-     * @param standalone whether it is sent by itself, as an HTTP post is, and not by a producer. Such a batch is compared alone, leaves
-     *     a checksum of its own, and is not applied at all if its overlap cannot be compared.
      */
     @Tag(0x64c0)
     record Produce(
@@ -151,10 +140,7 @@ public sealed interface Request {
             byte[] events,
             int queuedMillis,
             @Since(Format.V6) StreamState state,
-            @Since(Format.V6) TimeRules timeRules,
-            @Since(Format.V6) boolean finishes,
-            @Since(Format.V6) boolean standalone,
-            @Since(Format.V6) int sourceWidth)
+            @Since(Format.V6) BatchOptions options)
             implements Request {
         /**
          * The offset of a stream that takes no more batches. An empty batch up to it needs the admin right. If its
@@ -206,34 +192,24 @@ public sealed interface Request {
                     events,
                     queuedMillis,
                     state,
-                    TimeRules.UNREFUSABLE,
-                    false,
-                    false,
-                    0);
+                    BatchOptions.PLAIN);
+        }
+
+        public Produce with(BatchOptions other) {
+            return new Produce(id, cluster, source, stream, from, to, count, events, queuedMillis, state, other);
         }
 
         public Produce asStandalone() {
-            return new Produce(
-                    id,
-                    cluster,
-                    source,
-                    stream,
-                    from,
-                    to,
-                    count,
-                    events,
-                    queuedMillis,
-                    state,
-                    timeRules,
-                    finishes,
-                    true,
-                    sourceWidth);
+            return with(options.withStandalone(true));
+        }
+
+        public boolean standalone() {
+            return options.standalone();
         }
 
         /** Whether its source has gained a field since it was packed, and its sender wants to pack it again then. */
         public boolean isOutdatedBy(Catalog catalog) {
-            return sourceWidth > 0
-                    && sourceWidth < catalog.sources().get(source).fields().size();
+            return options.sourceWidth() > 0 && options.sourceWidth() < catalog.sources().get(source).fields().size();
         }
 
         public boolean bulk() {

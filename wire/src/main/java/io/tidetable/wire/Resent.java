@@ -1,73 +1,67 @@
 package io.tidetable.wire;
 
-import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
- * A dead letter that is sent again, as an event of {@link Catalog#LETTER_SOURCE}. The epoch that gives its record to the
+ * A dead letter that is sent again, in a batch of {@link BatchKind#RESENT_LETTERS}. The epoch that gives its record to the
  * job also removes the letter, so a letter is gone if and only if it has been taken.
  *
  * <pre>
- * eleven bytes of 0xff | 0xfc | the letter's key, stage and source, each behind its length | a {@link Packed} batch
+ * the letter's key, stage and source, each behind its length | the kind's ordinal | a {@link Packed} batch of that kind
  * </pre>
  *
- * The batch is the letter's record, or the events that were decoded from it. No packed import event starts that way.
+ * The batch is the letter's record, or what was decoded from it.
  *
  * @param source the source by whose fields the batch is packed
  */
-public record Resent(byte[] key, String stage, String source) {
+public record Resent(byte[] key, String stage, String source, BatchKind kind) {
     /** The stage of a letter whose event failed before the first shuffle. */
     public static final String READING = "(read)";
+
+    /** The same, for a letter whose record is the content of a {@link KafkaEntry#BUNDLE}. */
+    public static final String READING_BUNDLE = "(read array)";
+
+    /** The same, for a letter whose record is one of {@link BatchKind#DATED_ROWS}. */
+    public static final String READING_DATED_ROW = "(read dated row)";
 
     /** The stage of a letter whose sender could not pack it. */
     public static final String DECODING = "(decode)";
 
-    private static final byte[] FLAG = {-1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -4};
+    /** Whether a letter of that stage failed in a read task, after its sender had packed it. */
+    public static boolean isReading(String stage) {
+        return stage.equals(READING) || stage.equals(READING_BUNDLE) || stage.equals(READING_DATED_ROW);
+    }
 
-    public static boolean isAt(byte[] bytes, int from, int to) {
-        return Arrays.equals(bytes, from, Math.min(to, from + FLAG.length), FLAG, 0, FLAG.length);
+    /** The entry that sends a letter again whose record is packed. */
+    public static byte[] entryOf(byte[] key, String stage, String source, byte[] record) {
+        BatchKind kind = stage.equals(READING_DATED_ROW) ? BatchKind.DATED_ROWS : BatchKind.EVENTS;
+        return new Resent(key, isReading(stage) ? READING : stage, source, kind)
+                .toEntry(stage.equals(READING_BUNDLE) ? record : Packed.sized(record));
     }
 
     /**
      * Leaves the reader at the batch.
      *
-     * @throws MalformedException if it is cut short
+     * @throws MalformedException if it is cut short, or its batch is of no kind that a letter can hold
      */
     public static Resent read(byte[] bytes, PackedReader in) {
-        in.skip(FLAG.length);
-        return new Resent(
-                next(bytes, in),
-                new String(next(bytes, in), StandardCharsets.UTF_8),
-                new String(next(bytes, in), StandardCharsets.UTF_8));
+        byte[] key = next(bytes, in);
+        String stage = new String(next(bytes, in), StandardCharsets.UTF_8);
+        String source = new String(next(bytes, in), StandardCharsets.UTF_8);
+        int kind = bytes[in.skip(1)];
+        if (kind < 0 || kind >= BatchKind.values().length || kind == BatchKind.RESENT_LETTERS.ordinal())
+            throw new MalformedException("a dead letter holds no batch of kind " + kind);
+        return new Resent(key, stage, source, BatchKind.values()[kind]);
     }
 
-    public byte[] withRecord(byte[] record) {
-        var out = header();
-        add(out, record);
-        return out.toByteArray();
-    }
-
-    public byte[] withEvents(byte[] batch) {
-        var out = header();
-        out.writeBytes(batch);
-        return out.toByteArray();
-    }
-
-    private ByteArrayOutputStream header() {
-        var out = new ByteArrayOutputStream();
-        out.writeBytes(FLAG);
-        add(out, key);
-        add(out, stage.getBytes(StandardCharsets.UTF_8));
-        add(out, source.getBytes(StandardCharsets.UTF_8));
-        return out;
-    }
-
-    private static void add(ByteArrayOutputStream out, byte[] bytes) {
-        byte[] length = new byte[Packed.varintSize(bytes.length)];
-        Packed.putVarint(length, 0, bytes.length);
-        out.writeBytes(length);
-        out.writeBytes(bytes);
+    public byte[] toEntry(byte[] batch) {
+        return Packed.concat(
+                Packed.sized(key),
+                Packed.sized(stage.getBytes(StandardCharsets.UTF_8)),
+                Packed.sized(source.getBytes(StandardCharsets.UTF_8)),
+                new byte[] {(byte) kind.ordinal()},
+                batch);
     }
 
     private static byte[] next(byte[] bytes, PackedReader in) {

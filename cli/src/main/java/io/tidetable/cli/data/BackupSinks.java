@@ -6,6 +6,7 @@ import io.tidetable.client.Schema;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.storage.Durably;
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.JobSpec;
@@ -154,7 +155,7 @@ record BackupSinks(List<Sink> sinks, LogRows rows) {
             throws IOException {
         long now = batchMillis.getAsLong();
         var options = ProducerOptions.of(Catalog.IMPORT_PREFIX + log.name()).withStream(streamPrefix + "-" + now, 0);
-        try (var lane = new Lane(client, options, Spool.BATCH_BYTES)) {
+        try (var lane = new Lane(client, options, BatchKind.DATED_ROWS, Spool.BATCH_BYTES)) {
             rows.addTo(lane, now + Math.min(log.expiryMillis(), Long.MAX_VALUE - now));
             lane.send();
             lane.awaitCommitted();
@@ -201,7 +202,6 @@ record BackupSinks(List<Sink> sinks, LogRows rows) {
         System.arraycopy(name, 0, event, end, name.length);
         end = Packed.putVarint(event, end + name.length, Packed.zigzag(deadline));
         System.arraycopy(row, 0, event, end, row.length);
-        byte[] flagged = Deadlines.flagged(event, 0, end + row.length);
-        lane.add(flagged, 0, flagged.length);
+        lane.add(event, 0, end + row.length);
     }
 }

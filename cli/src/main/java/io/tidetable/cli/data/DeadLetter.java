@@ -7,7 +7,9 @@ import io.tidetable.client.UnknownNameException;
 import io.tidetable.kafka.KeptRecord;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.MalformedException;
+import io.tidetable.wire.Resent;
 import io.tidetable.wire.UnnamedChanges;
+import io.tidetable.wire.upgrade.ReleasedBatch;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -80,6 +82,11 @@ record DeadLetter(
         return undecoded() ? source.substring(Catalog.UNDECODED_PREFIX.length()) : source;
     }
 
+    /** Its stage and record, as this release would have written them. */
+    ReleasedBatch.Letter held() {
+        return ReleasedBatch.letter(stage, source, place.stream(), record);
+    }
+
     /** The record is given by its fields if it can be decoded, and otherwise as its bytes. */
     ObjectNode toJson(Tidetable client) {
         ObjectNode json = DataCommand.object()
@@ -87,8 +94,9 @@ record DeadLetter(
                 .put("time", Instant.ofEpochMilli(timeMillis).toString())
                 .put("stage", stage)
                 .put("cause", cause);
-        try {
-            if (undecoded()) return json.set("record", toJson(KeptRecord.CODEC.decode(record)));
+        // Neither a bundle nor a row with its deadline is packed by the fields of its source.
+ if (Resent.isReading(stage) && !held().stage().equals(Resent.READING)) return json.put("record_base64", record);
+ try { if (undecoded()) return json.set("record", toJson(KeptRecord.CODEC.decode(record)));
             return json.putRawValue("record", new RawValue(new Row(client.source(source), record).toString()));
         } catch (MalformedException | UnknownNameException e) {
             return json.put("record_base64", record);

@@ -8,6 +8,7 @@ import io.tidetable.client.OverlapException;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.RefusalDetail;
 import java.io.IOException;
@@ -88,7 +89,7 @@ record EventSender(Tidetable client, NewEvents events, boolean acceptsLate, bool
                         committed.set(mark.to());
                         progress.add(mark.to() - mark.from());
                     });
-            try (Lane lane = new Lane(client, options, Integer.MAX_VALUE, from - first)) {
+            try (Lane lane = new Lane(client, options, BatchKind.EVENTS, Integer.MAX_VALUE, from - first)) {
                 lane.mostSourceFields(width);
                 AtomicLong offset = new AtomicLong(first);
                 spool.forEach(spool.records(), (bytes, at, length) -> {

@@ -5,6 +5,7 @@ import io.tidetable.client.OverlapException;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.StreamState;
 import java.util.concurrent.CompletableFuture;
 
@@ -16,15 +17,14 @@ final class Lane implements AutoCloseable {
     private long toSkip;
     private CompletableFuture<Long> lastSent = CompletableFuture.completedFuture(0L);
 
-    Lane(Tidetable client, ProducerOptions options, int batchBytes) {
-        this(client, options, batchBytes, options.firstOffset());
+    Lane(Tidetable client, ProducerOptions options, BatchKind kind, int batchBytes) { this(client, options, kind, batchBytes, options.firstOffset());
     }
 
     /** @param toSkip how many of the first records are committed already */
-    Lane(Tidetable client, ProducerOptions options, int batchBytes, long toSkip) {
+    Lane(Tidetable client, ProducerOptions options, BatchKind kind, int batchBytes, long toSkip) {
         this.batchBytes = batchBytes;
         producer = client.producer(options.asBulk());
-        batch = producer.newBatch();
+        batch = new EventBatch(producer.newBatch().source(), kind);
         this.toSkip = toSkip;
     }
 

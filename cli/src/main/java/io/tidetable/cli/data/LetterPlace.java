@@ -31,7 +31,7 @@ record LetterPlace(long epoch, String stream, long offset, long partition, long 
         long offset = 0;
         Matcher read = READ.matcher(cause);
         Matcher decoded = DECODED.matcher(cause);
-        if (stage.equals(Resent.READING) && read.lookingAt()) {
+        if (Resent.isReading(stage) && read.lookingAt()) {
             // Down to its topic and partition, so that a Kafka partition's letters of both kinds are in one order.
             stream = KAFKA_STREAM.matcher(read.group(2)).replaceFirst("$1$2");
             offset = number(read, 1);

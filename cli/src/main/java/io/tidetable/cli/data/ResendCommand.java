@@ -7,10 +7,12 @@ import io.tidetable.client.ResendStream;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.kafka.RecordDecoder;
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Resent;
 import io.tidetable.wire.SinkState;
+import io.tidetable.wire.upgrade.ReleasedBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -106,7 +108,7 @@ final class ResendCommand extends DataCommand {
 
     /** Returns false if another run or an erasure got in between. */
     private boolean send(Tidetable client, Pending pending) {
-        var batch = new EventBatch(client.source(Catalog.LETTER_SOURCE));
+        var batch = new EventBatch(client.source(Catalog.LETTER_SOURCE), BatchKind.RESENT_LETTERS);
         ResendStream stream = pending.stream;
         for (var letters = pending.letters.iterator(); letters.hasNext(); ) {
             DeadLetter letter = letters.next();
@@ -123,12 +125,16 @@ final class ResendCommand extends DataCommand {
 
     private Optional<byte[]> pack(Tidetable client, DeadLetter letter) {
         if (letter.taker().isEmpty() || letter.stage().equals(SinkState.STAGE)) return Optional.empty();
-        var resent = new Resent(letter.identity().array(), letter.stage(), letter.taker());
-        if (!letter.undecoded()) return Optional.of(resent.withRecord(letter.record()));
+        byte[] key = letter.identity().array();
+        if (!letter.undecoded()) {
+            ReleasedBatch.Letter held = letter.held();
+            return Optional.of(Resent.entryOf(key, held.stage(), letter.taker(), held.record()));
+        }
+        var resent = new Resent(key, letter.stage(), letter.taker(), BatchKind.KAFKA_RECORDS);
         return decoder(client, letter).map(decoder -> {
             decoder.batch().clear();
             decoder.addAgain(letter.record());
-            return resent.withEvents(decoder.batch().toBytes());
+            return resent.toEntry(decoder.batch().toBytes());
         });
     }
 

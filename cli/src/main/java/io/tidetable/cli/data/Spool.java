@@ -5,6 +5,7 @@ import io.tidetable.client.Futures;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Packed;
@@ -13,7 +14,6 @@ import io.tidetable.wire.Partitioning;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -76,7 +76,7 @@ final class Spool implements AutoCloseable {
         return records;
     }
 
-    /** For rows that have their deadlines: the others are sent as in an import, and get a new lifetime. */
+    /** For rows that have their deadlines: the others get a new lifetime. */
     void keepDeadlines(DeadlineRule only) {
         rule = only;
     }
@@ -167,15 +167,16 @@ final class Spool implements AutoCloseable {
 
     private void send(Tidetable client, List<ProducerOptions> streams, String task, long count, int batchBytes)
             throws IOException {
-        List<Lane> lanes = new ArrayList<>();
+        boolean dated = hasDeadlines();
+ BatchKind kind = dated || !makesChanges ? BatchKind.DATED_ROWS : BatchKind.EVENTS;
+ List<Lane> lanes = new ArrayList<>();
         try (Progress progress = Progress.ofRecords(
                 task,
                 count - streams.stream().mapToLong(ProducerOptions::firstOffset).sum())) {
             for (ProducerOptions stream : streams) {
                 var listener = stream.onCommit().andThen(mark -> progress.add(mark.to() - mark.from()));
-                lanes.add(new Lane(client, stream.withOnCommit(listener), batchBytes));
+                lanes.add(new Lane(client, stream.withOnCommit(listener), kind, batchBytes));
             }
-            boolean dated = hasDeadlines();
             forEach(count, (bytes, from, length) -> {
                 Lane lane = lanes.get(lanes.size() == 1 ? 0 : laneOfKey(bytes, from, lanes.size()));
                 if (dated) addDated(lane, bytes, from, length);
@@ -199,13 +200,12 @@ final class Spool implements AutoCloseable {
         in.skip(in.length());
         int keyEnd = in.position();
         long deadline = in.hasMore() ? Packed.unzigzag(in.varint()) : Deadlines.NEVER;
-        byte[] record = keeps(deadline, bytes, in.position(), from + length)
-                ? Deadlines.flagged(bytes, from, length)
-                : ByteBuffer.allocate(length - (in.position() - keyEnd))
-                        .put(bytes, from, keyEnd - from)
-                        .put(bytes, in.position(), from + length - in.position())
-                        .array();
-        lane.add(record, 0, record.length);
+        if (keeps(deadline, bytes, in.position(), from + length)) {
+            lane.add(bytes, from, length);
+        } else {
+            byte[] record = Deadlines.renewed(bytes, from, keyEnd, in.position(), from + length);
+            lane.add(record, 0, record.length);
+        }
     }
 
     private static int laneOfKey(byte[] bytes, int recordStart, int lanes) {

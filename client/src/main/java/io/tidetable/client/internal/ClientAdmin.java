@@ -3,6 +3,7 @@ package io.tidetable.client.internal;
 import io.tidetable.client.Admin;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
+import io.tidetable.wire.BatchOptions;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
@@ -10,7 +11,6 @@ import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.TimeRules;
 import io.tidetable.wire.UsedKeys;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -67,9 +67,7 @@ final class ClientAdmin implements Admin {
                 0,
                 new byte[0],
                 at.state(),
-                TimeRules.UNREFUSABLE,
-                false,
-                0);
+                BatchOptions.PLAIN);
         return dispatcher.submit(new SendCall(dispatcher, skip) {
             @Override
             public Request request(long id) {

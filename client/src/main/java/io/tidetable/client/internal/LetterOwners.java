@@ -13,6 +13,7 @@ import io.tidetable.wire.KeyField;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.Resent;
 import io.tidetable.wire.RowUpdate;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -62,8 +63,10 @@ final class LetterOwners {
             if (source.startsWith(Catalog.UNDECODED_PREFIX))
                 return ownJson(fieldsOf(stage, source.substring(Catalog.UNDECODED_PREFIX.length())), record);
             int number = catalog.sourceIndex(source);
-            return number >= 0
-                    && ownPacked(fieldsOf(stage, source), catalog.sources().get(number), record);
+            if (number < 0) return false;
+            return stage.equals(Resent.READING_BUNDLE)
+                    ? ownBundle(fieldsOf(stage, source), catalog.sources().get(number), record)
+                    : ownPacked(fieldsOf(stage, source), catalog.sources().get(number), record);
         } catch (MalformedException e) {
             return false; // The record breaks off before any field that would tell.
         }
@@ -94,6 +97,13 @@ final class LetterOwners {
             }
         }
         return false;
+    }
+
+    /** The letter is a row's only if all of its events are. */
+    private boolean ownBundle(List<KeyField> keys, Catalog.Source source, byte[] events) {
+        for (var in = new PackedReader(events, 0, events.length); in.hasMore(); )
+            if (!ownPacked(keys, source, Arrays.copyOfRange(events, in.skip(in.length()), in.position()))) return false;
+        return events.length > 0;
     }
 
     /** A name may come at several depths, or in each event of an array. The letter is a row's only if all of them agree. */

@@ -14,7 +14,6 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Credentials;
-import io.tidetable.client.HomeNode;
 import io.tidetable.client.RefusedException;
 import io.tidetable.wire.Format;
 import io.tidetable.wire.Limits;
@@ -273,8 +272,6 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
         if (!namedCluster && view.cluster() != 0) {
             namedCluster = true;
             write(new Request.MeantFor(HELLO_ID, view.cluster()));
-            HomeNode home = options.home();
-            if (home != null && home.kafkaFormat() != 0) write(new Request.PackedAs(HELLO_ID, home.kafkaFormat()));
         }
         write(entry.exchange.request(entry.id, nodeClock));
     }

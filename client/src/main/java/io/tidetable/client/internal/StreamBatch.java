@@ -2,11 +2,11 @@ package io.tidetable.client.internal;
 
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
+import io.tidetable.wire.BatchOptions;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.StreamState;
-import io.tidetable.wire.TimeRules;
 import java.nio.charset.StandardCharsets;
 
 /** Packed events at their place in a stream. */
@@ -18,9 +18,7 @@ record StreamBatch(
         int count,
         byte[] events,
         StreamState state,
-        TimeRules timeRules,
-        boolean finishes,
-        int sourceWidth) {
+        BatchOptions options) {
     /** @throws RefusedException if a node would refuse it for its form */
     static StreamBatch of(String stream, long from, long to, EventBatch batch, StreamState state, boolean bulk) {
         checkName(stream);
@@ -43,15 +41,13 @@ record StreamBatch(
                 batch.count(),
                 batch.toBytes(),
                 state,
-                batch.timeRules(bulk),
-                false,
-                batch.mostSourceFields());
+                batch.options(bulk));
     }
 
     /** Says that nothing follows the stream's events before that offset. */
     static StreamBatch finishing(int source, String stream, long offset) {
         return new StreamBatch(
-                source, stream, offset, offset, 0, new byte[0], StreamState.NONE, TimeRules.UNREFUSABLE, true, 0);
+                source, stream, offset, offset, 0, new byte[0], StreamState.NONE, BatchOptions.PLAIN.finishing());
     }
 
     static void checkName(String stream) {
@@ -82,9 +78,6 @@ record StreamBatch(
                 events,
                 queuedMillis,
                 state,
-                timeRules,
-                finishes,
-                false,
-                sourceWidth);
+                options);
     }
 }

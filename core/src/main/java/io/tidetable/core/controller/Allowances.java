@@ -144,7 +144,7 @@ final class Allowances {
     }
 
     private Plan store(ToController.Range range) {
-        stored = new StoredBatch(range.stream(), range.span().from(), range.events(), 0);
+        stored = new StoredBatch(range.stream(), range.span().from(), range.events(), range.kind());
         return plan(new Allowance(Work.STORE, mostBytes, 0, Allowance.ANY), range::equals);
     }
 

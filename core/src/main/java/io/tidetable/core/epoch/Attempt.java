@@ -6,6 +6,7 @@ import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.core.state.StreamPosition;
 import io.tidetable.core.state.StreamTime;
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.StreamState;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,9 @@ final class Attempt {
     long to;
     long bytes;
     int events;
+
+    /** That of each of its batches that has events. */
+    BatchKind kind = BatchKind.EVENTS;
 
     /** Set once its blocks have been sent. */
     @Nullable
@@ -71,7 +75,13 @@ final class Attempt {
         this.arrivalNanos = arrivalNanos;
     }
 
+    /** A read task has one kind of input. A batch without events goes with any. */
+    boolean suitsKindOf(Submission submission) {
+        return events == 0 || submission.request().count() == 0 || submission.kind() == kind;
+    }
+
     void add(Submission submission) {
+        if (events == 0) kind = submission.kind();
         byte[] batch = submission.eventsFrom(to);
         batches.add(batch);
         sources.add(submission);
@@ -166,7 +176,7 @@ final class Attempt {
 
     /** On a worker, after the last batch was added. */
     Routed route(Program program, Routing routing, Program.Room room, long presentMillis) {
-        var input = new Program.Input(stream.source(), stream.name(), from, batches);
+        var input = new Program.Input(stream.source(), stream.name(), from, kind, batches);
         Program.Routed routed = stores ? program.store(input, routing) : program.route(input, routing, room);
         int taken = stores ? events : routed.events();
         CRC32C checksum = new CRC32C();

@@ -91,7 +91,7 @@ public final class Intake {
             caller.reply(refusal.get());
             return;
         }
-        if (submission.kafkaFormat() == 0) reporter.finished().heard(request);
+        reporter.finished().heard(request);
         if (mustWait(request, position)) {
             pushBack(submission, caller, position.stream());
             return;

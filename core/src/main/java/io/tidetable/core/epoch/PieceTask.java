@@ -8,6 +8,7 @@ import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.StoredBatch;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** The read task of an epoch that applies a piece of the {@link StoredBatch}. It runs on the owner of the rows that hold the batch. */
 final class PieceTask implements Program.Room {
@@ -26,7 +27,7 @@ final class PieceTask implements Program.Room {
         piece = new Program.Piece(
                 batch.stream().source(),
                 batch.stream().name(),
-                batch.offset(),
+                batch.offset(), batch.hasKind() ? Optional.of(batch.kind()) : Optional.empty(),
                 batch.applied(),
                 portion.events(),
                 portion.events() == batch.left(),

@@ -92,7 +92,8 @@ final class ReadTasks {
      */
     private boolean isOfOtherFormat(Submission batch) {
         if (batch.request().isOutdatedBy(state.job().catalog())) return true;
-        if (batch.kafkaFormat() == 0 || batch.request().count() == 0) return false;
+        long packedAs = batch.request().options().kafkaFormat();
+        if (packedAs == 0 || batch.request().count() == 0) return false;
         JobVersion job = state.job();
         if (formatsVersion != job.number()) kafkaFormats.clear();
         formatsVersion = job.number();
@@ -100,7 +101,7 @@ final class ReadTasks {
                 batch.request().source(),
                 source -> KafkaFormat.of(
                         job.catalog().sources().get(source), job.spec().parameters()));
-        return batch.kafkaFormat() != wanted;
+        return packedAs != wanted;
     }
 
     /** @param review may shorten or void the attempt before its blocks are sent */

@@ -257,8 +257,7 @@ final class Reporter {
                     attempt.bytes,
                     now - attempt.arrivalNanos,
                     attempt.batches(),
-                    attempt.stores,
-                    attempt.state(),
+                    attempt.stores, attempt.kind, attempt.state(),
                     attempt.time));
         }
     }

@@ -3,6 +3,7 @@ package io.tidetable.core.epoch;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamPosition;
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -124,13 +125,12 @@ final class Submission {
         return new Reply.Refused(request.id(), Refusal.BUSY, "a batch before this one was refused");
     }
 
-    long kafkaFormat() {
-        return caller.kafkaFormat();
+    BatchKind kind() {
+        return request.options().kind();
     }
 
-    /** Kafka's records can go nowhere else, whatever the client that passes them on has asked for. */
     TimeRules timeRules() {
-        return kafkaFormat() == 0 ? request.timeRules() : TimeRules.UNREFUSABLE;
+        return request.options().timeRules();
     }
 
     boolean deserted() {

@@ -16,11 +16,6 @@ public interface Caller {
         return 0;
     }
 
-    /** What the client has said in {@link Request.PackedAs}, or 0. Any thread. */
-    default long kafkaFormat() {
-        return 0;
-    }
-
     /**
      * Runs work that copies rows into a reply, on the connection's own thread and once it has room to send one. Thousands
      * of reads may wait for one commit, and their copies together would not fit in memory. Any thread.

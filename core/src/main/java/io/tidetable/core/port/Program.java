@@ -1,13 +1,19 @@
 package io.tidetable.core.port;
 
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.KeyField;
 import io.tidetable.wire.RowUpdate;
 import java.util.List;
+import java.util.Optional;
 
 /** One version of the job, ready to run. */
 public interface Program {
     /** One read task's input: {@link Packed} batches that follow one another in a stream, from the given offset. */
-    record Input(int source, String stream, long offset, List<byte[]> batches) {}
+    record Input(int source, String stream, long offset, BatchKind kind, List<byte[]> batches) {
+        public Input(int source, String stream, long offset, List<byte[]> batches) {
+            this(source, stream, offset, BatchKind.EVENTS, batches);
+        }
+    }
 
     /** One partition's share of an epoch: its rows, and the encoded {@link RowUpdate}s to apply first, in order. */
     record Task(Rows rows, List<byte[]> updates) {}
@@ -44,10 +50,11 @@ public interface Program {
      * Some events of the batch that has been {@linkplain #store stored}.
      *
      * @param offset that of the batch's first event
+     * @param kind none if 0.6.0 stored the batch
      * @param last whether the batch is to be removed with them
      * @param givenUp whether they are to become dead letters, since they make more than any epoch can hold
      */
-    record Piece(int source, String stream, long offset, int skipped, int events, boolean last, boolean givenUp) {}
+    record Piece(int source, String stream, long offset, Optional<BatchKind> kind, int skipped, int events, boolean last, boolean givenUp) {}
 
     /**
      * A block for each node, made of so many of the input's first events.

@@ -2,6 +2,7 @@ package io.tidetable.core.serve;
 
 import io.tidetable.core.history.RestoredKeys;
 import io.tidetable.core.state.Span;
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.MalformedException;
@@ -40,7 +41,10 @@ final class RequestChecks {
                 "a batch needs an offset for each event");
         batch.state().check(batch.to() - batch.from());
         require(!batch.closes() || batch.count() == 0, "a batch that closes a stream has no events");
-        int eventBytes = Limits.eventBytes(catalog.sources().get(batch.source()).name());
+        String source = catalog.sources().get(batch.source()).name();
+        BatchKind kind = batch.options().kind();
+        if (!kind.suits(source)) throw new MalformedException("source '" + source + "' takes no batch of " + kind);
+        int eventBytes = kind.mostEntryBytes(source);
         require(
                 Packed.skipRecords(batch.events(), 0, batch.count(), eventBytes) == batch.events().length,
                 "a batch has more events than it says");

@@ -1,8 +1,12 @@
 package io.tidetable.core.state;
 
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Format;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.KafkaFormat;
+import io.tidetable.wire.Since;
+import io.tidetable.wire.upgrade.ReleasedBatch;
 
 /**
  * A batch that makes more than an epoch can hold. One epoch has moved its stream past it, and has only stored its events in
@@ -10,16 +14,21 @@ import io.tidetable.wire.KafkaFormat;
  *
  * @param offset that of its first event
  * @param applied how many of its events the pieces have taken
+ * @param hasKind false for a batch that 0.6.0 stored, which only {@link ReleasedBatch} can read
  */
-public record StoredBatch(StreamId stream, long offset, int events, int applied) {
+public record StoredBatch(StreamId stream, long offset, int events, int applied, @Since(Format.V6) boolean hasKind, @Since(Format.V6) BatchKind kind) {
     public static final int PARTITION = 0;
+
+    public StoredBatch(StreamId stream, long offset, int events, BatchKind kind) {
+        this(stream, offset, events, 0, true, kind);
+    }
 
     public int left() {
         return events - applied;
     }
 
     public StoredBatch after(int moreEvents) {
-        return new StoredBatch(stream, offset, events, applied + moreEvents);
+        return new StoredBatch(stream, offset, events, applied + moreEvents, hasKind, kind);
     }
 
     /**
@@ -27,7 +36,8 @@ public record StoredBatch(StreamId stream, long offset, int events, int applied)
      * and cannot be read again for another, since their stream has moved past them.
      */
     public boolean suits(JobVersion running, Decision.Deploy deploy) {
-        if (!stream.name().startsWith(Catalog.KAFKA_STREAM_PREFIX)) return true;
+        boolean ofKafka = hasKind ? kind == BatchKind.KAFKA_RECORDS : ReleasedBatch.isOfKafka(stream.name());
+        if (!ofKafka) return true;
         return stream.source() < deploy.catalog().sources().size()
                 && format(running.spec(), running.catalog()) == format(deploy.job(), deploy.catalog());
     }

@@ -7,6 +7,7 @@ import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.core.state.StreamTime;
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.StreamState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -49,8 +50,7 @@ class InputAllowanceTest {
                 1,
                 0,
                 1,
-                false,
-                StreamState.NONE,
+                false, BatchKind.EVENTS, StreamState.NONE,
                 StreamTime.NONE);
     }
 }

@@ -9,6 +9,7 @@ import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.core.state.StreamTime;
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.StreamState;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,8 +31,7 @@ class ManifestTest {
                 0,
                 1000 + attempt,
                 1,
-                false,
-                StreamState.NONE,
+                false, BatchKind.EVENTS, StreamState.NONE,
                 StreamTime.NONE);
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.state.StoredBatch;
 import io.tidetable.core.state.StreamId;
+import io.tidetable.wire.BatchKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +22,7 @@ class PortionsTest {
         made[500] = 4000 * MIB;
         made[501] = 300 * MIB;
         made[999] = 4000 * MIB;
-        var batch = new StoredBatch(new StreamId(0, "s"), 0, made.length, 0);
+        var batch = new StoredBatch(new StreamId(0, "s"), 0, made.length, BatchKind.EVENTS);
         var portions = new Portions(batch, 4 * MIB);
         List<Integer> givenUp = new ArrayList<>();
 

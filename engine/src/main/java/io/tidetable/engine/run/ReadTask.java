@@ -5,18 +5,18 @@ import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.memory.Buffer;
-import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.table.ProbeBatch;
 import io.tidetable.engine.tuple.Slots;
-import io.tidetable.wire.Bundle;
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Deadlines;
+import io.tidetable.wire.KafkaEntry;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Rejected;
 import io.tidetable.wire.Resent;
 import io.tidetable.wire.SinkState;
+import io.tidetable.wire.upgrade.ReleasedBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,8 +39,6 @@ final class ReadTask {
     private final Map<Integer, Slots> restoredRows = new HashMap<>();
     private final ResentLetters resent;
     private final BatchRows stored;
-    private boolean inBundle;
-    private boolean inLetter;
 
     ReadTask(Plan plan, int partitions, Shuffle shuffle, DeadLetters letters, Activity activity) {
         this.plan = plan;
@@ -69,20 +67,25 @@ final class ReadTask {
         shuffle.sendFromReadTask();
         byte[] batch = input.batches().getFirst();
         stored.put(batch);
-        return new Program.Routed(shuffle.seal(routing), 0, timesIn(input.source(), batch));
+        return new Program.Routed(shuffle.seal(routing), 0, timesIn(input, batch));
     }
 
     /** The event times of a batch that is not run through the job yet. */
-    private List<long[]> timesIn(int source, byte[] batch) {
-        Optional<IntegerField> time = shuffle.progress.awaitedTimeOf(source);
+    private List<long[]> timesIn(Program.Input input, byte[] batch) {
+        Optional<IntegerField> time = shuffle.progress.awaitedTimeOf(input.source());
         if (time.isEmpty()) return List.of();
+        Slots event = events[input.source()];
         LongStream.Builder times = LongStream.builder();
         copy.fill(batch, 0, batch.length);
         for (PackedReader in = new PackedReader(batch, 0, batch.length); in.hasMore(); ) {
-            long from = copy.start() + in.skip(in.length());
+            int from = in.skip(in.length());
             try {
-                events[source].decodeChecked(from, copy.start() + in.position());
-                times.add(Math.max(0, events[source].get(time.get())));
+                if (input.kind() == BatchKind.KAFKA_RECORDS) {
+                    if (KafkaEntry.at(batch, from, in.position()) != KafkaEntry.EVENT) continue;
+                    from += KafkaEntry.HEADER_BYTES;
+                }
+                event.decodeChecked(copy.start() + from, copy.start() + in.position());
+                times.add(Math.max(0, event.get(time.get())));
             } catch (MalformedException _) {
                 // It becomes a dead letter, whatever its time.
             }
@@ -93,9 +96,15 @@ final class ReadTask {
     List<byte[]> route(Program.Piece piece, List<byte[]> parts, Routing routing, Program.Room room) {
         shuffle.sendFromReadTask();
         byte[] batch = BatchRows.events(parts, piece.skipped(), piece.events());
-        var input = new Program.Input(piece.source(), piece.stream(), piece.offset() + piece.skipped(), List.of(batch));
-        if (piece.givenUp()) giveUp(input, batch);
-        else read(input, new ReadLimit(room, routing, shuffle), new ArrayList<>());
+        List<ReleasedBatch.Run> runs = piece.kind()
+                .map(kind -> List.of(new ReleasedBatch.Run(kind, batch)))
+                .orElseGet(() -> ReleasedBatch.runs(sourceName(piece.source()), piece.stream(), batch));
+        var limit = new ReadLimit(room, routing, shuffle);
+        long offset = piece.offset() + piece.skipped();
+        for (ReleasedBatch.Run run : runs) {
+            var input = new Program.Input(piece.source(), piece.stream(), offset, run.kind(), List.of(run.batch()));
+            offset += piece.givenUp() ? giveUp(input, run.batch()) : read(input, limit, new ArrayList<>());
+        }
         if (piece.last()) stored.remove(parts.size());
         return shuffle.seal(routing);
     }
@@ -116,18 +125,16 @@ final class ReadTask {
         return (int) (offset - input.offset());
     }
 
-    private void giveUp(Program.Input input, byte[] batch) {
-        PackedReader in = new PackedReader(batch, 0, batch.length);
-        for (long offset = input.offset(); in.hasMore(); offset++) {
+    /** Returns how many entries the batch has. */
+    private int giveUp(Program.Input input, byte[] batch) {
+        int count = 0;
+        for (PackedReader in = new PackedReader(batch, 0, batch.length); in.hasMore(); count++) {
             int from = in.skip(in.length());
             // A letter that was sent again stays as it is.
-            if (!isLetter(input, batch, from, in.position()))
-                reject(input, offset, batch, from, in.position(), "the job makes more of it than an epoch can hold");
+            if (input.kind() != BatchKind.RESENT_LETTERS)
+                reject(input, input.offset() + count, batch, from, in.position(), "the job makes more of it than an epoch can hold");
         }
-    }
-
-    private boolean isLetter(Program.Input input, byte[] batch, int from, int end) {
-        return Resent.isAt(batch, from, end) && sourceName(input).equals(Catalog.LETTER_SOURCE);
+        return count;
     }
 
     /** Returns the offset after the events that it took. */
@@ -139,6 +146,7 @@ final class ReadTask {
                 && !plan.inlets().get(source).steps().isEmpty();
         Slots event = live ? events[source] : null;
         Pipe.Branch steps = live ? pipes[source].next : null;
+        BatchKind kind = input.kind();
         long start = copy.start();
         long offset = first;
         for (; offset < first + ProbeBatch.SIZE && in.hasMore(); offset++) {
@@ -152,9 +160,12 @@ final class ReadTask {
                 from = in.skip(length);
                 end = from + length;
                 if (event == null || steps == null) throw new MalformedException("the job does not read this source");
-                if (Memory.getByte(start + from) == -1 && routeFlagged(input, offset, batch, from, end, limit))
-                    continue;
-                event.decodeChecked(start + from, start + end);
+                int eventFrom = from;
+                if (kind != BatchKind.EVENTS) {
+                    if (routeOther(input, offset, batch, from, end, limit)) continue;
+                    eventFrom += KafkaEntry.HEADER_BYTES;
+                }
+                event.decodeChecked(start + eventFrom, start + end);
                 steps.accept(event);
             } catch (Throwable e) {
                 shuffle.rollBack();
@@ -166,36 +177,34 @@ final class ReadTask {
         return offset;
     }
 
-    /** Takes what stands in a packed event's place, and returns whether it was such. */
-    private boolean routeFlagged(Program.Input input, long offset, byte[] batch, int from, int end, ReadLimit limit) {
-        if (Rejected.isAt(batch, from, end)) {
-            Rejected bad = Rejected.unpack(batch, from, end);
-            String source = bad.input().length == 0 ? "" : Catalog.UNDECODED_PREFIX + sourceName(input);
-            Optional<String> output = SinkState.refusedOutput(input.stream()).map(Outputs.PREFIX::concat);
-            String stage = output.isPresent() ? SinkState.STAGE : Resent.DECODING;
-            post(
-                    input,
-                    offset,
-                    letters.of(bad.cause(), stage, output.orElse(source), bad.input(), 0, bad.input().length));
-            return true;
-        }
-        Plan.Stage restoring = restoringBySource.get(sourceName(input));
-        if (restoring != null && Deadlines.isAt(batch, from, end)) {
-            Slots row = restoredRows.computeIfAbsent(restoring.id(), _ -> new Slots(restoring.input()));
-            row.decodeChecked(copy.start() + from + Deadlines.FLAG_BYTES, copy.start() + end);
-            shuffle.send(restoring, row);
-            return true;
-        }
-        if (!inLetter && isLetter(input, batch, from, end)) {
-            routeLetter(input, offset, batch, new PackedReader(batch, from, end), limit);
-            return true;
-        }
-        if (inBundle || !Bundle.isAt(batch, from, end)) return false;
-        inBundle = true;
-        PackedReader events = new PackedReader(batch, from + Bundle.FLAG_BYTES, end);
-        while (events.hasMore() && !limit.reached()) routeSome(input, offset, batch, events, limit);
-        inBundle = false;
+    /** Takes an entry of a batch that is not of plain events. Returns false for a {@link KafkaEntry#EVENT}, which it leaves to the caller. */
+    private boolean routeOther(Program.Input input, long offset, byte[] batch, int from, int end, ReadLimit limit) {
+        if (input.kind() == BatchKind.KAFKA_RECORDS) {
+            KafkaEntry entry = KafkaEntry.at(batch, from, end);
+            if (entry == KafkaEntry.EVENT) return false;
+            int content = from + KafkaEntry.HEADER_BYTES;
+            if (entry == KafkaEntry.REJECTED) post(input, offset, Rejected.unpack(batch, content, end));
+            else routeAll(inside(input, input.source(), BatchKind.EVENTS), offset, batch, new PackedReader(batch, content, end), limit);
+        } else if (input.kind() == BatchKind.DATED_ROWS) routeDatedRow(input, from, end);
+        else routeLetter(input, offset, batch, new PackedReader(batch, from, end), limit);
         return true;
+    }
+
+    /** For a batch that lies inside one entry of the input. */
+    private static Program.Input inside(Program.Input input, int source, BatchKind kind) {
+        return new Program.Input(source, input.stream(), input.offset(), kind, List.of());
+    }
+
+    private void routeAll(Program.Input input, long offset, byte[] batch, PackedReader in, ReadLimit limit) {
+        while (in.hasMore() && !limit.reached()) routeSome(input, offset, batch, in, limit);
+    }
+
+    private void routeDatedRow(Program.Input input, int from, int end) {
+        Plan.Stage restoring = restoringBySource.get(sourceName(input.source()));
+        if (restoring == null) throw new MalformedException("this source takes no rows");
+        Slots row = restoredRows.computeIfAbsent(restoring.id(), _ -> new Slots(restoring.input()));
+        row.decodeChecked(copy.start() + from, copy.start() + end);
+        shuffle.send(restoring, row);
     }
 
     /** A letter that this job cannot take stays as it is. */
@@ -203,18 +212,18 @@ final class ReadTask {
         Resent letter = Resent.read(batch, in);
         ResentLetters.Taker taker = resent.takerOf(letter).orElse(null);
         if (taker == null) return;
-        var input = new Program.Input(taker.source(), carrier.stream(), offset, List.of());
+        Program.Input input = inside(carrier, taker.source(), letter.kind());
         if (taker.conversion().isEmpty()) {
             for (var events = new PackedReader(batch, in.position(), in.end()); events.hasMore(); ) {
                 long from = copy.start() + events.skip(events.length());
                 if (resent.mayLoseValue(letter, taker, from, copy.start() + events.position())) return;
             }
-            inLetter = true;
-            while (in.hasMore() && !limit.reached()) routeSome(input, offset, batch, in, limit);
-            inLetter = false;
-        } else {
-            int from = in.skip(in.length());
-            Slots record;
+            routeAll(input, offset, batch, in, limit);
+        } else if (letter.kind() != BatchKind.EVENTS) {
+ return;
+ } else {
+ int from = in.skip(in.length());
+ Slots record;
             try {
                 record = taker.conversion().orElseThrow().of(copy.start() + from, copy.start() + in.position());
             } catch (MalformedException _) {
@@ -236,14 +245,30 @@ final class ReadTask {
         }
     }
 
-    private String sourceName(Program.Input input) {
-        int source = input.source();
+    private String sourceName(int source) {
         return source >= 0 && source < pipes.length ? plan.inlets().get(source).name() : "";
     }
 
+    /** Makes a dead letter of one entry. The letter's stage says in which form it holds the entry. */
     private void reject(Program.Input input, long offset, byte[] batch, int from, int end, String why) {
+        String stage = input.kind() == BatchKind.DATED_ROWS ? Resent.READING_DATED_ROW : Resent.READING;
+        // No source takes a letter that is sent again and cannot be read.
+        String source = input.kind() == BatchKind.RESENT_LETTERS ? "" : sourceName(input.source());
+        int content = from;
+        if (input.kind() == BatchKind.KAFKA_RECORDS && from < end) {
+            if (batch[from] == KafkaEntry.BUNDLE.header()) stage = Resent.READING_BUNDLE;
+            else if (batch[from] != KafkaEntry.EVENT.header()) source = "";
+            content += KafkaEntry.HEADER_BYTES;
+        }
         String cause = "offset " + offset + " of stream '" + input.stream() + "': " + why;
-        post(input, offset, letters.of(cause, Resent.READING, sourceName(input), batch, from, end - from));
+        post(input, offset, letters.of(cause, stage, source, batch, content, end - content));
+    }
+
+    private void post(Program.Input input, long offset, Rejected bad) {
+        String source = bad.input().length == 0 ? "" : Catalog.UNDECODED_PREFIX + sourceName(input.source());
+        Optional<String> output = SinkState.refusedOutput(input.stream()).map(Outputs.PREFIX::concat);
+        String stage = output.isPresent() ? SinkState.STAGE : Resent.DECODING;
+        post(input, offset, letters.of(bad.cause(), stage, output.orElse(source), bad.input(), 0, bad.input().length));
     }
 
     private void post(Program.Input input, long offset, Slots letter) {

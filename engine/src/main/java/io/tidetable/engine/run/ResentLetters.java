@@ -5,6 +5,7 @@ import io.tidetable.engine.job.Watch;
 import io.tidetable.engine.tuple.Conversion;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.MalformedException;
@@ -56,7 +57,7 @@ final class ResentLetters {
 
     /** Whether the letter has an event, between those addresses, whose source may have renamed a field since. */
     boolean mayLoseValue(Resent letter, Taker taker, long from, long end) {
-        if (!letter.stage().equals(Resent.READING)) return false;
+        if (!letter.stage().equals(Resent.READING) || letter.kind() != BatchKind.EVENTS) return false;
         Shape shape = plan.inlets().get(taker.source).shape();
         return eventChecks
                 .computeIfAbsent(taker.source, _ -> new Conversion(shape, shape))

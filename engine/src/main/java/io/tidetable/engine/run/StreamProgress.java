@@ -8,7 +8,7 @@ import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Timing;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.tuple.Slots;
-import io.tidetable.wire.Catalog;
+import io.tidetable.wire.BatchKind;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
@@ -75,7 +75,7 @@ final class StreamProgress {
         Timing.Clock own = clocks.get(clock);
         Plan.Stage stage = program.plan.stages().get(own.stageOf(EventClock.Report.PROGRESS));
         // Kafka's backlog is always known, and resent dead letters are no stream that goes on.
-        boolean fromSender = input.source() == own.inlet() && !input.stream().startsWith(Catalog.KAFKA_STREAM_PREFIX);
+        boolean fromSender = input.source() == own.inlet() && input.kind() != BatchKind.KAFKA_RECORDS;
         Plan.Stage first = fromSender ? program.plan.stages().get(own.stageOf(EventClock.Report.SENT)) : stage;
         Slots report = reports.get(clock);
         long stream = EpochRun.StreamHash.hash(input.stream());

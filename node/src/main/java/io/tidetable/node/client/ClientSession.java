@@ -51,7 +51,6 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     private volatile @Nullable Account account;
 
     private volatile long cluster;
-    private volatile long kafkaFormat;
     private boolean turnedAway;
     private boolean mayRead;
     private Dialect dialect = Dialect.CURRENT;
@@ -107,10 +106,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         return cluster;
     }
 
-    @Override
-    public long kafkaFormat() {
-        return kafkaFormat;
-    }
+    
 
     @Override
     public Optional<String> forbids(Request.Produce batch, String source) {
@@ -165,9 +161,6 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         else if (request instanceof Request.MeantFor meant) {
             cluster = meant.cluster();
             write(new Reply.Done(meant.id()));
-        } else if (request instanceof Request.PackedAs packed) {
-            kafkaFormat = packed.kafkaFormat();
-            write(new Reply.Done(packed.id()));
         } else if (!takeTranslated(request) && isAllowed(caller, request)) take(request);
     }
 

@@ -6,6 +6,7 @@ import io.tidetable.simulator.job.Write;
 import io.tidetable.simulator.time.Dice;
 import io.tidetable.simulator.time.Timeline;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.BatchOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -133,10 +134,7 @@ final class Producer {
                         bytes,
                         0,
                         StreamState.NONE,
-                        rules,
-                        false,
-                        standalone,
-                        0),
+                        BatchOptions.PLAIN.withTimeRules(rules).withStandalone(standalone)),
                 answer -> {
                     if (answer.reply() instanceof Reply.Refused refused && refused.reason() == Refusal.LATE) {
                         clients.world.trace.count("batches refused as late", 1);

@@ -1,0 +1,36 @@
+package io.tidetable.wire;
+
+/**
+ * What the sender of a {@link Request.Produce} says about its batch.
+ *
+ * @param kafkaFormat unless it is 0, the {@link KafkaFormat} in which the events were packed. No job that has another gets them.
+ * @param sourceWidth unless it is 0, new events are refused once their source has more fields than this
+ * @param finishes whether the sender has no more events for the stream, so that event time need not wait for any
+ * @param standalone whether the batch is sent by itself, as an HTTP post is, and not by a producer. Such a batch is compared alone,
+ *     leaves a checksum of its own, and is not applied at all if its overlap cannot be compared.
+ */
+public record BatchOptions(
+        BatchKind kind, long kafkaFormat, int sourceWidth, TimeRules timeRules, boolean finishes, boolean standalone) {
+    /** Also those of every batch from a client of 0.6.0. */
+    public static final BatchOptions PLAIN = new BatchOptions(BatchKind.EVENTS, 0, 0, TimeRules.UNREFUSABLE, false, false);
+
+    public BatchOptions withKind(BatchKind other) {
+        return new BatchOptions(other, kafkaFormat, sourceWidth, timeRules, finishes, standalone);
+    }
+
+    public BatchOptions withKafkaFormat(long format) {
+        return new BatchOptions(kind, format, sourceWidth, timeRules, finishes, standalone);
+    }
+
+    public BatchOptions withTimeRules(TimeRules rules) {
+        return new BatchOptions(kind, kafkaFormat, sourceWidth, rules, finishes, standalone);
+    }
+
+    public BatchOptions withStandalone(boolean alone) {
+        return new BatchOptions(kind, kafkaFormat, sourceWidth, timeRules, finishes, alone);
+    }
+
+    public BatchOptions finishing() {
+        return new BatchOptions(kind, kafkaFormat, sourceWidth, timeRules, true, standalone);
+    }
+}
