@@ -24,6 +24,8 @@ None of the losers was built: the choice follows from the released formats, and 
 - A stream's state rides in the same `Consumed` as its offsets. The offset is its version, so setting it is a compare-and-set and needs no lock. A stream keeps the states since its oldest remembered commit, because a backup pins an epoch that may be a few commits old.
 - The catalog's fake sources became `Declarations` and `DeployTimes`. `ReleasedCatalog` converts a catalog where it enters the state: from a snapshot, from a replayed deploy, and from a backup.
   Each fake source leaves an empty one behind, and the fake table stays empty, because stage ids in lineage count the tables. The released client packs events by one of those sources, so the client port adds that one to its map.
+- A batch has a `BatchKind`. Before, four prefixes of 0xff bytes stood in an event's place, and every batch was searched for them, so an event whose doubles were that NaN was misread. A read task has one kind, and so has a stored batch.
+  Kafka's format is one of the `BatchOptions`, and no longer a state of the connection. `ReleasedBatch` reads the prefixes in a batch that 0.6.0 stored, and in its dead letters.
 - The released client's wrappers are decoded at the client port and turned into options. Its reads are encoded again and join the batched path, so a service that is not upgraded keeps most of its speed.
 
 ## Wrong guesses
@@ -31,3 +33,5 @@ None of the losers was built: the choice follows from the released formats, and 
 - Turning `LastMap` into a flag compiled cleanly and broke two places that had used `instanceof ClusterMap` to mean "has a quorum". A search for that test found them before the tests did.
 - The control log has a transport of its own, whose version had never changed. So an old and a new node could have formed one Raft group, and the old one would have been sent records that it cannot read. Both transports now share one protocol number.
 - That number was first sent in place of the frame's magic. Then a port scan, or a TLS hello at a plain port, would have been reported as a node of some future release.
+- One kind for each batch seemed to need no more than a field. But a restore with new lifetimes mixed rows with and without deadlines in one batch; it now sends the others with the deadline `RENEWED`, which is the same during a restore.
+  And a dead letter had kept its record's prefix. Now its stage says in which form it holds the record. Splitting a given-up Kafka array into one letter for each event would have been neater, but those letters could overflow the epoch again.

@@ -91,7 +91,8 @@ public final class EventBatch {
     public BatchOptions options(boolean bulk) {
         TimeRules rules = kind == BatchKind.KAFKA_RECORDS
                 ? TimeRules.UNREFUSABLE
-                : new TimeRules(acceptsLate ? TimeRules.Late.ACCEPTED : TimeRules.Late.REFUSED, !acceptsLeap.orElse(bulk));
+                : new TimeRules(
+                        acceptsLate ? TimeRules.Late.ACCEPTED : TimeRules.Late.REFUSED, !acceptsLeap.orElse(bulk));
         return new BatchOptions(kind, kafkaFormat, mostSourceFields, rules, false, false);
     }
 
@@ -104,8 +105,6 @@ public final class EventBatch {
         mostSourceFields = fields;
         return this;
     }
-
-    
 
     public EventBatch setLong(int field, long value) {
         Catalog.Field target = begin(field);

@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param cutOffFor for how long the node has had no lease, or zero. The client sends no write meanwhile (P7).
  * @param catalogVersion the newest that the node knows, or 0
  */
-public record HomeNode(
-        String address, Reads reads, Supplier<Duration> cutOffFor, IntSupplier catalogVersion) {
+public record HomeNode(String address, Reads reads, Supplier<Duration> cutOffFor, IntSupplier catalogVersion) {
     /** For a client that may write whatever becomes of its node. */
     public HomeNode(String address, Reads reads) {
         this(address, reads, () -> Duration.ZERO, () -> 0);

@@ -97,7 +97,8 @@ class BatchKindsTest {
     @Test
     void resentLettersThatAReleaseStoredAreFinishedAndRemoved() {
         rig.send("events", new byte[] {1}, new byte[] {2}, new byte[] {3}).commit();
-        List<String> keys = List.copyOf(rig.scan(Catalog.DEAD_LETTERS, rig.committed).keySet());
+        List<String> keys =
+                List.copyOf(rig.scan(Catalog.DEAD_LETTERS, rig.committed).keySet());
         byte[] bundle = prefixed(BUNDLE, TWO_EVENTS);
         rig.applyInPieces(
                 Catalog.LETTER_SOURCE,
@@ -148,7 +149,8 @@ class BatchKindsTest {
 
     private void resendReleased(String source, String stream, byte[] record) {
         ReleasedBatch.Letter letter = ReleasedBatch.letter(Resent.READING, source, stream, record);
-        byte[] entry = Resent.entryOf("0-1-0".getBytes(StandardCharsets.UTF_8), letter.stage(), source, letter.record());
+        byte[] entry =
+                Resent.entryOf("0-1-0".getBytes(StandardCharsets.UTF_8), letter.stage(), source, letter.record());
         rig.send(Catalog.LETTER_SOURCE, BatchKind.RESENT_LETTERS, entry).commit();
     }
 
@@ -156,8 +158,8 @@ class BatchKindsTest {
         assertThat(rig.read("counts", "a")).containsExactly(3L);
         assertThat(letters())
                 .singleElement()
-                .satisfies(letter -> assertThat(letter)
-                        .startsWith("why", "(decode)", Catalog.UNDECODED_PREFIX + "events", "input"));
+                .satisfies(letter ->
+                        assertThat(letter).startsWith("why", "(decode)", Catalog.UNDECODED_PREFIX + "events", "input"));
     }
 
     private List<List<Object>> letters() {

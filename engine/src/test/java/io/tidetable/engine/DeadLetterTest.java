@@ -92,7 +92,15 @@ class DeadLetterTest {
             byte[] mixed = KafkaEntry.BUNDLE.of(
                     Packing.batch(List.of(good, Packing.pack("a", Where.FILTER.ordinal(), 1L), new byte[] {-1}, good)));
             byte[] cut = Arrays.copyOf(many, many.length - 1);
-            rig.send("events", BatchKind.KAFKA_RECORDS, many, mixed, KafkaEntry.BUNDLE.of(new byte[0]), cut, KafkaEntry.EVENT.of(good)).commit();
+            rig.send(
+                            "events",
+                            BatchKind.KAFKA_RECORDS,
+                            many,
+                            mixed,
+                            KafkaEntry.BUNDLE.of(new byte[0]),
+                            cut,
+                            KafkaEntry.EVENT.of(good))
+                    .commit();
 
             assertThat(rig.read("second", "a")).containsExactly(200L + 2 + 199 + 1);
             assertThat(rig.scan("dead_letters", rig.committed)).hasSize(3);
@@ -403,11 +411,14 @@ class DeadLetterTest {
 
     static Rig resend(Rig rig) {
         return rig.send(
-                "import:dead_letters", BatchKind.RESENT_LETTERS, rig.scan("dead_letters", rig.committed).entrySet().stream()
+                "import:dead_letters",
+                BatchKind.RESENT_LETTERS,
+                rig.scan("dead_letters", rig.committed).entrySet().stream()
                         .map(letter -> Resent.entryOf(
-                                        Packing.utf8(letter.getKey()),
-                                        (String) letter.getValue().get(1),
-                                        sourceOf(letter.getValue(), rig), ((String) letter.getValue().get(3)).getBytes(StandardCharsets.ISO_8859_1)))
+                                Packing.utf8(letter.getKey()),
+                                (String) letter.getValue().get(1),
+                                sourceOf(letter.getValue(), rig),
+                                ((String) letter.getValue().get(3)).getBytes(StandardCharsets.ISO_8859_1)))
                         .toArray(byte[][]::new));
     }
 

@@ -21,7 +21,8 @@ class DeadlinesTest {
             for (String key : List.of("until 7", "until 8", "until 9")) write(first, key);
 
             while (second.committed < 6) second.commit();
-            second.send("import:items", BatchKind.DATED_ROWS, withDeadlines(first).toArray(byte[][]::new));
+            second.send(
+                    "import:items", BatchKind.DATED_ROWS, withDeadlines(first).toArray(byte[][]::new));
             write(second, "until 12");
             assertThat(keys(second)).containsExactlyInAnyOrder("lasting", "until 8", "until 9", "until 12");
             assertThat(second.read("items", "until 8")).isEqualTo(first.read("items", "until 8"));

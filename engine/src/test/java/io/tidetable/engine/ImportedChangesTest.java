@@ -50,7 +50,8 @@ class ImportedChangesTest {
     void aRowThatIsImportedWithoutChangesHasItsWholeLifetime() {
         try (Rig rig = new Rig(ImportedChangesTest::summing, 4, 2)) {
             rig.opened += 100;
-            rig.send("import:members", BatchKind.DATED_ROWS, Deadlines.renewed(ANN, 0, ANN.length)).commit();
+            rig.send("import:members", BatchKind.DATED_ROWS, Deadlines.renewed(ANN, 0, ANN.length))
+                    .commit();
             rig.recoverAll();
             for (int epoch = 0; epoch < 4; epoch++) rig.commit();
             assertThat(rig.read("members", "ann")).containsExactly(7L);

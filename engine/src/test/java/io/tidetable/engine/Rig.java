@@ -107,14 +107,16 @@ final class Rig implements AutoCloseable {
     }
 
     Rig sendBatch(String source, String stream, BatchKind kind, byte[] batch) {
-        routed.add(program.route(new Program.Input(catalog.sourceIndex(source), stream, 0, kind, List.of(batch)), routing));
+        routed.add(program.route(
+                new Program.Input(catalog.sourceIndex(source), stream, 0, kind, List.of(batch)), routing));
         return this;
     }
 
     /** Stores a batch, and commits it in two pieces: its first entry, and the rest. */
     void applyInPieces(String source, String stream, Optional<BatchKind> kind, boolean givenUp, byte[]... entries) {
         int number = catalog.sourceIndex(source);
-        var input = new Program.Input(number, stream, 0, kind.orElse(BatchKind.EVENTS), List.of(Packing.batch(List.of(entries))));
+        var input = new Program.Input(
+                number, stream, 0, kind.orElse(BatchKind.EVENTS), List.of(Packing.batch(List.of(entries))));
         routed.add(program.store(input, routing).blocks());
         commit();
         for (Program.Piece piece : List.of(

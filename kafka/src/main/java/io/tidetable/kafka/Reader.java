@@ -51,7 +51,8 @@ final class Reader implements Runnable {
             KnownBrokers brokers,
             Topic topic,
             List<PartitionStream> streams,
-            RecordDecoder events, int fetchBytes,
+            RecordDecoder events,
+            int fetchBytes,
             Runnable endReading) {
         this.fetchBytes = fetchBytes;
         this.settings = settings;

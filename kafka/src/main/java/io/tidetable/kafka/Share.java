@@ -44,7 +44,7 @@ final class Share implements AutoCloseable {
             List<PartitionStream> own = new ArrayList<>();
             for (int at = i; at < streams.size(); at += threads) own.add(streams.get(at));
             var events = new RecordDecoder(settings.format(), fields, task.kafkaFormat());
-var reader = new Reader(settings, brokers, topic, own, events, task.pendingBytes() / 2, endReading);
+            var reader = new Reader(settings, brokers, topic, own, events, task.pendingBytes() / 2, endReading);
             readers.put(
                     reader,
                     Thread.ofPlatform()

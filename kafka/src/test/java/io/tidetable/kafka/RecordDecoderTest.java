@@ -204,9 +204,10 @@ class RecordDecoderTest {
         decoder.add(record(value));
         byte[] event = only();
         if (KafkaEntry.at(event, 0, event.length) == KafkaEntry.EVENT) return show(content(event));
- assertThat(KafkaEntry.at(event, 0, event.length)).isEqualTo(KafkaEntry.BUNDLE);
+        assertThat(KafkaEntry.at(event, 0, event.length)).isEqualTo(KafkaEntry.BUNDLE);
         return String.join(
-                "", split(event, KafkaEntry.HEADER_BYTES).stream().map(this::show).toList());
+                "",
+                split(event, KafkaEntry.HEADER_BYTES).stream().map(this::show).toList());
     }
 
     private Rejected letter(String value) {

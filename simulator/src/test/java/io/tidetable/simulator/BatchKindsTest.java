@@ -46,6 +46,7 @@ class BatchKindsTest extends SmallEpochs {
         for (BatchKind kind : List.of(BatchKind.DATED_ROWS, BatchKind.RESENT_LETTERS))
             assertThat(answer(leader(), move(0).with(BatchOptions.PLAIN.withKind(kind))))
                     .isInstanceOfSatisfying(
-                            Reply.Refused.class, refused -> assertThat(refused.reason()).isEqualTo(Refusal.INVALID));
+                            Reply.Refused.class,
+                            refused -> assertThat(refused.reason()).isEqualTo(Refusal.INVALID));
     }
 }

@@ -52,7 +52,7 @@ class KafkaFormatTest extends Script {
 
     private void send(long offset, long format) {
         Request.Produce batch = ofKafka(move(offset), format);
- Objects.requireNonNull(follower().incarnation()).node().handle(batch, new Caller() {
+        Objects.requireNonNull(follower().incarnation()).node().handle(batch, new Caller() {
             @Override
             public void reply(Reply reply) {
                 replies.add(reply);
@@ -62,8 +62,6 @@ class KafkaFormatTest extends Script {
             public String account() {
                 return "";
             }
-
-            
         });
     }
 }

@@ -158,8 +158,17 @@ abstract class Script {
         var entries = new ByteArrayOutputStream();
         byte[] events = batch.events();
         for (var in = new PackedReader(events, 0, events.length); in.hasMore(); )
-            entries.writeBytes(Packed.sized(KafkaEntry.EVENT.of(Arrays.copyOfRange(events, in.skip(in.length()), in.position()))));
-        return new Request.Produce(0, 0, batch.source(), batch.stream(), batch.from(), batch.to(), batch.count(), entries.toByteArray())
+            entries.writeBytes(
+                    Packed.sized(KafkaEntry.EVENT.of(Arrays.copyOfRange(events, in.skip(in.length()), in.position()))));
+        return new Request.Produce(
+                        0,
+                        0,
+                        batch.source(),
+                        batch.stream(),
+                        batch.from(),
+                        batch.to(),
+                        batch.count(),
+                        entries.toByteArray())
                 .with(BatchOptions.PLAIN.withKind(BatchKind.KAFKA_RECORDS).withKafkaFormat(format));
     }
 

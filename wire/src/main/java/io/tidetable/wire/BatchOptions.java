@@ -12,7 +12,8 @@ package io.tidetable.wire;
 public record BatchOptions(
         BatchKind kind, long kafkaFormat, int sourceWidth, TimeRules timeRules, boolean finishes, boolean standalone) {
     /** Also those of every batch from a client of 0.6.0. */
-    public static final BatchOptions PLAIN = new BatchOptions(BatchKind.EVENTS, 0, 0, TimeRules.UNREFUSABLE, false, false);
+    public static final BatchOptions PLAIN =
+            new BatchOptions(BatchKind.EVENTS, 0, 0, TimeRules.UNREFUSABLE, false, false);
 
     public BatchOptions withKind(BatchKind other) {
         return new BatchOptions(other, kafkaFormat, sourceWidth, timeRules, finishes, standalone);

@@ -181,18 +181,7 @@ public sealed interface Request {
                 byte[] events,
                 int queuedMillis,
                 StreamState state) {
-            this(
-                    id,
-                    cluster,
-                    source,
-                    stream,
-                    from,
-                    to,
-                    count,
-                    events,
-                    queuedMillis,
-                    state,
-                    BatchOptions.PLAIN);
+            this(id, cluster, source, stream, from, to, count, events, queuedMillis, state, BatchOptions.PLAIN);
         }
 
         public Produce with(BatchOptions other) {
@@ -209,7 +198,9 @@ public sealed interface Request {
 
         /** Whether its source has gained a field since it was packed, and its sender wants to pack it again then. */
         public boolean isOutdatedBy(Catalog catalog) {
-            return options.sourceWidth() > 0 && options.sourceWidth() < catalog.sources().get(source).fields().size();
+            return options.sourceWidth() > 0
+                    && options.sourceWidth()
+                            < catalog.sources().get(source).fields().size();
         }
 
         public boolean bulk() {

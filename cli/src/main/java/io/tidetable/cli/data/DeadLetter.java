@@ -95,8 +95,9 @@ record DeadLetter(
                 .put("stage", stage)
                 .put("cause", cause);
         // Neither a bundle nor a row with its deadline is packed by the fields of its source.
- if (Resent.isReading(stage) && !held().stage().equals(Resent.READING)) return json.put("record_base64", record);
- try { if (undecoded()) return json.set("record", toJson(KeptRecord.CODEC.decode(record)));
+        if (Resent.isReading(stage) && !held().stage().equals(Resent.READING)) return json.put("record_base64", record);
+        try {
+            if (undecoded()) return json.set("record", toJson(KeptRecord.CODEC.decode(record)));
             return json.putRawValue("record", new RawValue(new Row(client.source(source), record).toString()));
         } catch (MalformedException | UnknownNameException e) {
             return json.put("record_base64", record);

@@ -17,7 +17,8 @@ final class Lane implements AutoCloseable {
     private long toSkip;
     private CompletableFuture<Long> lastSent = CompletableFuture.completedFuture(0L);
 
-    Lane(Tidetable client, ProducerOptions options, BatchKind kind, int batchBytes) { this(client, options, kind, batchBytes, options.firstOffset());
+    Lane(Tidetable client, ProducerOptions options, BatchKind kind, int batchBytes) {
+        this(client, options, kind, batchBytes, options.firstOffset());
     }
 
     /** @param toSkip how many of the first records are committed already */

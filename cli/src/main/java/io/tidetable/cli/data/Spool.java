@@ -168,8 +168,8 @@ final class Spool implements AutoCloseable {
     private void send(Tidetable client, List<ProducerOptions> streams, String task, long count, int batchBytes)
             throws IOException {
         boolean dated = hasDeadlines();
- BatchKind kind = dated || !makesChanges ? BatchKind.DATED_ROWS : BatchKind.EVENTS;
- List<Lane> lanes = new ArrayList<>();
+        BatchKind kind = dated || !makesChanges ? BatchKind.DATED_ROWS : BatchKind.EVENTS;
+        List<Lane> lanes = new ArrayList<>();
         try (Progress progress = Progress.ofRecords(
                 task,
                 count - streams.stream().mapToLong(ProducerOptions::firstOffset).sum())) {

@@ -60,14 +60,7 @@ final class ClientAdmin implements Admin {
     public CompletableFuture<Reply.Committed> restoreStream(Reply.StreamChecksums stream) {
         Reply.StreamOffset at = stream.position();
         var skip = new StreamBatch(
-                at.source(),
-                at.stream(),
-                0,
-                at.nextOffset(),
-                0,
-                new byte[0],
-                at.state(),
-                BatchOptions.PLAIN);
+                at.source(), at.stream(), 0, at.nextOffset(), 0, new byte[0], at.state(), BatchOptions.PLAIN);
         return dispatcher.submit(new SendCall(dispatcher, skip) {
             @Override
             public Request request(long id) {

@@ -34,14 +34,7 @@ record StreamBatch(
             throw RefusedException.invalid(String.valueOf(e.getMessage()));
         }
         return new StreamBatch(
-                batch.source().number(),
-                stream,
-                from,
-                to,
-                batch.count(),
-                batch.toBytes(),
-                state,
-                batch.options(bulk));
+                batch.source().number(), stream, from, to, batch.count(), batch.toBytes(), state, batch.options(bulk));
     }
 
     /** Says that nothing follows the stream's events before that offset. */
@@ -67,17 +60,6 @@ record StreamBatch(
     }
 
     Request.Produce request(long id, long cluster, int queuedMillis) {
-        return new Request.Produce(
-                id,
-                cluster,
-                source,
-                stream,
-                from,
-                to,
-                count,
-                events,
-                queuedMillis,
-                state,
-                options);
+        return new Request.Produce(id, cluster, source, stream, from, to, count, events, queuedMillis, state, options);
     }
 }

@@ -90,7 +90,10 @@ final class Backlog {
                 (storing || submission.tooLarge) && submission.request().count() > 0;
         // A batch that is stored gets an epoch to itself.
         if (!attempts.isEmpty() && (stores || attempts.getLast().stores)) return false;
-        if (unrouted.isEmpty() || unrouted.getLast().bytes >= rangeBytes || unrouted.getLast().bulk != bulk || !unrouted.getLast().suitsKindOf(submission)) {
+        if (unrouted.isEmpty()
+                || unrouted.getLast().bytes >= rangeBytes
+                || unrouted.getLast().bulk != bulk
+                || !unrouted.getLast().suitsKindOf(submission)) {
             Attempt attempt = new Attempt(id, taken, bulk, stores, submission.arrivalNanos());
             unrouted.add(attempt);
             attempts.add(attempt);

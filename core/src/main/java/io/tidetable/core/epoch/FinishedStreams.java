@@ -30,7 +30,8 @@ final class FinishedStreams {
     }
 
     void heard(Request.Produce request) {
-        if ((request.options().finishes() || request.closes()) && state.job().catalog().hasEventTime(request.source()))
+        if ((request.options().finishes() || request.closes())
+                && state.job().catalog().hasEventTime(request.source()))
             ends.put(new StreamId(request.source(), request.stream()), new End(request.to()));
     }
 

@@ -27,7 +27,8 @@ final class PieceTask implements Program.Room {
         piece = new Program.Piece(
                 batch.stream().source(),
                 batch.stream().name(),
-                batch.offset(), batch.hasKind() ? Optional.of(batch.kind()) : Optional.empty(),
+                batch.offset(),
+                batch.hasKind() ? Optional.of(batch.kind()) : Optional.empty(),
                 batch.applied(),
                 portion.events(),
                 portion.events() == batch.left(),

@@ -257,7 +257,9 @@ final class Reporter {
                     attempt.bytes,
                     now - attempt.arrivalNanos,
                     attempt.batches(),
-                    attempt.stores, attempt.kind, attempt.state(),
+                    attempt.stores,
+                    attempt.kind,
+                    attempt.state(),
                     attempt.time));
         }
     }

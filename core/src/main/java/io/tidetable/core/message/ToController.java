@@ -9,8 +9,8 @@ import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.core.state.StreamTime;
-import io.tidetable.wire.Problem;
 import io.tidetable.wire.BatchKind;
+import io.tidetable.wire.Problem;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.StreamState;
@@ -179,8 +179,8 @@ public sealed interface ToController extends Message {
             long ageNanos,
             int batches,
             boolean stores,
- BatchKind kind,
- StreamState state,
+            BatchKind kind,
+            StreamState state,
             StreamTime time) {}
 
     /**

@@ -54,7 +54,15 @@ public interface Program {
      * @param last whether the batch is to be removed with them
      * @param givenUp whether they are to become dead letters, since they make more than any epoch can hold
      */
-    record Piece(int source, String stream, long offset, Optional<BatchKind> kind, int skipped, int events, boolean last, boolean givenUp) {}
+    record Piece(
+            int source,
+            String stream,
+            long offset,
+            Optional<BatchKind> kind,
+            int skipped,
+            int events,
+            boolean last,
+            boolean givenUp) {}
 
     /**
      * A block for each node, made of so many of the input's first events.

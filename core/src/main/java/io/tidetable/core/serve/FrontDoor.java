@@ -174,7 +174,6 @@ public final class FrontDoor {
             case Request.GetMap get -> () -> caller.reply(maps.map(get.id()));
             case Request.Hello _,
                     Request.MeantFor _,
-                    
                     Request.GetUsage _,
                     Request.Read _,
                     Request.ReadOutput _,

@@ -16,7 +16,13 @@ import io.tidetable.wire.upgrade.ReleasedBatch;
  * @param applied how many of its events the pieces have taken
  * @param hasKind false for a batch that 0.6.0 stored, which only {@link ReleasedBatch} can read
  */
-public record StoredBatch(StreamId stream, long offset, int events, int applied, @Since(Format.V6) boolean hasKind, @Since(Format.V6) BatchKind kind) {
+public record StoredBatch(
+        StreamId stream,
+        long offset,
+        int events,
+        int applied,
+        @Since(Format.V6) boolean hasKind,
+        @Since(Format.V6) BatchKind kind) {
     public static final int PARTITION = 0;
 
     public StoredBatch(StreamId stream, long offset, int events, BatchKind kind) {

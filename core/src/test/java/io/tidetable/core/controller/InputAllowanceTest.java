@@ -50,7 +50,9 @@ class InputAllowanceTest {
                 1,
                 0,
                 1,
-                false, BatchKind.EVENTS, StreamState.NONE,
+                false,
+                BatchKind.EVENTS,
+                StreamState.NONE,
                 StreamTime.NONE);
     }
 }

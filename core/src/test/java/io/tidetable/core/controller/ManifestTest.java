@@ -31,7 +31,9 @@ class ManifestTest {
                 0,
                 1000 + attempt,
                 1,
-                false, BatchKind.EVENTS, StreamState.NONE,
+                false,
+                BatchKind.EVENTS,
+                StreamState.NONE,
                 StreamTime.NONE);
     }
 

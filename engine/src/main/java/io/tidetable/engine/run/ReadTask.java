@@ -132,7 +132,13 @@ final class ReadTask {
             int from = in.skip(in.length());
             // A letter that was sent again stays as it is.
             if (input.kind() != BatchKind.RESENT_LETTERS)
-                reject(input, input.offset() + count, batch, from, in.position(), "the job makes more of it than an epoch can hold");
+                reject(
+                        input,
+                        input.offset() + count,
+                        batch,
+                        from,
+                        in.position(),
+                        "the job makes more of it than an epoch can hold");
         }
         return count;
     }
@@ -184,7 +190,13 @@ final class ReadTask {
             if (entry == KafkaEntry.EVENT) return false;
             int content = from + KafkaEntry.HEADER_BYTES;
             if (entry == KafkaEntry.REJECTED) post(input, offset, Rejected.unpack(batch, content, end));
-            else routeAll(inside(input, input.source(), BatchKind.EVENTS), offset, batch, new PackedReader(batch, content, end), limit);
+            else
+                routeAll(
+                        inside(input, input.source(), BatchKind.EVENTS),
+                        offset,
+                        batch,
+                        new PackedReader(batch, content, end),
+                        limit);
         } else if (input.kind() == BatchKind.DATED_ROWS) routeDatedRow(input, from, end);
         else routeLetter(input, offset, batch, new PackedReader(batch, from, end), limit);
         return true;
@@ -220,10 +232,10 @@ final class ReadTask {
             }
             routeAll(input, offset, batch, in, limit);
         } else if (letter.kind() != BatchKind.EVENTS) {
- return;
- } else {
- int from = in.skip(in.length());
- Slots record;
+            return;
+        } else {
+            int from = in.skip(in.length());
+            Slots record;
             try {
                 record = taker.conversion().orElseThrow().of(copy.start() + from, copy.start() + in.position());
             } catch (MalformedException _) {

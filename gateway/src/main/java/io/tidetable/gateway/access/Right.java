@@ -19,7 +19,6 @@ public enum Right {
         return switch (request) {
             case Request.Hello _,
                     Request.MeantFor _,
-                    
                     Request.GetMap _,
                     Request.GetStandbys _,
                     Request.GetEpoch _,

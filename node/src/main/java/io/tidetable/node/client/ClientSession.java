@@ -106,8 +106,6 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         return cluster;
     }
 
-    
-
     @Override
     public Optional<String> forbids(Request.Produce batch, String source) {
         return builtInInput.forbids(Objects.requireNonNull(account), batch, source);
