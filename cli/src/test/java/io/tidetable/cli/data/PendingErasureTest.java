@@ -8,21 +8,34 @@ import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.cli.cluster.LocalCluster;
 import io.tidetable.client.Erasure;
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.RowKey;
 import io.tidetable.client.Saved;
+import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.RowUpdate;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import tools.jackson.databind.JsonNode;
 
 /** An erasure waits for what it may not remove, since others were promised it. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class PendingErasureTest extends LedgerCluster {
     private static final Duration LONG = Duration.ofMinutes(1);
+    private static final long LATENESS_MILLIS = 1000;
     private static final StringBuilder VIEWS = new StringBuilder("user,video,at\n");
     private static long clock = 1_000_000;
 
@@ -39,7 +52,7 @@ class PendingErasureTest extends LedgerCluster {
             var totals = job.table("totals");
             var sum = totals.integer("sum");
             var played = views.keyBy(video)
-                    .inEventTime(views.eventTime(at, Duration.ofSeconds(1)).waitForStreams(Duration.ZERO), at)
+                    .inEventTime(views.eventTime(at, Duration.ofMillis(LATENESS_MILLIS)).waitForStreams(Duration.ZERO), at)
                     .fold("play", videos, (view, row, context) -> {
                         row.add(plays, 1);
                         context.emit(view);
@@ -72,6 +85,43 @@ class PendingErasureTest extends LedgerCluster {
         assertThat(EraseCommandTest.filesWith(cluster.dir(), "alice-forgotten")).isEmpty();
         assertThat(run("get", "videos", "cats").json().at("/rows/0/plays").asLong())
                 .isOne();
+    }
+
+    /** The clock passes one viewer's record in each epoch, so some record is folded at each step of the erasures. */
+    @Test
+    @Order(Integer.MAX_VALUE) // The erasures that it leaves pending would delay the other tests'.
+    void aRecordThatIsFoldedDuringTheErasureDoesNotBringItsRowBack() throws Exception {
+        List<RowKey> viewers = IntStream.range(0, 12)
+                .mapToObj(i -> RowKey.of("totals", "racer" + i))
+                .toList();
+        try (Tidetable client = cluster.connect();
+                var callers = Executors.newVirtualThreadPerTaskExecutor()) {
+            long first = clock += 10_000;
+            var waiting = new EventBatch(client.source("views"));
+            for (int i = 0; i < viewers.size(); i++) addView(waiting, "racer" + i, first + i);
+            client.send("race", 0, waiting).get();
+
+            var begun = viewers.stream()
+                    .map(viewer -> callers.submit(() -> client.erase(List.of(viewer))))
+                    .toList();
+            for (int i = 0; i <= viewers.size(); i++) {
+                var tick = new EventBatch(client.source("views"));
+                addView(tick, "bob", first + LATENESS_MILLIS + i);
+                client.send("race", viewers.size() + i, tick).get();
+            }
+            List<RowKey> notErasedAgain = new ArrayList<>();
+            for (int i = 0; i < viewers.size(); i++)
+                if (!begun.get(i).get().waitsFor().toString().contains("videos:held:play"))
+                    notErasedAgain.add(viewers.get(i));
+
+            Session session = client.session();
+            session.sync();
+            assertThat(notErasedAgain).isNotEmpty().allMatch(viewer -> session.get(viewer).row() == null);
+        }
+    }
+
+    private static void addView(EventBatch batch, String user, long at) {
+        batch.setString(0, user).setString(1, "races").setLong(2, at).endEvent();
     }
 
     @Test
@@ -119,6 +169,8 @@ class PendingErasureTest extends LedgerCluster {
             await().atMost(LONG).until(() -> client.erasure(erasure.number()).gone());
 
             assertThat(filesWith(idle, update.identity().orElseThrow().high())).isEmpty();
+            byte[] body = RowUpdate.CODEC.encode(update.resolve(client.table("totals")));
+            assertThat(filesWith(idle, Partitioning.hash(body, 0, body.length))).isEmpty();
             assertThat(Run.on(idle, "get", "totals", "#hashed", "--sync")
                             .json()
                             .at("/rows/0")

@@ -5,6 +5,7 @@ import io.tidetable.client.ResendStream;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Saved;
 import io.tidetable.client.Session;
+import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
 import io.tidetable.wire.Catalog;
@@ -30,7 +31,9 @@ final class Deletions {
     private static final int CALLS_AT_ONCE = 500;
 
     /** As in {@link io.tidetable.client.Erasure}. */
-    record Done(int rows, int letters, List<String> keptIn, List<String> keptLetters) {}
+    record Done(int rows, int letters, List<String> keptIn, List<String> keptLetters, List<KeyHolder> holders) {}
+
+    private record Found(Traces traces, List<KeyHolder> records) {}
 
     private final Tidetable client;
     private final Dispatcher dispatcher;
@@ -42,8 +45,13 @@ final class Deletions {
         session = client.session();
     }
 
-    /** Deletes the rows, the records that wait for them and their dead letters, until the job makes none of them again. */
-    Done erase(List<RowKey> named, List<KeyField> keyFields) {
+    /**
+     * Deletes the rows, the records that wait for them and their dead letters, until the job makes none of them again.
+     *
+     * @param search finds the records that still hold the keys. It runs before the last look at the rows, so a waiting record
+     *     is either found, or has been folded and its row is seen.
+     */
+    Done erase(List<RowKey> named, List<KeyField> keyFields, Function<Snapshot, List<KeyHolder>> search) {
         Set<RowKey> rows = new LinkedHashSet<>(heldFor(named));
         rows.addAll(named);
         session.sync();
@@ -53,6 +61,7 @@ final class Deletions {
         int passesLeft = client.map().catalog().tables().size();
         int letters = 0;
         Traces traces = Traces.NONE;
+        List<KeyHolder> records;
         ResendStream whenLettersWent = null;
         while (true) {
             boolean deletesLetters = !traces.ownLetters().isEmpty();
@@ -60,7 +69,10 @@ final class Deletions {
             letters += traces.ownLetters().size();
             forEach(List.copyOf(rows), row -> dispatcher.submit(new ErasingDelete(dispatcher, row)));
             session.sync();
-            traces = client.withSnapshot(snapshot -> Traces.find(snapshot, rows, keyFields));
+            Found found = client.withSnapshot(
+                    snapshot -> new Found(Traces.find(snapshot, rows, keyFields), search.apply(snapshot)));
+            traces = found.traces();
+            records = found.records();
             if (whenLettersWent == null || deletesLetters) whenLettersWent = traces.resends();
             // A resend that has read a letter before it went would still apply it.
             if (traces.resends().isOpenSince(whenLettersWent)) traces.resends().toggle(client);
@@ -71,11 +83,13 @@ final class Deletions {
         Set<String> keptIn = new LinkedHashSet<>();
         existing(inEveryTable(rows)).forEach(row -> keptIn.add(row.table()));
         keptIn.addAll(traces.tables());
-        return new Done(existed, letters, List.copyOf(keptIn), traces.namedLetters());
+        List<KeyHolder> holders =
+                Stream.concat(records.stream(), requestIdsOf(named).stream()).toList();
+        return new Done(existed, letters, List.copyOf(keptIn), traces.namedLetters(), holders);
     }
 
     /** What the partitions of these rows hold of the request ids of erased rows; none if they hold none. */
-    Optional<KeyHolder> requestIdsOf(List<RowKey> rows) {
+    private Optional<KeyHolder> requestIdsOf(List<RowKey> rows) {
         long epoch = session.sync();
         int partitions = client.map().owners().size();
         return erasedIds(

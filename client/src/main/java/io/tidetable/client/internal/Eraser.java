@@ -7,6 +7,7 @@ import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
+import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.ErasureState;
 import io.tidetable.wire.KeyHolder;
@@ -55,8 +56,8 @@ final class Eraser {
         }
         Reply.KeyFields keyFields = ask(Reply.KeyFields.class, Request.GetKeyFields::new);
         try {
-            Deletions.Done done = deletions.erase(rows, keyFields.fields());
-            List<KeyHolder> holders = holders(rows, 1);
+            Deletions.Done done = deletions.erase(rows, keyFields.fields(), snapshot -> recordsWith(rows, 1, snapshot));
+            List<KeyHolder> holders = done.holders();
             long number = deletions.touchExpiring();
             if (holders.isEmpty()) purge(number);
             // Another erasure may have taken the number.
@@ -127,10 +128,11 @@ final class Eraser {
     private boolean eraseAgainOnceFolded(ErasureState erasure, KeyHolder.WaitingRecords waiting, List<RowKey> rows) {
         if (!client.withSnapshot(snapshot -> new KeyHolders(snapshot, rows).waitingRecords(waiting.throughMillis()))
                 .isEmpty()) return false;
-        deletions.erase(
-                rows, ask(Reply.KeyFields.class, Request.GetKeyFields::new).fields());
-        List<KeyHolder> holders = holders(rows, waiting.round() + 1);
-        record(erasure.next(deletions.touchAll(), holders), rows);
+        Deletions.Done done = deletions.erase(
+                rows,
+                ask(Reply.KeyFields.class, Request.GetKeyFields::new).fields(),
+                snapshot -> recordsWith(rows, waiting.round() + 1, snapshot));
+        record(erasure.next(deletions.touchAll(), done.holders()), rows);
         return true;
     }
 
@@ -138,23 +140,19 @@ final class Eraser {
      * A folded record may make one in a later stage wait, so there are as many rounds as stages. What waits after those came
      * from later input, and waiting for that could go on for ever.
      */
-    private List<KeyHolder> holders(List<RowKey> rows, int round) {
-        Optional<KeyHolder> requestIds = deletions.requestIdsOf(rows);
-        return client.withSnapshot(snapshot -> {
-            var search = new KeyHolders(snapshot, rows);
-            List<KeyHolder> found = new ArrayList<>();
-            Map<String, Long> waiting =
-                    round <= KeyHolders.heldTables(snapshot.catalog()).size()
-                            ? search.waitingRecords(Long.MAX_VALUE)
-                            : Map.of();
-            waiting.values().stream()
-                    .max(Long::compare)
-                    .ifPresent(newest -> found.add(
-                            new KeyHolder.WaitingRecords(List.copyOf(waiting.keySet()), newest, round, rows.size())));
-            found.addAll(search.outputRecords());
-            requestIds.ifPresent(found::add);
-            return found;
-        });
+    private static List<KeyHolder> recordsWith(List<RowKey> rows, int round, Snapshot snapshot) {
+        var search = new KeyHolders(snapshot, rows);
+        List<KeyHolder> found = new ArrayList<>();
+        Map<String, Long> waiting =
+                round <= KeyHolders.heldTables(snapshot.catalog()).size()
+                        ? search.waitingRecords(Long.MAX_VALUE)
+                        : Map.of();
+        waiting.values().stream()
+                .max(Long::compare)
+                .ifPresent(newest -> found.add(
+                        new KeyHolder.WaitingRecords(List.copyOf(waiting.keySet()), newest, round, rows.size())));
+        found.addAll(search.outputRecords());
+        return found;
     }
 
     private boolean stillHolds(KeyHolder holder, long oldestIdStamp) {
