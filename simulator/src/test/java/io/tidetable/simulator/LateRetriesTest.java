@@ -117,7 +117,7 @@ class LateRetriesTest extends SmallEpochs {
         for (int key = 0; key < keys; key++) assertExpired(add(key, UNTIMED));
     }
 
-    private static void assertExpired(Reply reply) {
+    static void assertExpired(Reply reply) {
         assertThat(reply)
                 .isInstanceOfSatisfying(
                         Reply.Refused.class,
@@ -128,7 +128,7 @@ class LateRetriesTest extends SmallEpochs {
         return answer(owner(partition(ACCOUNT)), update(key, madeMillis));
     }
 
-    private static Request.Update update(int key, long madeMillis) {
+    static Request.Update update(int key, long madeMillis) {
         var edit = new RowUpdate.Edit(Ledger.COUNT, true, Ledger.varint(2));
         byte[] body = RowUpdate.CODEC.encode(new RowUpdate(ACCOUNT.table(), ACCOUNT.bytes(), false, List.of(edit)));
         return new Request.Update(0, 0, 7, key, Request.Update.CALLER_KEY, body).withKeyMadeAt(madeMillis);

@@ -147,10 +147,14 @@ public final class RequestLedger {
         return fingerprints;
     }
 
-    /** Every ledger has the answers to all callers' keys that were used after this batch time. */
+    /**
+     * Every ledger has the answer to each used key that was made after this time. The clock that dated a key may be ahead, so
+     * the key may have been used before its date. At least half of the lifetime is left for new keys to arrive in.
+     */
     public static long answersSinceMillis(Context context) {
-        return context.state().committedMillis()
-                - context.tuning().keyLifetime().toMillis();
+        long lifeMillis = context.tuning().keyLifetime().toMillis();
+        long leadMillis = Math.min(1000 * Fingerprints.CLOCK_LEAD_SECONDS, lifeMillis / 2);
+        return context.state().committedMillis() - lifeMillis + leadMillis;
     }
 
     /** A caller's key that was made after this time is recognised if it was used. It is 0 if no key has been forgotten. */

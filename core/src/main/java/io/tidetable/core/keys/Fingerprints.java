@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  */
 public final class Fingerprints {
     /** By how much the clock that dates a key may be ahead of batch time. */
-    private static final long CLOCK_LEAD_SECONDS = 300;
+    public static final long CLOCK_LEAD_SECONDS = 300;
 
     private static final int MOST_SHARD_ENTRIES = 1 << 14;
     private static final int LEAST_SLOTS = 16;
