@@ -111,7 +111,10 @@ final class Trial implements AutoCloseable {
                 .filter(server -> !server.ready() && !gone.contains(server))
                 .map(server -> server + " is not back. " + server.haltedFor())
                 .collect(Collectors.joining()));
-        await(() -> status().filter(Settled::drained).isPresent() ? "" : "status shows a backlog or a problem");
+        await(() -> status().filter(status -> Settled.drained(status, epochs.calendarsWereStepped()))
+                        .isPresent()
+                ? ""
+                : "status shows a backlog or a problem");
         awaitLevelDisks();
     }
 

@@ -52,7 +52,10 @@ class PendingErasureTest extends LedgerCluster {
             var totals = job.table("totals");
             var sum = totals.integer("sum");
             var played = views.keyBy(video)
-                    .inEventTime(views.eventTime(at, Duration.ofMillis(LATENESS_MILLIS)).waitForStreams(Duration.ZERO), at)
+                    .inEventTime(
+                            views.eventTime(at, Duration.ofMillis(LATENESS_MILLIS))
+                                    .waitForStreams(Duration.ZERO),
+                            at)
                     .fold("play", videos, (view, row, context) -> {
                         row.add(plays, 1);
                         context.emit(view);
@@ -116,7 +119,9 @@ class PendingErasureTest extends LedgerCluster {
 
             Session session = client.session();
             session.sync();
-            assertThat(notErasedAgain).isNotEmpty().allMatch(viewer -> session.get(viewer).row() == null);
+            assertThat(notErasedAgain)
+                    .isNotEmpty()
+                    .allMatch(viewer -> session.get(viewer).row() == null);
         }
     }
 

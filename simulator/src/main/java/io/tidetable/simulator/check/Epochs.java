@@ -54,6 +54,7 @@ public final class Epochs implements Watcher {
         if (!(message instanceof ToRunner.Opening open)) return;
         openedAt.putIfAbsent(open.epoch().epoch(), world.now());
         long timersMillis = open.time().timersMillis();
+        if (timersMillis > open.epoch().timeMillis()) throw new Violation("OnTime", "timers run ahead of batch time");
         if (timersMillis != open.epoch().timeMillis()
                 && !calendarsWereStepped
                 && !state.arrears().any())
@@ -112,6 +113,11 @@ public final class Epochs implements Watcher {
 
     long firstCommittedFrom(long epoch) {
         return Objects.requireNonNullElse(committed.ceiling(epoch), Long.MAX_VALUE);
+    }
+
+    /** Whether any node's calendar has been wrong in this run. */
+    public boolean calendarsWereStepped() {
+        return calendarsWereStepped;
     }
 
     /** The first whose batch time, and whose calendars if those are behind it, had reached that time. */

@@ -31,14 +31,14 @@ public final class Settled {
     }
 
     /** Machines that are lost for good may leave the cluster with fewer than five, or too few to finish a drain, which status rightly mentions, as it does past damage, a disk that the simulator has made fail, an event time that stands still, and a batch time that began with wrong calendars. */
-    public static boolean drained(Status status) {
+    public static boolean drained(Status status, boolean calendarsWereStepped) {
         return status.nodes().stream().allMatch(node -> node.load().backlogBytes() == 0)
                 && status.partitions().moving() == 0
                 && status.problems().stream()
                         .allMatch(problem -> problem.contains("nodes are up")
                                 || problem.contains("cannot finish draining")
                                 || problem.contains("damage was found")
-                                || problem.contains("ahead of the nodes' clocks")
+                                || (calendarsWereStepped && problem.contains("ahead of the nodes' clocks"))
                                 || (problem.contains("its disk has failed") && Mount.namesInjected(problem))
                                 || problem.startsWith("note: the event time"));
     }
