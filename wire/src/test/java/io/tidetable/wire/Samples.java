@@ -43,7 +43,9 @@ final class Samples {
             Class<?>[] types = Arrays.stream(record.getRecordComponents())
                     .map(RecordComponent::getType)
                     .toArray(Class<?>[]::new);
-            return record.getDeclaredConstructor(types).newInstance(components);
+            var constructor = record.getDeclaredConstructor(types);
+            constructor.setAccessible(true);
+            return constructor.newInstance(components);
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(e);
         }

@@ -54,7 +54,18 @@ class DeployDuringBackupTest {
             try (Snapshot snapshot = client.snapshot()) {
                 long unreported = backedUpRows(snapshot);
                 assertThat(unreported).isPositive();
-                Run.on(cluster, "job", "deploy", jar, "--param", "watched=0").json();
+                Run.on(
+                                cluster,
+                                "job",
+                                "deploy",
+                                jar,
+                                "--param",
+                                "watched=0",
+                                "--drop",
+                                "writers:counts",
+                                "--drop",
+                                "changes:sessions")
+                        .json();
                 assertThat(backedUpRows(snapshot)).isEqualTo(unreported);
             }
         }
