@@ -152,7 +152,6 @@ abstract class Script {
         return answer(owner(partition(key)), new Request.Read(0, 0, key.table(), key.bytes(), epoch, true, 1000));
     }
 
-    /** One event from account "a" to target "t". */
     /** The same events, as a reader of Kafka sends them. */
     static Request.Produce ofKafka(Request.Produce batch, long format) {
         var entries = new ByteArrayOutputStream();
@@ -172,6 +171,7 @@ abstract class Script {
                 .with(BatchOptions.PLAIN.withKind(BatchKind.KAFKA_RECORDS).withKafkaFormat(format));
     }
 
+    /** One event from account "a" to target "t". */
     Request.Produce move(long offset) {
         byte[] event = Ledger.event("e" + offset, ACCOUNT, new Ledger.Key(Ledger.TARGETS, "t"), 2);
         return new Request.Produce(0, 0, state.job().catalog().sourceIndex("moves"), "s", offset, offset + 1, 1, event);

@@ -1,5 +1,7 @@
 package io.tidetable.wire;
 
+import java.nio.ByteBuffer;
+
 /**
  * What one Kafka record has become, in a batch of {@link BatchKind#KAFKA_RECORDS}.
  *
@@ -34,9 +36,9 @@ public enum KafkaEntry {
     }
 
     public byte[] of(byte[] content) {
-        byte[] entry = new byte[HEADER_BYTES + content.length];
-        entry[0] = header();
-        System.arraycopy(content, 0, entry, HEADER_BYTES, content.length);
-        return entry;
+        return ByteBuffer.allocate(HEADER_BYTES + content.length)
+                .put(header())
+                .put(content)
+                .array();
     }
 }
