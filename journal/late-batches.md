@@ -44,7 +44,7 @@ It was shorter to leave the threshold alone, and let a sender's stream start at 
 
 A Kafka partition at its end keeps the ten seconds. A live partition is at its end between any two records, so with no wait at all each ordered partition that trails another would have gone late.
 
-The row holds 40,000 entries, and 50,000 live streams did overflow it. Pages like those of waiting records would have been exact, but each tick reads all streams, and a million would take too long.
+The row holds 40,000 entries, and 50,000 live streams did overflow it. Each report then rewrote the whole row, so a test of three seconds took 336. Pages like those of waiting records would have been exact, but each tick reads all streams, and a million would take too long.
 Beyond 30,000 the faster streams are joined into groups that hold the clock where their slowest member did. That can only delay the clock.
 
 ## Timers after mended clocks
