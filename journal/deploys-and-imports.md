@@ -71,3 +71,5 @@ The second decides whether an expired row that a load brings back is reported.
 
 That stops input, so it is asked for only where the control state cannot rule the rows out. They are ruled out if the versions that it still holds show the watch from the table's start, or if every base checkpoint is newer than the watch.
 The verdict is recorded before the first epoch. Worked out afresh by each controller, it would change as checkpoints are written and old versions go.
+
+The first fixture for this proved nothing: 0.6.0 reported no old row from it either, since later lineage made the replay sweep them. With sessions that outlast that lineage, 0.6.0 reports all ten.
