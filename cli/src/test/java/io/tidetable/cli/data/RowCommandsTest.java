@@ -69,14 +69,19 @@ class RowCommandsTest extends LedgerCluster {
                 {"key": "%s", "row": {"stage": "%s", "source": "%s", "time": %d, "record": "%s"}}
                 """;
         String payment;
+        String fields;
         try (Tidetable client = cluster.connect()) {
             var batch = new EventBatch(client.source("payments"));
             batch.setString(0, "resent").setLong(1, 7).endEvent();
             payment = Base64.getEncoder().encodeToString(Arrays.copyOfRange(batch.toBytes(), 1, batch.sizeBytes()));
+            fields = Layout.of(PackedRecords.find("payments", client.map().catalog())
+                            .orElseThrow())
+                    .toJson();
         }
         String letters = letter.formatted("0-tombstone", "(read)", "", 1, "")
                 + letter.formatted("0-orphan", "a_gone", "backup:gone", 1, payment)
-                + letter.formatted("0-sound", "z_last", "payments", 1, payment);
+                + letter.formatted("0-sound", "z_last", "payments", 1, payment)
+                        .replace("}}", "}, \"fields\": " + fields + "}");
         run("import", Catalog.DEAD_LETTERS, file(letters)).json();
 
         Run resend = run("dead-letters", "resend");
