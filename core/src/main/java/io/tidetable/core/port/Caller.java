@@ -34,6 +34,11 @@ public interface Caller {
         return Optional.empty();
     }
 
+    /** Whether the client is of an earlier release. On the thread that brought its request. */
+    default boolean isOfEarlierRelease() {
+        return false;
+    }
+
     /** Whether the connection has closed. Any thread. */
     default boolean gone() {
         return false;

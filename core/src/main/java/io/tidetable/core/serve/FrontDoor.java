@@ -6,6 +6,7 @@ import io.tidetable.core.member.Context;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.Lookups;
 import io.tidetable.core.state.Span;
+import io.tidetable.core.upgrade.ReleasedCommands;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
@@ -133,7 +134,11 @@ public final class FrontDoor {
                     yield () -> caller.reply(new Reply.Refused(produce.id(), Refusal.FORBIDDEN, forbidden.get()));
                 // P6 counts from now, however long the protocol thread takes to get to it.
                 long arrivalNanos = context.now();
-                yield () -> intake.submit(produce, List.of(), caller, arrivalNanos);
+                Runnable submit = () -> intake.submit(produce, List.of(), caller, arrivalNanos);
+                if (!caller.isOfEarlierRelease() || !ReleasedCommands.asksForFile(produce)) yield submit;
+                yield () -> ReleasedCommands.refusalOfFile(
+                                produce, context.state().streams())
+                        .ifPresentOrElse(caller::reply, submit);
             }
             case Request.Watermark mark -> {
                 RequestChecks.stream(mark.source(), mark.stream(), view.catalog());

@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.tidetable.core.port.Caller;
+import io.tidetable.core.upgrade.ReleasedCommands;
 import io.tidetable.gateway.access.Account;
 import io.tidetable.gateway.access.Right;
 import io.tidetable.node.client.released.Dialect;
@@ -117,6 +118,11 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     @Override
+    public boolean isOfEarlierRelease() {
+        return !dialect.equals(Dialect.CURRENT);
+    }
+
+    @Override
     public boolean gone() {
         return !channel.isActive();
     }
@@ -145,7 +151,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
 
     /** An earlier release's read is written anew, so that it is answered in a batch too. */
     private boolean takeTranslated(Request request) {
-        if (dialect.equals(Dialect.CURRENT) || !mayRead || !(request instanceof Request.Read)) return false;
+        if (!isOfEarlierRelease() || !mayRead || !(request instanceof Request.Read)) return false;
         byte[] frame = Request.CODEC.encode(request);
         return readBatch.add(this, Unpooled.wrappedBuffer(frame), 0, frame.length);
     }
@@ -159,7 +165,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         else if (request instanceof Request.MeantFor meant) {
             cluster = meant.cluster();
             write(new Reply.Done(meant.id()));
-        } else if (!takeTranslated(request) && isAllowed(caller, request)) take(request);
+        } else if (!takeTranslated(request) && !refuseOutdated(request) && isAllowed(caller, request)) take(request);
     }
 
     @Override
@@ -251,6 +257,13 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
                 write(new Reply.Clock(request.id(), System.nanoTime()));
             }
         }
+    }
+
+    private boolean refuseOutdated(Request request) {
+        if (!isOfEarlierRelease()) return false;
+        Optional<Reply.Refused> refusal = ReleasedCommands.refusal(request);
+        refusal.ifPresent(this::write);
+        return refusal.isPresent();
     }
 
     /** The nodes may close Kafka's streams, as they do with those that an upgrade has made needless. */

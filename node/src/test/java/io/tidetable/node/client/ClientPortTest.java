@@ -12,6 +12,7 @@ import io.tidetable.node.security.Tls;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Codec;
 import io.tidetable.wire.Format;
+import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.ReadFrames;
 import io.tidetable.wire.Refusal;
@@ -172,6 +173,21 @@ class ClientPortTest {
 
         assertThat(released.call(batch)).isEqualTo(new Reply.Committed(2, 7, 1, List.of()));
         assertThat(anonymous().call(batch)).isEqualTo(committed);
+    }
+
+    @Test
+    void theLastReleasesBackupRestoreAndResendAreRefused() throws IOException {
+        setup.node = (request, caller) -> caller.reply(new Reply.Done(request.id()));
+        RawClient released = connect();
+        released.helloIn(Format.V5);
+        var restore =
+                new Request.RestoreJob(3, new JobSpec(new byte[0], List.of()), new Catalog(1, List.of(), List.of()));
+        var resend = new Request.Produce(4, 0, 0, Catalog.RESEND_PREFIX + "again", 0, 1, 1, new byte[1]);
+
+        assertRefused(released.call(new Request.ScanKeys(2, 0, 0, 1, 0)), Refusal.INVALID, "'backup'");
+        assertRefused(released.call(new Request.Ticketed(restore, 1, 1)), Refusal.INVALID, "'restore'");
+        assertRefused(released.call(resend), Refusal.INVALID, "'dead-letters resend'");
+        assertThat(anonymous().call(resend)).isEqualTo(new Reply.Done(4));
     }
 
     @Test
