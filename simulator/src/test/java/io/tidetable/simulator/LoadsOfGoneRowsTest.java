@@ -9,6 +9,7 @@ import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.ByteArrayOutputStream;
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,7 +90,9 @@ class LoadsOfGoneRowsTest extends Script {
         var request =
                 new Request.Produce(0, 0, move(0).source(), "s", offset, offset + EVENTS, EVENTS, events.toByteArray());
         offset += EVENTS;
-        assertThat(answer(leader(), request)).isInstanceOf(Reply.Committed.class);
+        List<Reply> answer = produce(leader(), request);
+        within(10, () -> !answer.isEmpty());
+        assertThat(answer.getFirst()).isInstanceOf(Reply.Committed.class);
     }
 
     private long fullest() {
