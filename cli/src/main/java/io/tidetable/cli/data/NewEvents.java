@@ -45,6 +45,8 @@ record NewEvents(
         private long firstEvent;
         private long lastLine;
         private long lastHash;
+        private long hashAboveLast;
+        private long recordHash;
         private long events;
         private long skipped;
         private long eventsInBatches;
@@ -57,6 +59,7 @@ record NewEvents(
         @Override
         public void passedOver(long line, long hash) {
             sawStart |= line == after.line() && hash == after.hash();
+            recordHash = hash;
         }
 
         @Override
@@ -64,6 +67,8 @@ record NewEvents(
             if (after.events() + events++ == 0) firstEvent = hash;
             lastLine = line;
             lastHash = hash;
+            hashAboveLast = recordHash;
+            recordHash = hash;
             skipped = skippedBefore;
         }
 
@@ -71,7 +76,8 @@ record NewEvents(
         public void batchEnded() {
             if (events == eventsInBatches) return;
             eventsInBatches = events;
-            ends.add(new LinePlace(lastLine, lastHash, after.events() + events, after.skipped() + skipped));
+            ends.add(new LinePlace(
+                    lastLine, lastHash, hashAboveLast, after.events() + events, after.skipped() + skipped));
         }
     }
 }

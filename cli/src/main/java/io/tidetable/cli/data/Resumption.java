@@ -140,13 +140,20 @@ record Resumption(Tidetable client, Schema source, EventInput input, String stre
     private Reading read(Spool spool, LinePlace after, long count) throws IOException {
         var counter = new LineListener() {
             long firstEvent;
+            long hashAbove;
             LinePlace last = after;
+
+            @Override
+            public void passedOver(long line, long hash) {
+                hashAbove = hash;
+            }
 
             @Override
             public void event(long line, long hash, long skippedBefore) {
                 if (last.events() == 0) firstEvent = hash;
                 if (last.events() < count)
-                    last = new LinePlace(line, hash, last.events() + 1, after.skipped() + skippedBefore);
+                    last = new LinePlace(line, hash, hashAbove, last.events() + 1, after.skipped() + skippedBefore);
+                hashAbove = hash;
             }
         };
         Remarks remarks = Remarks.silent(after.line());

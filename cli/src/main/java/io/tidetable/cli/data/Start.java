@@ -29,7 +29,8 @@ record Start(String stream, long offset, LinePlace after, long firstEvent, BitSe
 
     /** For an older copy of the stream's file, of which nothing is to be sent. */
     Start pastAll(long events) {
-        return new Start(stream, offset, new LinePlace(Long.MAX_VALUE, 0, events, 0), firstEvent, fields, uncompared);
+        return new Start(
+                stream, offset, new LinePlace(Long.MAX_VALUE, 0, 0, events, 0), firstEvent, fields, uncompared);
     }
 
     boolean isPastAll() {

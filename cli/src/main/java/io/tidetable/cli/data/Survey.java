@@ -17,6 +17,9 @@ final class Survey {
     private OptionalLong hashAtLastLine = OptionalLong.empty();
     private long linesWithLastEvent;
     private long lineOfLastEvent;
+    private long hashAboveLastEvent;
+    private long hashAboveLastLine;
+    private long recordHash;
     private long lines;
     private long records;
 
@@ -43,10 +46,16 @@ final class Survey {
     private void see(long line, long hash) {
         lines = line;
         records++;
-        if (line == state.last().line()) hashAtLastLine = OptionalLong.of(hash);
+        long hashAbove = recordHash;
+        recordHash = hash;
+        if (line == state.last().line()) {
+            hashAtLastLine = OptionalLong.of(hash);
+            hashAboveLastLine = hashAbove;
+        }
         if (hash != state.last().hash()) return;
         linesWithLastEvent++;
         lineOfLastEvent = line;
+        hashAboveLastEvent = hashAbove;
     }
 
     /** Whether the file is the stream's, grown or not. A last line that had no line end must not have grown. */
@@ -72,13 +81,23 @@ final class Survey {
      */
     LinePlace endOfTakenEvents(boolean sameFirstEvent) throws IOException {
         LinePlace last = state.last();
-        if (linesWithLastEvent == 1) return last.movedTo(lineOfLastEvent, last.hash());
+        if (linesWithLastEvent == 1 && !mayBeAnEqualLine(sameFirstEvent))
+            return last.movedTo(lineOfLastEvent, last.hash(), hashAboveLastEvent);
         if (sameFirstEvent && (hasLastEventInPlace() || (linesWithLastEvent == 0 && hashAtLastLine.isPresent())))
-            return last.movedTo(last.line(), hashAtLastLine.getAsLong());
-        throw new IOException(DataCommand.printable(
-                "cannot tell where this file goes on from stream '%s': %s of its lines hold that stream's last event."
-                                .formatted(stream, linesWithLastEvent == 0 ? "none" : linesWithLastEvent)
-                        + " Nothing was applied. Send the new lines from a file of their own."));
+            return last.movedTo(last.line(), hashAtLastLine.getAsLong(), hashAboveLastLine);
+        String finding = linesWithLastEvent == 1
+                ? "line " + lineOfLastEvent + " equals that stream's last event, but follows another line"
+                : (linesWithLastEvent == 0 ? "none" : linesWithLastEvent)
+                        + " of its lines hold that stream's last event";
+        throw new IOException(DataCommand.printable("cannot tell where this file goes on from stream '" + stream + "': "
+                + finding + ". Nothing was applied. Send the new lines from a file of their own."));
+    }
+
+    /** Whether the one line that equals the last event may be another event, since both its place and the line above it differ. */
+    private boolean mayBeAnEqualLine(boolean sameFirstEvent) {
+        boolean allAboveWereCutOff = hashAboveLastEvent == 0 && !sameFirstEvent;
+        long above = state.last().hashAbove();
+        return !hasLastEventInPlace() && !allAboveWereCutOff && above != 0 && above != hashAboveLastEvent;
     }
 
     /** Whether the file ends before the line of the stream's last event, and no one line above has that event. */

@@ -114,6 +114,15 @@ class EditedFilesTest extends LedgerCluster {
     }
 
     @Test
+    void anEarlierLineThatEqualsTheLastEventIsNotTakenForIt() throws IOException {
+        String start = csv("equal", 1, 4);
+        String stream = streamOf(run("ingest", file(start + rows("equal", 2, 2))));
+        for (String copy : List.of(start, start + rows("equal", 20, 21)))
+            assertThat(run("ingest", file(copy), "--same-as", stream).error()).contains("cannot tell where");
+        assertThat(sum("equal")).isEqualTo(12);
+    }
+
+    @Test
     void sameAsIsRefusedWhereNothingShowsThePlace() throws IOException {
         String stream = streamOf(run("ingest", file(csv("lost", 1, 3))));
         assertThat(run("ingest", file(csv("lost", 7, 12)), "--same-as", stream).error())

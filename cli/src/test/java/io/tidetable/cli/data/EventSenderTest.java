@@ -69,7 +69,7 @@ class EventSenderTest {
                 spool.add(batch);
             }
             var ends = LongStream.rangeClosed(1, RECORDS)
-                    .mapToObj(n -> new LinePlace(n, n, n, 0))
+                    .mapToObj(n -> new LinePlace(n, n, n - 1, n, 0))
                     .toList();
             var input = new EventInput(new EventFile(), "file", "file", false);
             var print = new Fingerprint(0, "", new TreeMap<>());
