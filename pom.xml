@@ -10,10 +10,11 @@
   <modules>
     <module>api</module>
     <module>wire</module>
+    <module>net</module>
     <module>core</module>
     <module>engine</module>
     <module>storage</module>
-    <module>control</module>
+    <module>consensus</module>
     <module>client</module>
     <module>gateway</module>
     <module>kafka</module>
@@ -23,8 +24,10 @@
     <module>examples/tidewater</module>
     <module>examples/trending</module>
     <module>examples/sessions</module>
+    <module>tools</module>
     <module>bench</module>
     <module>cli</module>
+    <module>system-tests</module>
   </modules>
 
   <properties>
@@ -50,6 +53,16 @@
       </dependency>
       <dependency>
         <groupId>io.tidetable</groupId>
+        <artifactId>tidetable-net</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidetable</groupId>
+        <artifactId>tidetable-tools</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidetable</groupId>
         <artifactId>tidetable-core</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -65,7 +78,7 @@
       </dependency>
       <dependency>
         <groupId>io.tidetable</groupId>
-        <artifactId>tidetable-control</artifactId>
+        <artifactId>tidetable-consensus</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -249,7 +262,7 @@
               <configuration>
                 <doclint>none</doclint>
                 <quiet>true</quiet>
-                <excludePackageNames>*.internal</excludePackageNames>
+                <excludePackageNames>*.internal:*.internal.*</excludePackageNames>
               </configuration>
             </execution>
           </executions>

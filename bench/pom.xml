@@ -14,6 +14,12 @@
       <artifactId>tidetable-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.tidetable</groupId>
+      <artifactId>tidetable-tools</artifactId>
+      <!-- Only scenarios start clusters, and bench/peer must not get a node's libraries. -->
+      <optional>true</optional>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>

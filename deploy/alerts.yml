@@ -26,7 +26,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: '{{ $labels.job }} is {{ $value | printf "%.0f" }} intervals behind its input, so reads are stale.'
-          description: "`tidetable status` names the nodes that hold the barrier, and the hot keys."
+          description: "`tidetable status` names the nodes that the open epoch waits for, and the hot keys."
 
       - alert: TidetableShortOfCopies
         expr: max by (job) (tidetable_partitions_short_of_copies) > 0

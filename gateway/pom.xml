@@ -11,6 +11,10 @@
   <dependencies>
     <dependency>
       <groupId>io.tidetable</groupId>
+      <artifactId>tidetable-net</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tidetable</groupId>
       <artifactId>tidetable-client</artifactId>
     </dependency>
     <dependency>

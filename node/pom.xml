@@ -11,6 +11,10 @@
   <dependencies>
     <dependency>
       <groupId>io.tidetable</groupId>
+      <artifactId>tidetable-net</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tidetable</groupId>
       <artifactId>tidetable-engine</artifactId>
     </dependency>
     <dependency>
@@ -19,7 +23,7 @@
     </dependency>
     <dependency>
       <groupId>io.tidetable</groupId>
-      <artifactId>tidetable-control</artifactId>
+      <artifactId>tidetable-consensus</artifactId>
     </dependency>
     <dependency>
       <groupId>io.tidetable</groupId>
@@ -32,20 +36,6 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-classes-epoll</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-native-epoll</artifactId>
-      <classifier>linux-x86_64</classifier>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-native-epoll</artifactId>
-      <classifier>linux-aarch_64</classifier>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -81,7 +81,7 @@ class Nemesis:
             self._wait(0, 3)
 
     def pass_over_and_lose_two(self):
-        """A node that is passed over still has its disk, so two others may lose theirs (P1)."""
+        """A node that is fenced still has its disk, so two others may lose theirs (P1)."""
         with self._passed_over() as others:
             self._wait(1, 6)
             victims = self.random.sample(others, 2)
@@ -155,13 +155,13 @@ class Nemesis:
 
     @contextlib.contextmanager
     def _passed_over(self):
-        """Keeps a node paused, from before it is passed over. Yields the others."""
+        """Keeps a node paused, from before it is fenced. Yields the others."""
         victim, *others = self._victims(len(self.nodes))
         victim.pause()
-        self._note("pause until passed over", [victim])
+        self._note("pause until fenced", [victim])
         try:
             standbys.read_without(self.recorder, victim.name, [node.address for node in others])
-            self.recorder.await_(f"{victim.name} to be passed over",
+            self.recorder.await_(f"{victim.name} to be fenced",
                                  lambda: standbys.state_of(victim.name, self.recorder.access, others[0].address) not in ("up", None))
             yield others
         finally:

@@ -8,7 +8,7 @@
     update   id, key, edits, and a call's fields
     read     keys, epoch, stale, rows, and a call's fields; maybe final, hot, idle, connected (when its Redis connection opened),
              pool (which an update may name too), and without (the one node that was stopped)
-    standby  node, without and epoch of a read that was answered before the stopped node was passed over
+    standby  node, without and epoch of a read that was answered before the stopped node was fenced
     claim    id, key, round and amount of a conditional update, and a call's fields
     tally    key, label and strikes of a row that is raced for, and t0; maybe final
     status   what a node said of the cluster, whenever that changed

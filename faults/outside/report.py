@@ -60,7 +60,7 @@ def coverage(history):
         "P6": {"reads not marked stale": sum(not read["stale"] for read in history.reads)},
         "P7": {"tries": sum(1 for _ in promises.tries_while_cut_off(history))},
         "standbys": {"reads of every row with a node stopped": sum("without" in read for read in entries["read"]),
-                     "before it was passed over": len(entries["standby"])},
+                     "before it was fenced": len(entries["standby"])},
         "conditions": {"races": len({(call["key"], call["round"]) for call in entries["claim"]}), "tries": len(entries["claim"])},
         "pools": {"reads not marked stale": sum("pool" in read and not read["stale"] for read in history.reads)},
         "accounts": {"reads by idle Java clients": sum("idle" in read for read in history.reads)},

@@ -5,7 +5,7 @@ import java.time.Duration;
 /** Rows by key, which stages fold records into and clients read and update. */
 public interface Table extends Schema {
     /** Makes each row vanish that long, in batch time, after its last write. */
-    Table expireAfter(Duration lifetime);
+    Table expireAfter(Duration ttl);
 
     /** The flow of this table's changes. Call it after declaring every stage that folds into the table. */
     Changes changes();

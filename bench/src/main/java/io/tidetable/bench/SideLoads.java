@@ -1,8 +1,6 @@
 package io.tidetable.bench;
 
 import io.tidetable.bench.drive.Threads;
-import io.tidetable.bench.side.Alarms;
-import io.tidetable.bench.side.Races;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Tidetable;
 import java.util.ArrayList;

@@ -1,9 +1,11 @@
 package io.tidetable.cli;
 
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -35,15 +37,17 @@ class LayeringTest {
     @CsvSource({
         "api, ''",
         "wire, ''",
+        "net, wire",
         "core, wire",
         "engine, api core wire",
         "storage, core wire",
-        "control, core wire",
+        "consensus, core wire",
         "client, wire",
-        "gateway, client wire",
+        "gateway, client net wire",
         "kafka, client core wire",
-        "node, kafka engine storage control gateway client core wire",
-        "bench, client wire",
+        "node, kafka engine storage consensus gateway client core net wire",
+        "tools, node kafka storage consensus client core net wire",
+        "bench, tools client core net wire",
     })
     void importsPointDownward(String layer, String below) {
         String[] allowed = (layer + " " + below)
@@ -55,6 +59,16 @@ class LayeringTest {
                 .resideInAPackage(allowed[0])
                 .should()
                 .dependOnClassesThat(resideInAnyPackage("io.tidetable..").and(resideOutsideOfPackages(allowed)))
+                .check(PRODUCT);
+    }
+
+    /** The client's public package is the one exception: it opens the classes below it, which take and return its types. */
+    @Test
+    void noPackagesImportOneAnother() {
+        slices().matching("io.tidetable.(**)")
+                .should()
+                .beFreeOfCycles()
+                .ignoreDependency(resideInAPackage("io.tidetable.client"), resideInAPackage("io.tidetable.client.*.."))
                 .check(PRODUCT);
     }
 

@@ -68,7 +68,7 @@ public final class EventBatch {
     }
 
     /**
-     * Says what happens if event time has gone on without this batch's stream, and has passed some of its events. By default the
+     * Says what happens if the watermark has gone on without this batch's stream, and has passed some of its events. By default the
      * batch is refused whole, with {@link Refusal#LATE}. If it is accepted, those events become dead letters. {@link #clear}
      * keeps this setting.
      */
@@ -79,7 +79,7 @@ public final class EventBatch {
 
     /**
      * Says whether a leap of over a day in the event times at this batch's end is real. By default such a batch is refused whole,
-     * with {@link Refusal#LEAP}, unless a bulk producer sends it: event time then waits for the next batch to show whether the leap
+     * with {@link Refusal#LEAP}, unless a bulk producer sends it: the watermark then waits for the next batch to show whether the leap
      * was real. {@link #clear} keeps this setting.
      */
     public EventBatch acceptLeap(boolean accept) {

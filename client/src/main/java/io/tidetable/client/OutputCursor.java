@@ -1,12 +1,13 @@
 package io.tidetable.client;
 
-import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.codec.MalformedException;
+import io.tidetable.wire.codec.Varint;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -130,7 +131,7 @@ public final class OutputCursor {
         long[] numbers = LongStream.concat(
                         LongStream.of(FORMAT, cluster, table, fromEpoch, completeEpoch), Arrays.stream(offsets))
                 .toArray();
-        byte[] bytes = new byte[(numbers.length + 1) * Packed.varintSize(-1)];
+        byte[] bytes = new byte[(numbers.length + 1) * Varint.varintSize(-1)];
         int end = 0;
         for (long number : numbers) end = Packed.putVarint(bytes, end, Packed.zigzag(number));
         end = Packed.putVarint(bytes, end, Partitioning.hash(bytes, 0, end) >>> Integer.SIZE);

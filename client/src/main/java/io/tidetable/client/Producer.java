@@ -58,7 +58,7 @@ public interface Producer extends AutoCloseable {
     /** Stops at once. What is not yet committed fails through its future alone, and may or may not take effect. */
     void abort();
 
-    /** Flushes and stops, so that no event is dropped unnoticed. Event time then no longer waits for the stream. It does not throw what a {@link #flush} has thrown. */
+    /** Flushes and stops, so that no event is dropped unnoticed. The watermark then no longer waits for the stream. It does not throw what a {@link #flush} has thrown. */
     @Override
     void close();
 }

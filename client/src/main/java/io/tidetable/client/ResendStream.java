@@ -2,8 +2,9 @@ package io.tidetable.client;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.StoredCodec;
 import io.tidetable.wire.StreamState;
+import io.tidetable.wire.codec.StoredCodec;
+import io.tidetable.wire.frame.Resent;
 
 /**
  * The stream that carries dead letters to be sent again, as a snapshot shows it. Its state says whether it is open. A resend
@@ -11,7 +12,7 @@ import io.tidetable.wire.StreamState;
  * expects. So whoever closes the stream knows that no letter from an earlier snapshot can be applied any more.
  */
 public record ResendStream(long offset, Gate gate) {
-    public static final String NAME = Catalog.RESEND_PREFIX + "again";
+    public static final String NAME = Resent.STREAM;
 
     /** Before the first resend. A stream that 0.6.0 last used has no state, and counts as closed too. */
     public static final ResendStream UNUSED = new ResendStream(0, new Gate(false, 0));

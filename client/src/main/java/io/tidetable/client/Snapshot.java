@@ -1,7 +1,6 @@
 package io.tidetable.client;
 
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.Reply;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,7 +28,7 @@ public interface Snapshot extends AutoCloseable {
     /** The same for some of the partitions, so that several machines can share a table. */
     void scan(String table, IntPredicate partitions, int threads, Consumer<RowPage> pages);
 
-    /** As {@link #scan}, with one more field before each row's own: {@link Deadlines#FIELD}, the time at which it expires. */
+    /** As {@link #scan}, with one more field before each row's own: {@code Deadlines.FIELD}, the time at which it expires. */
     void scanWithDeadlines(String table, int threads, Consumer<RowPage> pages);
 
     /** Where every stream stood. */

@@ -114,8 +114,8 @@ public final class FakeCluster implements AutoCloseable {
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private final List<Tidetable> clients = new ArrayList<>();
     private final BlockingQueue<Got> inbox = new ArrayBlockingQueue<>(10_000);
-    private final BlockingQueue<Got> watermarks = new LinkedBlockingQueue<>();
-    private long generation = 1;
+    private final BlockingQueue<Got> progressReports = new LinkedBlockingQueue<>();
+    private long routingVersion = 1;
     private List<Integer> owners = List.of(0, 1);
     private List<Integer> standbys = List.of();
 
@@ -164,9 +164,9 @@ public final class FakeCluster implements AutoCloseable {
         return Objects.requireNonNull(inbox.poll(30, TimeUnit.SECONDS), "no request came");
     }
 
-    /** The next watermark or leave of a producer. */
-    Got nextWatermark() throws InterruptedException {
-        return Objects.requireNonNull(watermarks.poll(30, TimeUnit.SECONDS), "no watermark came");
+    /** The next progress report or leave of a producer. */
+    Got nextProgressReport() throws InterruptedException {
+        return Objects.requireNonNull(progressReports.poll(30, TimeUnit.SECONDS), "no progress report came");
     }
 
     synchronized void keepStandbys(Integer... nodes) {
@@ -174,7 +174,7 @@ public final class FakeCluster implements AutoCloseable {
     }
 
     synchronized void move(Integer... newOwners) {
-        generation++;
+        routingVersion++;
         owners = List.of(newOwners);
     }
 
@@ -205,11 +205,11 @@ public final class FakeCluster implements AutoCloseable {
                 .mapToObj(i -> new Reply.Endpoint("n" + i, address(i)))
                 .toList();
         return new Reply.ClusterMap(
-                id, ID, generation, epoch.addAndGet(epochsPerMap), intervalMillis, nodes, owners, catalog);
+                id, ID, routingVersion, epoch.addAndGet(epochsPerMap), intervalMillis, nodes, owners, catalog);
     }
 
     private synchronized Reply standbys(long id) {
-        return new Reply.Standbys(id, generation, List.of(address(0), address(1), address(2)), standbys);
+        return new Reply.Standbys(id, routingVersion, List.of(address(0), address(1), address(2)), standbys);
     }
 
     private Void accept(int node) throws IOException {
@@ -233,8 +233,8 @@ public final class FakeCluster implements AutoCloseable {
             } else if (got.request() instanceof Request.MeantFor meant) meantFor.add(meant.cluster());
             else if (got.request() instanceof Request.GetMap)
                 got.reply(id -> cutOff.contains(node) ? lastMap(id) : map(id));
-            else if (got.request() instanceof Request.Watermark || got.request() instanceof Request.Leave)
-                watermarks.add(got);
+            else if (got.request() instanceof Request.ProgressReport || got.request() instanceof Request.Leave)
+                progressReports.add(got);
             else if (got.request() instanceof Request.GetStandbys) got.reply(this::standbys);
             else script.accept(got);
         }

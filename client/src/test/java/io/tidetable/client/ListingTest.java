@@ -7,6 +7,7 @@ import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.codec.Varint;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -73,7 +74,7 @@ class ListingTest {
         for (byte[] key : keys) {
             if (Partitioning.rank(key) < rank) continue;
             for (byte[] part : List.of(key, new byte[ROW_BYTES])) {
-                byte[] length = new byte[Packed.varintSize(part.length)];
+                byte[] length = new byte[Varint.varintSize(part.length)];
                 Packed.putVarint(length, 0, part.length);
                 rows.writeBytes(length);
                 rows.writeBytes(part);

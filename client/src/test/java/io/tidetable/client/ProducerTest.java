@@ -312,10 +312,10 @@ class ProducerTest {
 
     /** Returns once the producer has heard each of them. */
     private void tellPosition(long... offsets) throws InterruptedException {
-        var question = cluster.nextWatermark();
+        var question = cluster.nextProgressReport();
         for (long offset : offsets) {
-            question.reply(id -> new Reply.WantWatermark(id, System.nanoTime(), offset, Long.MAX_VALUE));
-            question = cluster.nextWatermark();
+            question.reply(id -> new Reply.WantProgressReport(id, System.nanoTime(), offset, Long.MAX_VALUE));
+            question = cluster.nextProgressReport();
         }
     }
 
@@ -328,9 +328,9 @@ class ProducerTest {
     }
 
     @Test
-    void aWatermarkDatesTheFirstEventAtTheOffsetAskedAboutByTheNodesClock() throws Exception {
+    void aProgressReportDatesTheFirstEventAtTheOffsetAskedAboutByTheNodesClock() throws Exception {
         Producer producer = cluster.connect().producer(options);
-        var question = cluster.nextWatermark();
+        var question = cluster.nextProgressReport();
         var unused = send(producer);
         long between = System.nanoTime();
         unused = send(producer);
@@ -338,9 +338,9 @@ class ProducerTest {
         long ahead = Duration.ofDays(1).toNanos();
         List<Long> marks = new ArrayList<>();
         for (long offset : List.of(1L, 2L, 4L)) {
-            question.reply(id -> new Reply.WantWatermark(id, System.nanoTime() + ahead, offset, Long.MAX_VALUE));
-            question = cluster.nextWatermark();
-            marks.add(((Request.Watermark) question.request()).nanos() - ahead);
+            question.reply(id -> new Reply.WantProgressReport(id, System.nanoTime() + ahead, offset, Long.MAX_VALUE));
+            question = cluster.nextProgressReport();
+            marks.add(((Request.ProgressReport) question.request()).nanos() - ahead);
         }
         assertThat(marks.get(0)).isLessThanOrEqualTo(between);
         assertThat(marks.get(1)).isLessThanOrEqualTo(after);
@@ -348,22 +348,22 @@ class ProducerTest {
     }
 
     @Test
-    void aWatermarkThatIsRefusedAsBusyIsSentAgain() throws Exception {
+    void aProgressReportThatIsRefusedAsBusyIsSentAgain() throws Exception {
         var unused = cluster.connect().producer(options);
-        var refused = cluster.nextWatermark();
+        var refused = cluster.nextProgressReport();
         refused.refuse(Refusal.BUSY);
 
-        var again = cluster.nextWatermark();
+        var again = cluster.nextProgressReport();
         assertThat(again.node()).isEqualTo(refused.node());
-        assertThat(((Request.Watermark) again.request()).producer())
-                .isEqualTo(((Request.Watermark) refused.request()).producer());
+        assertThat(((Request.ProgressReport) again.request()).producer())
+                .isEqualTo(((Request.ProgressReport) refused.request()).producer());
     }
 
     @Test
     void aSendThatWaitsForRoomCountsFromAnIntervalAfterItsCall() throws Exception {
         cluster.intervalMillis = 20;
         Producer producer = cluster.connect().producer(options.withPendingBytes(1024));
-        var question = cluster.nextWatermark();
+        var question = cluster.nextProgressReport();
         var unused = send(producer);
         Thread blocked = new Thread(new FutureTask<>(() -> send(producer)));
         blocked.start();
@@ -371,14 +371,14 @@ class ProducerTest {
         long lateNanos = System.nanoTime() + Duration.ofMillis(20).toNanos();
         Thread.sleep(200);
 
-        question.reply(id -> new Reply.WantWatermark(id, System.nanoTime(), 2, Long.MAX_VALUE));
-        question = cluster.nextWatermark();
-        assertThat(((Request.Watermark) question.request()).nanos()).isLessThanOrEqualTo(lateNanos);
+        question.reply(id -> new Reply.WantProgressReport(id, System.nanoTime(), 2, Long.MAX_VALUE));
+        question = cluster.nextProgressReport();
+        assertThat(((Request.ProgressReport) question.request()).nanos()).isLessThanOrEqualTo(lateNanos);
 
         commit(cluster.next(), new Reply.Mark(11, 0, 2));
         blocked.join();
-        question.reply(id -> new Reply.WantWatermark(id, System.nanoTime(), 2, Long.MAX_VALUE));
-        assertThat(((Request.Watermark) cluster.nextWatermark().request()).nanos())
+        question.reply(id -> new Reply.WantProgressReport(id, System.nanoTime(), 2, Long.MAX_VALUE));
+        assertThat(((Request.ProgressReport) cluster.nextProgressReport().request()).nanos())
                 .as("once it has room")
                 .isLessThanOrEqualTo(lateNanos);
         producer.abort();
@@ -419,10 +419,10 @@ class ProducerTest {
         };
         Tidetable client = cluster.connect();
         Producer large = client.producer(options.withStream("large", 0).withPendingBytes(128 << 20));
-        int node = cluster.nextWatermark().node();
+        int node = cluster.nextProgressReport().node();
         Producer small;
         do small = client.producer(options.withStream("small", 0));
-        while (cluster.nextWatermark().node() != node);
+        while (cluster.nextProgressReport().node() != node);
         EventBatch batch = large.newBatch();
         while (batch.sizeBytes() < 1 << 20) batch.setString(0, "x".repeat(16)).endEvent();
         for (int i = 0; i < 64; i++) {
@@ -455,12 +455,12 @@ class ProducerTest {
     @Test
     void aBulkProducerSendsOnlyAsMuchAsItsNodeAllows() throws Exception {
         Producer producer = cluster.connect().producer(options.asBulk());
-        var question = cluster.nextWatermark();
+        var question = cluster.nextProgressReport();
         var unused = List.of(send(producer), send(producer), send(producer));
         var first = cluster.next();
         assertThat(first.produce().bulk()).isTrue();
-        question.reply(
-                id -> new Reply.WantWatermark(id, 0, 0, 2L * first.produce().events().length));
+        question.reply(id ->
+                new Reply.WantProgressReport(id, 0, 0, 2L * first.produce().events().length));
         assertThat(cluster.next().produce().from()).isEqualTo(2);
 
         producer.abort();
@@ -471,25 +471,25 @@ class ProducerTest {
     @Test
     void anIdleProducerTurnsFromASilentNodeOnceTheClusterHasMovedOn() throws Exception {
         var unused = cluster.connect().producer(options);
-        int silent = cluster.nextWatermark().node();
+        int silent = cluster.nextProgressReport().node();
         cluster.paused.add(silent);
         cluster.move((silent + 1) % 3, (silent + 2) % 3);
 
-        assertThat(cluster.nextWatermark().node()).isNotEqualTo(silent);
+        assertThat(cluster.nextProgressReport().node()).isNotEqualTo(silent);
     }
 
     @Test
     void aProducerLeavesItsOldNodeOnceTheNewOneHasAnswered() throws Exception {
         Producer producer = cluster.connect().producer(options);
-        cluster.nextWatermark().reply(id -> new Reply.WantWatermark(id, 0, 0, Long.MAX_VALUE));
+        cluster.nextProgressReport().reply(id -> new Reply.WantProgressReport(id, 0, 0, Long.MAX_VALUE));
         var unused = send(producer);
-        var old = cluster.nextWatermark();
+        var old = cluster.nextProgressReport();
         old.refuse(Refusal.UNAVAILABLE);
 
-        var next = cluster.nextWatermark();
+        var next = cluster.nextProgressReport();
         assertThat(next.node()).isNotEqualTo(old.node());
-        next.reply(id -> new Reply.WantWatermark(id, 0, 0, Long.MAX_VALUE));
-        assertThat(List.of(cluster.nextWatermark(), cluster.nextWatermark()))
+        next.reply(id -> new Reply.WantProgressReport(id, 0, 0, Long.MAX_VALUE));
+        assertThat(List.of(cluster.nextProgressReport(), cluster.nextProgressReport()))
                 .filteredOn(got -> got.node() == old.node())
                 .singleElement()
                 .matches(got -> got.request() instanceof Request.Leave leave && leave.offset() == 2);
@@ -498,23 +498,23 @@ class ProducerTest {
     @Test
     void aProducerThatStopsReleasesTheNodeThatItLeftEarlierAlsoIfThatIsBusy() throws Exception {
         Producer producer = cluster.connect().producer(options);
-        cluster.nextWatermark().reply(id -> new Reply.WantWatermark(id, 0, 0, Long.MAX_VALUE));
+        cluster.nextProgressReport().reply(id -> new Reply.WantProgressReport(id, 0, 0, Long.MAX_VALUE));
         var unused = send(producer);
-        var old = cluster.nextWatermark();
+        var old = cluster.nextProgressReport();
         old.refuse(Refusal.UNAVAILABLE);
-        cluster.nextWatermark().reply(id -> new Reply.WantWatermark(id, 0, 0, Long.MAX_VALUE));
+        cluster.nextProgressReport().reply(id -> new Reply.WantProgressReport(id, 0, 0, Long.MAX_VALUE));
         nextLeave(old.node(), 2).reply(Reply.Done::new);
 
         producer.abort();
 
         nextLeave(old.node(), 0).refuse(Refusal.BUSY);
         assertThat(((Request.Leave) nextLeave(old.node(), 0).request()).producer())
-                .isEqualTo(((Request.Watermark) old.request()).producer());
+                .isEqualTo(((Request.ProgressReport) old.request()).producer());
     }
 
     private FakeCluster.Got nextLeave(int node, long offset) throws InterruptedException {
         while (true) {
-            var got = cluster.nextWatermark();
+            var got = cluster.nextProgressReport();
             if (got.node() == node && got.request() instanceof Request.Leave leave && leave.offset() == offset)
                 return got;
         }

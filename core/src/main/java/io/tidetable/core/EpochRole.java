@@ -1,25 +1,25 @@
 package io.tidetable.core;
 
-import io.tidetable.core.epoch.Intake;
-import io.tidetable.core.epoch.Runner;
-import io.tidetable.core.epoch.SourcePlanner;
+import io.tidetable.core.epoch.EpochExecutor;
+import io.tidetable.core.ingest.IngestService;
+import io.tidetable.core.ingest.SourcePlanner;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
-import io.tidetable.core.message.ToRunner;
-import io.tidetable.core.port.Peer;
-import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.spi.cluster.Peer;
 
 /** Takes events in, and runs epochs over this node's partitions. */
 final class EpochRole implements Role {
-    final Intake intake;
-    final Runner runner;
+    final IngestService ingest;
+    final EpochExecutor executor;
     private final ClusterState state;
     private final SourcePlanner sources;
 
     /** @param changed asks for all roles to be reconciled */
     EpochRole(Context context, Lease lease, ReplicaRole rows, UpdateRole log, Runnable changed) {
         state = context.state();
-        intake = new Intake(
+        ingest = new IngestService(
                 context,
                 lease,
                 rows.programs,
@@ -27,29 +27,29 @@ final class EpochRole implements Role {
                 log.updates::outOfRoom,
                 log.updates::leavesRoomForSlowStreams);
         sources = new SourcePlanner(context);
-        runner =
-                new Runner(context, rows.programs, rows.replicas, log.updates, log.logs::allOpen, rows.keeper, changed);
+        executor = new EpochExecutor(
+                context, rows.programs, rows.replicas, log.updates, log.logs::allOpen, rows.replicator, changed);
     }
 
     @Override
     public void reconcile() {
         sources.reconcile();
-        intake.reconcile();
-        runner.advance();
+        ingest.reconcile();
+        executor.advance();
     }
 
     @Override
     public void beat() {
-        intake.review();
-        runner.advance();
+        ingest.review();
+        executor.advance();
     }
 
-    void receive(Peer from, ToRunner message) {
+    void receive(Peer from, ToExecutor message) {
         switch (message) {
-            case ToRunner.Tick tick -> intake.tick(tick);
-            case ToRunner.Opening opening ->
-                runner.open(opening.unpack(state.layout().owners()));
-            case ToRunner.Records records -> runner.stage(from, records);
+            case ToExecutor.Tick tick -> ingest.tick(tick);
+            case ToExecutor.Opening opening ->
+                executor.open(opening.unpack(state.layout().owners()));
+            case ToExecutor.Records records -> executor.stage(from, records);
         }
     }
 }

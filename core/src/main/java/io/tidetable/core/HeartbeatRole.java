@@ -14,7 +14,7 @@ final class HeartbeatRole implements Role {
     private long beats;
     private long sentNanos;
     private long greetedTakeover;
-    private long toldGeneration;
+    private long toldRoutingVersion;
 
     HeartbeatRole(Context context, Supplier<ToController.Heartbeat> heartbeats) {
         this.context = context;
@@ -28,9 +28,9 @@ final class HeartbeatRole implements Role {
     /** This role comes last, so readers are served by the new state before the controller is told so. */
     @Override
     public void reconcile() {
-        if (toldGeneration != context.state().generation()) {
-            toldGeneration = context.state().generation();
-            context.tellController(new ToController.Follows(toldGeneration));
+        if (toldRoutingVersion != context.state().routingVersion()) {
+            toldRoutingVersion = context.state().routingVersion();
+            context.tellController(new ToController.Follows(toldRoutingVersion));
         }
         // A new controller gives no partition a new owner until it has heard from every member.
         if (greetedTakeover == context.state().takeovers()) return;
@@ -61,7 +61,7 @@ final class HeartbeatRole implements Role {
         return heartbeats.get();
     }
 
-    /** Any member may become the controller, an heir, a relay or a hot row's owner, and then has no time for everybody's handshakes. */
+    /** Any member may become the controller, a follower, a relay or a hot row's owner, and then has no time for everybody's handshakes. */
     private void prepareOneLink() {
         var members = context.state().members();
         members.stream()

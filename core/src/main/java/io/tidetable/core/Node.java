@@ -1,7 +1,7 @@
 package io.tidetable.core;
 
+import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.controller.Leadership;
-import io.tidetable.core.history.Replicas;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.DiskProbe;
 import io.tidetable.core.member.Lease;
@@ -9,13 +9,14 @@ import io.tidetable.core.member.Membership;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
-import io.tidetable.core.port.Caller;
-import io.tidetable.core.port.ControlLog;
-import io.tidetable.core.port.Lookups;
-import io.tidetable.core.port.Peer;
-import io.tidetable.core.port.Ports;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.replica.Replicas;
 import io.tidetable.core.serve.Forwarder;
-import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.spi.Caller;
+import io.tidetable.core.spi.Ports;
+import io.tidetable.core.spi.cluster.ControlLog;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -78,7 +79,8 @@ public final class Node {
             }
             case ToMember message -> receive(from, message);
             default -> {
-                if (member == null || envelope.generation() > context.state().generation())
+                if (member == null
+                        || envelope.routingVersion() > context.state().routingVersion())
                     early.add(new Early(from, envelope));
                 else member.receive(from, envelope);
             }
@@ -92,8 +94,8 @@ public final class Node {
             case ToMember.Decided decided -> membership.decided(from, decided);
             case ToMember.State state -> membership.received(from, state);
             case ToMember.Answer(long ticket, Reply reply) -> forwarder.answered(ticket, reply);
-            case ToMember.Expelled expelled -> {
-                if (expelled.incarnation() == incarnation) context.host().restart("expelled from the cluster");
+            case ToMember.Removed removed -> {
+                if (removed.incarnation() == incarnation) context.host().restart("removed from the cluster");
             }
             case ToMember.Barred barred -> {
                 if (barred.incarnation() == incarnation) context.host().halt(barred.reason());
@@ -125,13 +127,13 @@ public final class Node {
         if (request instanceof Request.ForController forwarded)
             context.host().execute(() -> forwarder.forward(forwarded, caller));
         else if (member == null) caller.reply(new Reply.Refused(request.id(), Refusal.UNAVAILABLE, notJoined()));
-        else member.frontDoor().handle(request, caller);
+        else member.router().handle(request, caller);
     }
 
     /** Answers those of the reads that need no wait and no refusal. The rest are for {@link #handle}. Any thread. */
     public void read(Lookups batch) {
         Roles member = roles;
-        if (member != null) member.frontDoor().read(batch);
+        if (member != null) member.router().read(batch);
     }
 
     private String notJoined() {

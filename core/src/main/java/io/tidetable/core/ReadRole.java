@@ -1,19 +1,19 @@
 package io.tidetable.core;
 
-import io.tidetable.core.history.Replicas;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
-import io.tidetable.core.serve.Loans;
-import io.tidetable.core.serve.Reads;
-import io.tidetable.core.serve.Scans;
-import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.read.HotRowCache;
+import io.tidetable.core.read.Reads;
+import io.tidetable.core.replica.Replicas;
+import io.tidetable.core.scan.Scans;
 import java.util.stream.LongStream;
 
 /** Shows committed epochs to readers, and frees the versions that none can ask for any more. */
 final class ReadRole implements Role {
     final Reads reads;
     final Scans scans;
-    final Loans loans;
+    final HotRowCache hotRowCache;
     private final ClusterState state;
     private final Replicas replicas;
     private long retainedFor = -1;
@@ -23,7 +23,7 @@ final class ReadRole implements Role {
         replicas = rows.replicas;
         reads = new Reads(context, lease, replicas);
         scans = new Scans(context, reads);
-        loans = new Loans(context, reads);
+        hotRowCache = new HotRowCache(context, reads);
     }
 
     @Override

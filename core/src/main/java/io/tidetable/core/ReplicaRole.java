@@ -1,17 +1,17 @@
 package io.tidetable.core;
 
-import io.tidetable.core.history.Checkpointer;
 import io.tidetable.core.history.CopyAudit;
-import io.tidetable.core.history.Keeper;
-import io.tidetable.core.history.Replicas;
+import io.tidetable.core.history.HistoryReplicator;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
+import io.tidetable.core.replica.Checkpointer;
+import io.tidetable.core.replica.Replicas;
 
 /** Has the rows of this node's partitions in memory, and their history on disk. */
 final class ReplicaRole implements Role {
     final Programs programs;
-    final Keeper keeper;
+    final HistoryReplicator replicator;
     final Replicas replicas;
     final Checkpointer checkpointer;
     final CopyAudit audit;
@@ -19,10 +19,10 @@ final class ReplicaRole implements Role {
     /** @param changed asks for all roles to be reconciled */
     ReplicaRole(Context context, Lease lease, Runnable changed) {
         programs = new Programs(context, changed);
-        keeper = new Keeper(context);
-        replicas = new Replicas(context, lease, keeper, programs, changed);
-        checkpointer = new Checkpointer(context, lease, replicas, keeper);
-        audit = new CopyAudit(context, keeper);
+        replicator = new HistoryReplicator(context);
+        replicas = new Replicas(context, lease, replicator, programs, changed);
+        checkpointer = new Checkpointer(context, lease, replicas, replicator);
+        audit = new CopyAudit(context, replicator);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.tidetable.core;
 
-import io.tidetable.core.history.Replicas;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.DiskProbe;
 import io.tidetable.core.member.Health;
@@ -8,15 +7,16 @@ import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Membership;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.ToController;
-import io.tidetable.core.message.ToKeeper;
-import io.tidetable.core.message.ToLoans;
+import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.message.ToHotRowCache;
 import io.tidetable.core.message.ToLog;
 import io.tidetable.core.message.ToMember;
-import io.tidetable.core.message.ToRunner;
-import io.tidetable.core.port.Peer;
-import io.tidetable.core.serve.FrontDoor;
-import io.tidetable.core.serve.OwnReads;
-import io.tidetable.core.serve.Reads;
+import io.tidetable.core.message.ToReplicator;
+import io.tidetable.core.read.OwnReads;
+import io.tidetable.core.read.Reads;
+import io.tidetable.core.replica.Replicas;
+import io.tidetable.core.serve.RequestRouter;
+import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.wire.Problem;
 import java.time.Duration;
 import java.util.List;
@@ -36,7 +36,7 @@ final class Roles {
     private final EpochRole epochs;
     private final UpkeepRole upkeep;
     private final HeartbeatRole heartbeats;
-    private final FrontDoor frontDoor;
+    private final RequestRouter router;
 
     /** In the order of their making, so each comes after all that it was given. */
     private final List<Role> roles;
@@ -52,11 +52,11 @@ final class Roles {
         epochs = new EpochRole(context, lease, rows, log, this::reconcile);
         upkeep = new UpkeepRole(context, rows, log);
         heartbeats = new HeartbeatRole(context, this::heartbeat);
-        epochs.runner.onPrepared(heartbeats::accompany);
+        epochs.executor.onPrepared(heartbeats::accompany);
         roles = List.of(rows, reading, log, epochs, upkeep, heartbeats);
         var ownReads = new OwnReads(context, reading.reads, log.logs, log.copies);
-        frontDoor = new FrontDoor(
-                context, reading.reads, ownReads, reading.loans, reading.scans, log.updates, epochs.intake);
+        router = new RequestRouter(
+                context, reading.reads, ownReads, reading.hotRowCache, reading.scans, log.updates, epochs.ingest);
         context.every(BEAT, () -> roles.forEach(Role::beat));
     }
 
@@ -64,13 +64,13 @@ final class Roles {
         // First, or a worker that the compiler is about to starve would take the aborted epoch back.
         if (context.state().layout().recovering()) context.workers().hurry();
         // The epoch under way holds the replicas, so it is committed or aborted before any role looks at them.
-        epochs.runner.settle();
+        epochs.executor.settle();
         for (Role role : roles) role.reconcile();
     }
 
     void renewed() {
         reading.reads.publish();
-        epochs.intake.answer();
+        epochs.ingest.answer();
     }
 
     private ToController.Heartbeat heartbeat() {
@@ -87,32 +87,32 @@ final class Roles {
         return new ToController.Heartbeat(
                 context.now(),
                 health.vitals(
-                        Math.max(rows.keeper.diskWaitNanos(), log.copies.diskWaitNanos()),
+                        Math.max(rows.replicator.diskWaitNanos(), log.copies.diskWaitNanos()),
                         rows.programs.lacksOneThatRan(),
-                        rows.replicas.rowRoom()),
+                        rows.replicas.rowBudget()),
                 rows.replicas.warm(),
-                membership.knocking(),
+                membership.joining(),
                 membership.retiring(),
-                rows.checkpointer.load(epochs.intake.backlogBytes()),
+                rows.checkpointer.load(epochs.ingest.backlogBytes()),
                 problems,
-                new ToController.Producers(epochs.intake.producersDigest(), lease.allProducers()));
+                new ToController.Producers(epochs.ingest.producersDigest(), lease.allProducers()));
     }
 
     void receive(Peer from, Envelope envelope) {
         switch (envelope.message()) {
-            case ToRunner message -> {
-                if (message instanceof ToRunner.Tick) heartbeats.accompany();
-                if (message instanceof ToRunner.Opening opening)
+            case ToExecutor message -> {
+                if (message instanceof ToExecutor.Tick) heartbeats.accompany();
+                if (message instanceof ToExecutor.Opening opening)
                     reading.scans.epochOpened(opening.epoch().epoch());
-                if (envelope.generation() == context.state().generation()) epochs.receive(from, message);
+                if (envelope.routingVersion() == context.state().routingVersion()) epochs.receive(from, message);
             }
             case ToLog message -> {
-                log.receive(from, envelope.generation(), message);
-                if (message instanceof ToLog.Fenced) epochs.runner.advance();
+                log.receive(from, envelope.routingVersion(), message);
+                if (message instanceof ToLog.Fenced) epochs.executor.advance();
             }
-            case ToKeeper message -> rows.keeper.receive(from, message);
-            case ToLoans.Borrow borrow -> frontDoor.handle(borrow.read(), reading.loans.borrower(from));
-            case ToLoans.Lent lent -> reading.loans.lent(lent.reply());
+            case ToReplicator message -> rows.replicator.receive(from, message);
+            case ToHotRowCache.Borrow borrow -> router.handle(borrow.read(), reading.hotRowCache.borrower(from));
+            case ToHotRowCache.Lent lent -> reading.hotRowCache.lent(lent.reply());
             case ToController _, ToMember _ ->
                 throw new IllegalArgumentException("not for a role: " + envelope.message());
         }
@@ -126,8 +126,8 @@ final class Roles {
         return reading.reads;
     }
 
-    FrontDoor frontDoor() {
-        return frontDoor;
+    RequestRouter router() {
+        return router;
     }
 
     boolean ready() {

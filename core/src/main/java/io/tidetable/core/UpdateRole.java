@@ -1,15 +1,15 @@
 package io.tidetable.core;
 
-import io.tidetable.core.log.GroupCommit;
-import io.tidetable.core.log.LogCopies;
-import io.tidetable.core.log.OwnedLogs;
-import io.tidetable.core.log.Updates;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.message.ToLog;
-import io.tidetable.core.port.Peer;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.wal.GroupCommit;
+import io.tidetable.core.wal.LogCopies;
+import io.tidetable.core.wal.OwnedLogs;
+import io.tidetable.core.wal.Updates;
 
-/** Logs the updates of the partitions that this node owns, and keeps its copies of its trios' logs. */
+/** Logs the updates of the partitions that this node owns, and keeps its copies of its replica sets' logs. */
 final class UpdateRole implements Role {
     final LogCopies copies;
     final OwnedLogs logs;
@@ -17,8 +17,8 @@ final class UpdateRole implements Role {
     private final GroupCommit groupCommit;
 
     UpdateRole(Context context, Lease lease, ReplicaRole rows) {
-        copies = new LogCopies(context, rows.audit::countsAsWhole);
-        rows.keeper.onLineage(copies::lineageArrived);
+        copies = new LogCopies(context, rows.audit::countsAsInSync);
+        rows.replicator.onLineage(copies::lineageArrived);
         logs = new OwnedLogs(context, rows.replicas);
         groupCommit = new GroupCommit(context);
         updates = new Updates(context, lease, rows.programs, rows.replicas, logs, groupCommit);
@@ -39,9 +39,9 @@ final class UpdateRole implements Role {
         updates.reconcile();
     }
 
-    void receive(Peer from, long generation, ToLog message) {
+    void receive(Peer from, long routingVersion, ToLog message) {
         switch (message) {
-            case ToLog.ToCopy toCopy -> copies.receive(from, generation, toCopy);
+            case ToLog.ToCopy toCopy -> copies.receive(from, routingVersion, toCopy);
             case ToLog.Synced synced -> groupCommit.synced(from, synced);
             case ToLog.Fenced fenced -> {
                 logs.fenced(from, fenced);

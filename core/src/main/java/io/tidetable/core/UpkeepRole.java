@@ -1,25 +1,25 @@
 package io.tidetable.core;
 
 import io.tidetable.core.history.DiskPurge;
-import io.tidetable.core.history.Keeper;
+import io.tidetable.core.history.HistoryReplicator;
 import io.tidetable.core.history.Scrub;
 import io.tidetable.core.member.Context;
 
 /** Drops the history that this disk no longer needs, and checks the rest. Nothing waits for it. */
 final class UpkeepRole implements Role {
     final Scrub scrub;
-    private final Keeper keeper;
+    private final HistoryReplicator replicator;
     private final DiskPurge purge;
 
     UpkeepRole(Context context, ReplicaRole rows, UpdateRole log) {
-        keeper = rows.keeper;
+        replicator = rows.replicator;
         scrub = new Scrub(context, rows.audit, log.copies::snapshot);
-        purge = new DiskPurge(context, keeper, log.copies::purge);
+        purge = new DiskPurge(context, replicator, log.copies::purge);
     }
 
     @Override
     public void reconcile() {
-        keeper.reconcile();
+        replicator.reconcile();
     }
 
     @Override

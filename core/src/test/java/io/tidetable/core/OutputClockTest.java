@@ -2,7 +2,7 @@ package io.tidetable.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.OutputClock;
+import io.tidetable.core.spi.engine.OutputClock;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

@@ -2,7 +2,7 @@ package io.tidetable.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.VoterCandidates;
+import io.tidetable.core.spi.cluster.VoterCandidates;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

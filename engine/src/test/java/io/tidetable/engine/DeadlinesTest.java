@@ -2,7 +2,7 @@ package io.tidetable.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Rows;
+import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.PackedReader;
 import java.io.ByteArrayOutputStream;

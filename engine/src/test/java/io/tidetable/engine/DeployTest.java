@@ -8,7 +8,7 @@ import io.tidetable.api.Job;
 import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
-import io.tidetable.core.port.Program;
+import io.tidetable.core.spi.engine.Program;
 import io.tidetable.wire.RowUpdate;
 import java.time.Duration;
 import java.util.List;
@@ -98,7 +98,7 @@ class DeployTest {
 
     /** By that, the controller runs idle epochs and keeps batch time from jumping. */
     @Test
-    void theCatalogKeepsTheShortestLifetimeThatRowsMayHaveBeenWrittenWith() {
+    void theCatalogKeepsTheShortestTtlThatRowsMayHaveBeenWrittenWith() {
         for (Job next :
                 List.<Job>of(job -> job.table("t"), job -> job.table("t").expireAfter(Duration.ofDays(1)))) {
             try (Rig rig = new Rig(job -> job.table("t").expireAfter(Duration.ofSeconds(30)), 1, 1)) {

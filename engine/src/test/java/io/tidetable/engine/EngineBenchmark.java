@@ -1,9 +1,9 @@
 package io.tidetable.engine;
 
-import io.tidetable.core.port.EpochRun;
-import io.tidetable.core.port.Program;
-import io.tidetable.core.port.Routing;
-import io.tidetable.core.port.Rows;
+import io.tidetable.core.spi.engine.EpochRun;
+import io.tidetable.core.spi.engine.Program;
+import io.tidetable.core.spi.engine.Routing;
+import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.examples.tidewater.Tidewater;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
@@ -159,10 +159,10 @@ public final class EngineBenchmark {
         }
         nanos.clear();
         nanos.putAll(before);
-        try (OffHeapEngine heir = new OffHeapEngine()) {
+        try (OffHeapEngine follower = new OffHeapEngine()) {
             Map<Integer, Rows> rebuilt = new HashMap<>();
             chunks.forEach((p, parts) -> time("restore", () -> {
-                rebuilt.put(p, heir.create(p));
+                rebuilt.put(p, follower.create(p));
                 for (byte[] part : parts) rebuilt.get(p).restore(catalog, checkpoint, part);
                 return parts;
             }));
@@ -170,7 +170,7 @@ public final class EngineBenchmark {
                     .flatMap(List::stream)
                     .mapToLong(part -> part.length)
                     .sum();
-            System.out.printf("checkpoint: %d MB for %d MB of memory%n", bytes >> 20, heir.memoryBytes() >> 20);
+            System.out.printf("checkpoint: %d MB for %d MB of memory%n", bytes >> 20, follower.memoryBytes() >> 20);
             report("ns a row", (viewers + VIDEOS) / NODES);
             since.sort(Comparator.comparingInt(entry -> entry.outcome().partition()));
             for (Rig.Lineage entry : since) {

@@ -9,7 +9,7 @@ import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
 import io.tidetable.api.Timer;
-import io.tidetable.core.port.EpochRun;
+import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.RowUpdate;
 import java.time.Duration;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.api.Job;
-import io.tidetable.core.port.Program;
+import io.tidetable.core.spi.engine.Program;
 import io.tidetable.wire.Catalog;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -7,9 +7,9 @@ import io.tidetable.api.IntegerField;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.api.Table;
 import io.tidetable.wire.BatchKind;
-import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Restoring;
+import io.tidetable.wire.catalog.Deadlines;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -47,7 +47,7 @@ class ImportedChangesTest {
     }
 
     @Test
-    void aRowThatIsImportedWithoutChangesHasItsWholeLifetime() {
+    void aRowThatIsImportedWithoutChangesHasItsWholeTtl() {
         try (Rig rig = new Rig(ImportedChangesTest::summing, 4, 2)) {
             rig.opened += 100;
             rig.send("import:members", BatchKind.DATED_ROWS, Deadlines.renewed(ANN, 0, ANN.length))

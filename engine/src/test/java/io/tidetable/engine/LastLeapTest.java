@@ -7,7 +7,7 @@ import io.tidetable.api.IntegerField;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
-import io.tidetable.core.port.EpochRun;
+import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.wire.Catalog;
 import java.time.Duration;
 import java.util.List;

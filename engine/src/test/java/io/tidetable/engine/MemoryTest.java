@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.api.Job;
 import io.tidetable.api.Table;
-import io.tidetable.core.port.Rows;
+import io.tidetable.core.spi.engine.Rows;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -100,11 +100,11 @@ class MemoryTest {
         }
     }
 
-    private static Job texts(long lifetimeEpochs) {
+    private static Job texts(long ttlEpochs) {
         return job -> {
             Table rows = job.table("rows");
             rows.string("text");
-            if (lifetimeEpochs > 0) rows.expireAfter(Duration.ofMillis(Rig.time(lifetimeEpochs)));
+            if (ttlEpochs > 0) rows.expireAfter(Duration.ofMillis(Rig.time(ttlEpochs)));
         };
     }
 

@@ -8,6 +8,7 @@ import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Varints;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.codec.Varint;
 import java.util.Arrays;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -28,7 +29,7 @@ class OffHeapFormsTest {
     @Property
     void aVarintIsThatOfPacked(@ForAll long bits, @ForAll @IntRange(max = 63) int shift) {
         long value = bits >>> shift;
-        byte[] expected = new byte[Packed.varintSize(value)];
+        byte[] expected = new byte[Varint.varintSize(value)];
         Packed.putVarint(expected, 0, value);
         buffer.truncate(0);
         buffer.addSmall(value);

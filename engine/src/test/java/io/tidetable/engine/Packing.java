@@ -4,6 +4,7 @@ import io.tidetable.engine.memory.Bytes;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.codec.Varint;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -82,7 +83,7 @@ final class Packing {
     }
 
     private static void addVarint(ByteArrayOutputStream out, long value) {
-        byte[] bytes = new byte[Packed.varintSize(value)];
+        byte[] bytes = new byte[Varint.varintSize(value)];
         Packed.putVarint(bytes, 0, value);
         out.writeBytes(bytes);
     }

@@ -1,6 +1,6 @@
 package io.tidetable.engine;
 
-import io.tidetable.core.port.Workers;
+import io.tidetable.core.spi.engine.Workers;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;

@@ -7,12 +7,12 @@ import io.tidetable.api.JobBuilder;
 import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
-import io.tidetable.core.port.Allowance;
+import io.tidetable.core.spi.engine.ShuffleBudget;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** An event clock's tick is due in every epoch, so it must not use up a small ration. */
+/** A watermark's tick is due in every epoch, so it must not use up a small ration. */
 class RationedClockTest {
     private static final int USERS = 5;
 
@@ -32,7 +32,7 @@ class RationedClockTest {
 
     @Test
     void recordsAreFoldedAtARationOfOne() {
-        rig.allowance = new Allowance(Allowance.Work.ALL, Allowance.ANY, 1, Allowance.ANY);
+        rig.shuffleBudget = new ShuffleBudget(ShuffleBudget.Work.ALL, ShuffleBudget.ANY, 1, ShuffleBudget.ANY);
         for (int user = 0; user < USERS; user++) rig.send("posts", Packing.pack("u" + user, Rig.time(0)));
         for (int epoch = 1; epoch < 60; epoch++)
             rig.send("posts", Packing.pack("trickle", Rig.time(epoch))).commit();

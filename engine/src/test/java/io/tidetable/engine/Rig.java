@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.tidetable.api.Job;
-import io.tidetable.core.port.Allowance;
-import io.tidetable.core.port.EpochRun;
-import io.tidetable.core.port.Lookups;
-import io.tidetable.core.port.Program;
-import io.tidetable.core.port.Routing;
-import io.tidetable.core.port.Rows;
-import io.tidetable.core.port.TimeNews;
+import io.tidetable.core.spi.engine.EpochRun;
+import io.tidetable.core.spi.engine.Lookups;
+import io.tidetable.core.spi.engine.Program;
+import io.tidetable.core.spi.engine.Routing;
+import io.tidetable.core.spi.engine.Rows;
+import io.tidetable.core.spi.engine.ShuffleBudget;
+import io.tidetable.core.spi.engine.TimeNews;
 import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
@@ -49,7 +49,7 @@ final class Rig implements AutoCloseable {
     List<EpochRun.StreamHash> finished = List.of();
     boolean afterStop;
     long timersMillis = Long.MAX_VALUE;
-    Allowance allowance = Allowance.UNLIMITED;
+    ShuffleBudget shuffleBudget = ShuffleBudget.UNLIMITED;
 
     /** False to have updates meet the rows of their own epoch, as in earlier releases. */
     boolean tellsParent = true;
@@ -122,7 +122,7 @@ final class Rig implements AutoCloseable {
         for (Program.Piece piece : List.of(
                 new Program.Piece(number, stream, 0, kind, 0, 1, false, givenUp),
                 new Program.Piece(number, stream, 0, kind, 1, entries.length - 1, true, givenUp))) {
-            routed.add(program.route(piece, rows[0], committed, time(committed), routing, Program.Room.UNLIMITED));
+            routed.add(program.route(piece, rows[0], committed, time(committed), routing, Program.Budget.UNLIMITED));
             commit();
         }
     }
@@ -144,7 +144,7 @@ final class Rig implements AutoCloseable {
             runs.add(program.begin(opened, time(opened), tasks, routing, workers));
             runs.getLast().inform(new TimeNews(holds, finished, afterStop, timersMillis));
             if (tellsParent) runs.getLast().succeed(time(committed));
-            runs.getLast().limit(allowance);
+            runs.getLast().limit(shuffleBudget);
         }
         List<List<byte[]>> sent = List.copyOf(routed);
         routed.clear();

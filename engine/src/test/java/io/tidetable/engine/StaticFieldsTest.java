@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
-import io.tidetable.engine.job.JarLoader;
+import io.tidetable.engine.jar.JarLoader;
 import io.tidetable.wire.JobSpec;
 import java.io.IOException;
 import java.lang.ref.WeakReference;

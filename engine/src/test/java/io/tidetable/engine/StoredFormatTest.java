@@ -2,9 +2,9 @@ package io.tidetable.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Program;
-import io.tidetable.core.port.Rows;
-import io.tidetable.engine.run.ReleasedLineage;
+import io.tidetable.core.spi.engine.Program;
+import io.tidetable.core.spi.engine.Rows;
+import io.tidetable.engine.input.ReleasedLineage;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdate;

@@ -7,7 +7,7 @@ import io.tidetable.api.Changes;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
 import io.tidetable.api.Table;
-import io.tidetable.core.port.Rows;
+import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.WatchDates;
 import java.time.Duration;

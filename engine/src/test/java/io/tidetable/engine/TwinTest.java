@@ -2,7 +2,7 @@ package io.tidetable.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Rows;
+import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.wire.RowUpdate;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,10 +35,10 @@ class TwinTest {
             @ForAll long seed,
             @ForAll @IntRange(min = 1, max = 6) int partitions,
             @ForAll @IntRange(min = 1, max = 1500) int keys,
-            @ForAll @IntRange(max = 6) int lifetimeEpochs) {
+            @ForAll @IntRange(max = 6) int ttlEpochs) {
         this.keys = keys;
         random = new SplittableRandom(seed);
-        expiryMillis = Rig.time(lifetimeEpochs);
+        expiryMillis = Rig.time(ttlEpochs);
         checkpointed = 0;
         twins.clear();
         twins.put(0L, new NaiveTwin());

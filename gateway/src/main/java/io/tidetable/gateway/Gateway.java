@@ -7,11 +7,11 @@ import io.tidetable.client.ClientOptions;
 import io.tidetable.gateway.http.HttpProtocol;
 import io.tidetable.gateway.http.NodeView;
 import io.tidetable.gateway.http.PostedBatches;
+import io.tidetable.gateway.limits.Budgets;
+import io.tidetable.gateway.limits.HeavyWork;
+import io.tidetable.gateway.pipeline.Clients;
+import io.tidetable.gateway.pipeline.Listener;
 import io.tidetable.gateway.resp.RespProtocol;
-import io.tidetable.gateway.serve.Budgets;
-import io.tidetable.gateway.serve.Clients;
-import io.tidetable.gateway.serve.HeavyWork;
-import io.tidetable.gateway.serve.Listener;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -44,7 +44,7 @@ public final class Gateway implements AutoCloseable {
                 new Clients(config.tls().map(tls -> plain.withTls(tls.client())).orElse(plain), config.sockets());
         listener = new Listener(
                 loops,
-                config.round(),
+                config.pollCycle(),
                 config.sockets(),
                 config.tls().map(GatewayConfig.Tls::server),
                 budgets,

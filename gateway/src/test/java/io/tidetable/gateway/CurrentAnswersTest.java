@@ -2,9 +2,9 @@ package io.tidetable.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.gateway.access.Account;
-import io.tidetable.gateway.access.Accounts;
-import io.tidetable.gateway.access.Right;
+import io.tidetable.net.auth.Account;
+import io.tidetable.net.auth.Accounts;
+import io.tidetable.net.auth.Right;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Reply;

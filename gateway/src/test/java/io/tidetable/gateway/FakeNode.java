@@ -12,6 +12,7 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.codec.Varint;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -94,7 +95,7 @@ public final class FakeNode implements AutoCloseable {
         interceptor = request -> !(request instanceof Request.Update)
                 ? null
                 : tries.getAndIncrement() == 0
-                        ? new Reply.Unknown(request.id(), "an heir is gone")
+                        ? new Reply.Unknown(request.id(), "a follower is gone")
                         : new Reply.Refused(request.id(), Refusal.INVALID, "no");
     }
 
@@ -203,7 +204,7 @@ public final class FakeNode implements AutoCloseable {
         long sum = Arrays.stream(numbers)
                 .mapToLong(number -> Packed.unzigzag(new PackedReader(number, 0, number.length).varint()))
                 .sum();
-        byte[] packed = new byte[Packed.varintSize(Packed.zigzag(sum))];
+        byte[] packed = new byte[Varint.varintSize(Packed.zigzag(sum))];
         Packed.putVarint(packed, 0, Packed.zigzag(sum));
         return packed;
     }

@@ -2,10 +2,10 @@ package io.tidetable.gateway;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.tidetable.gateway.access.Accounts;
 import io.tidetable.gateway.http.PostedBatches;
-import io.tidetable.gateway.serve.Budgets;
-import io.tidetable.gateway.serve.Sockets;
+import io.tidetable.gateway.limits.Budgets;
+import io.tidetable.net.auth.Accounts;
+import io.tidetable.net.transport.Sockets;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

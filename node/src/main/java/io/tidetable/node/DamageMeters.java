@@ -2,7 +2,7 @@ package io.tidetable.node;
 
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.tidetable.core.port.DamageLog;
+import io.tidetable.core.spi.storage.DamageLog;
 import java.util.Locale;
 
 /** The metrics of a {@link DamageLog}. */

@@ -10,8 +10,8 @@ import org.slf4j.LoggerFactory;
 /** Takes pending erasures further while this node is the controller, so that they end without their callers. */
 final class ErasureDriver implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ErasureDriver.class);
-    private static final Duration LEAST_REST = Duration.ofSeconds(1);
-    private static final Duration MOST_REST = Duration.ofMinutes(1);
+    private static final Duration MIN_REST = Duration.ofSeconds(1);
+    private static final Duration MAX_REST = Duration.ofMinutes(1);
 
     /** A look may scan all waiting records, so it is followed by a rest that is this many times as long. */
     private static final int REST_FACTOR = 10;
@@ -30,7 +30,7 @@ final class ErasureDriver implements AutoCloseable {
     private void run() {
         try {
             while (!closed) {
-                Thread.sleep(LEAST_REST);
+                Thread.sleep(MIN_REST);
                 if (hasWork.getAsBoolean()) drive();
             }
         } catch (InterruptedException _) {
@@ -44,7 +44,7 @@ final class ErasureDriver implements AutoCloseable {
                 long start = System.nanoTime();
                 client.admin().advanceErasures();
                 long restNanos = REST_FACTOR * (System.nanoTime() - start);
-                Thread.sleep(Duration.ofNanos(Math.clamp(restNanos, LEAST_REST.toNanos(), MOST_REST.toNanos())));
+                Thread.sleep(Duration.ofNanos(Math.clamp(restNanos, MIN_REST.toNanos(), MAX_REST.toNanos())));
             }
         } catch (RuntimeException e) {
             if (!closed) LOG.warn("pending erasures will be looked at again: {}", e.toString());

@@ -1,8 +1,8 @@
 package io.tidetable.node;
 
 import io.tidetable.engine.OffHeapEngine;
-import io.tidetable.kafka.KafkaSinks;
-import io.tidetable.kafka.KafkaSources;
+import io.tidetable.kafka.sink.KafkaSinks;
+import io.tidetable.kafka.source.KafkaSources;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import java.util.Optional;

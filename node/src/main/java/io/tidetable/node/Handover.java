@@ -1,6 +1,6 @@
 package io.tidetable.node;
 
-import io.tidetable.core.port.Caller;
+import io.tidetable.core.spi.Caller;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
@@ -51,7 +51,7 @@ final class Handover {
             case Reply.Unknown unknown -> unknown.message();
             default -> "there is no controller";
         };
-        LOG.warn("stopping without a full handover, so the heirs will recover the rest: {}", why);
+        LOG.warn("stopping without a full handover, so the followers will recover the rest: {}", why);
     }
 
     private boolean needs(Status status) {

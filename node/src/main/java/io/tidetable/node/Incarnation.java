@@ -3,25 +3,25 @@ package io.tidetable.node;
 import io.micrometer.core.instrument.Timer;
 import io.tidetable.client.HomeNode;
 import io.tidetable.core.Node;
-import io.tidetable.core.history.Replicas;
-import io.tidetable.core.port.Caller;
-import io.tidetable.core.port.ControlLog;
-import io.tidetable.core.port.DamageLog;
-import io.tidetable.core.port.Lookups;
-import io.tidetable.core.port.Peer;
-import io.tidetable.core.port.Ports;
-import io.tidetable.core.port.Sources;
-import io.tidetable.core.port.Stopwatch;
+import io.tidetable.core.replica.Replicas;
+import io.tidetable.core.spi.Caller;
+import io.tidetable.core.spi.Ports;
+import io.tidetable.core.spi.Stopwatch;
+import io.tidetable.core.spi.cluster.ControlLog;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.engine.Lookups;
+import io.tidetable.core.spi.input.Sources;
+import io.tidetable.core.spi.storage.DamageLog;
 import io.tidetable.engine.OffHeapEngine;
-import io.tidetable.engine.run.TimerCounts;
-import io.tidetable.node.client.ClientPolicy;
-import io.tidetable.node.client.ClientPort;
+import io.tidetable.engine.time.TimerCounts;
 import io.tidetable.node.link.PeerTrust;
 import io.tidetable.node.link.TcpLinks;
 import io.tidetable.node.memory.MemoryAccount;
+import io.tidetable.node.port.ClientPolicy;
+import io.tidetable.node.port.ClientPort;
+import io.tidetable.node.threads.ProcessUsage;
 import io.tidetable.node.threads.ProtocolThread;
 import io.tidetable.node.threads.WorkerPool;
-import io.tidetable.node.usage.ProcessUsage;
 import io.tidetable.storage.Storage;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -106,8 +106,8 @@ final class Incarnation implements AutoCloseable {
                 links,
                 around.controlLog,
                 storage.journal(),
-                storage.pieces(),
-                storage.mark(),
+                storage.chunks(),
+                storage.clusterIdFile(),
                 storage.scrubber(),
                 around.damage,
                 engine,
@@ -141,8 +141,8 @@ final class Incarnation implements AutoCloseable {
         return incarnation;
     }
 
-    Doorway.Rooms rooms() {
-        return new Doorway.Rooms(clients, links);
+    Acceptor.Rooms rooms() {
+        return new Acceptor.Rooms(clients, links);
     }
 
     ProtocolThread host() {

@@ -1,9 +1,8 @@
 package io.tidetable.node;
 
-import io.tidetable.core.port.Sources;
-import io.tidetable.engine.job.Plan;
+import io.tidetable.core.spi.input.Sources;
 import io.tidetable.gateway.http.PostedBatches;
-import io.tidetable.kafka.KafkaSinks;
+import io.tidetable.kafka.sink.KafkaSinks;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Problem;

@@ -3,22 +3,22 @@ package io.tidetable.node;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidetable.client.HomeNode;
-import io.tidetable.control.ControlConfig;
-import io.tidetable.control.RatisControlLog;
+import io.tidetable.consensus.ControlConfig;
+import io.tidetable.consensus.RatisControlLog;
 import io.tidetable.core.Node;
-import io.tidetable.core.port.DamageLog;
+import io.tidetable.core.spi.storage.DamageLog;
 import io.tidetable.gateway.Gateway;
 import io.tidetable.gateway.GatewayConfig;
-import io.tidetable.gateway.access.Account;
-import io.tidetable.gateway.access.Accounts;
-import io.tidetable.kafka.KafkaSinks;
-import io.tidetable.kafka.KafkaSources;
-import io.tidetable.node.client.ClientPolicy;
-import io.tidetable.node.client.RequestMeters;
+import io.tidetable.kafka.sink.KafkaSinks;
+import io.tidetable.kafka.source.KafkaSources;
+import io.tidetable.net.auth.Account;
+import io.tidetable.net.auth.Accounts;
+import io.tidetable.net.transport.Address;
+import io.tidetable.net.transport.Transport;
 import io.tidetable.node.link.PeerTrust;
 import io.tidetable.node.memory.MemoryAccount;
-import io.tidetable.node.net.Address;
-import io.tidetable.node.net.Transport;
+import io.tidetable.node.port.ClientPolicy;
+import io.tidetable.node.port.RequestMeters;
 import io.tidetable.node.security.AccountsWatcher;
 import io.tidetable.node.security.NodeAccount;
 import io.tidetable.node.security.SecretsFolder;
@@ -62,7 +62,7 @@ public final class Server {
         try (FileChannel lock = config.folder().lock();
                 MemoryAccount memory = new MemoryAccount(config.protocol().memory(), registry);
                 AccountsWatcher watcher = new AccountsWatcher(accounts, secrets.accounts(), damage);
-                Doorway doorway = Doorway.open(
+                Acceptor acceptor = Acceptor.open(
                         config.bound(config.advertised()),
                         trust,
                         config.threads().network());
@@ -89,7 +89,7 @@ public final class Server {
                     damage,
                     memory,
                     UptimeStopwatch.ofThisMachine(config.folder().stopwatch()));
-            supervisor = Optional.of(new Supervisor(around, doorway, stopped, registry));
+            supervisor = Optional.of(new Supervisor(around, acceptor, stopped, registry));
             supervisor.get().run();
         }
         stopped.join();

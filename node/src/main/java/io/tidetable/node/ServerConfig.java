@@ -1,14 +1,14 @@
 package io.tidetable.node;
 
-import io.tidetable.core.NodeConfig;
-import io.tidetable.core.Tuning;
-import io.tidetable.core.port.Peer;
-import io.tidetable.node.client.ClientLimits;
+import io.tidetable.core.config.NodeConfig;
+import io.tidetable.core.config.Tuning;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.net.transport.Address;
 import io.tidetable.node.memory.MemoryLimits;
-import io.tidetable.node.net.Address;
+import io.tidetable.node.port.ClientLimits;
 import io.tidetable.node.security.SecretsFolder;
 import io.tidetable.node.threads.WorkerPriority;
-import io.tidetable.storage.DiskIo;
+import io.tidetable.storage.io.DiskIo;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -5,8 +5,8 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import io.tidetable.core.history.Replicas;
-import io.tidetable.engine.run.TimerCounts;
+import io.tidetable.core.replica.Replicas;
+import io.tidetable.engine.time.TimerCounts;
 import io.tidetable.node.threads.ProtocolThread;
 import java.io.IOException;
 import java.util.Optional;
@@ -21,12 +21,12 @@ import org.slf4j.LoggerFactory;
 final class Supervisor {
     private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
     private static final long FIRST_PAUSE_MILLIS = 100;
-    private static final long LONGEST_PAUSE_MILLIS = 3_000;
+    private static final long MAX_PAUSE_MILLIS = 3_000;
     /** An incarnation that lives this long shows that the trouble has passed. */
     private static final long SETTLED_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final Incarnation.Surroundings around;
-    private final Doorway doorway;
+    private final Acceptor acceptor;
     private final CompletableFuture<Void> stopped;
     private final Counter restarts;
     private final Timer longTasks;
@@ -34,9 +34,9 @@ final class Supervisor {
 
     /** @param stopped completes when the node is to stop, with the cause if it cannot go on */
     Supervisor(
-            Incarnation.Surroundings around, Doorway doorway, CompletableFuture<Void> stopped, MeterRegistry meters) {
+            Incarnation.Surroundings around, Acceptor acceptor, CompletableFuture<Void> stopped, MeterRegistry meters) {
         this.around = around;
-        this.doorway = doorway;
+        this.acceptor = acceptor;
         this.stopped = stopped;
         restarts = Counter.builder("tidetable.node.restarts")
                 .description("Incarnations of this process that have ended")
@@ -99,16 +99,16 @@ final class Supervisor {
             stopped.exceptionally(_ -> null)
                     .completeOnTimeout(null, pauseMillis, TimeUnit.MILLISECONDS)
                     .join();
-            pauseMillis = Math.clamp(2 * pauseMillis, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
+            pauseMillis = Math.clamp(2 * pauseMillis, FIRST_PAUSE_MILLIS, MAX_PAUSE_MILLIS);
         }
     }
 
     private void live(Incarnation incarnation) {
         current = Optional.of(incarnation);
-        doorway.leadTo(current.map(Incarnation::rooms));
+        acceptor.leadTo(current.map(Incarnation::rooms));
         if (stopped.isDone()) incarnation.host().restart("stopping");
         ProtocolThread.Ending ending = incarnation.host().ending().join();
-        doorway.leadTo(Optional.empty());
+        acceptor.leadTo(Optional.empty());
         current = Optional.empty();
         if (ending.forGood()) stopped.completeExceptionally(new IllegalStateException(ending.reason()));
         else if (!stopped.isDone())

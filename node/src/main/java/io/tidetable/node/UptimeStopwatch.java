@@ -1,6 +1,6 @@
 package io.tidetable.node;
 
-import io.tidetable.core.port.Stopwatch;
+import io.tidetable.core.spi.Stopwatch;
 import io.tidetable.node.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,7 +30,7 @@ final class UptimeStopwatch implements Stopwatch {
     private static final long WORTH_SAVING_MILLIS = 1000;
 
     /** In a run of slow epochs each differs from the last. */
-    private static final long LEAST_MILLIS_BETWEEN_SAVES = 2000;
+    private static final long MIN_MILLIS_BETWEEN_SAVES = 2000;
 
     private final Path file;
     private final String boot;
@@ -85,7 +85,7 @@ final class UptimeStopwatch implements Stopwatch {
         if (!differs || boot.isEmpty() || saving || now < nextSaveMillis) return;
         saved = atBoot;
         saving = true;
-        nextSaveMillis = now + LEAST_MILLIS_BETWEEN_SAVES;
+        nextSaveMillis = now + MIN_MILLIS_BETWEEN_SAVES;
         writer.execute(() -> save(next));
     }
 

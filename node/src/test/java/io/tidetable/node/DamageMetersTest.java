@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.tidetable.core.port.DamageLog;
+import io.tidetable.core.spi.storage.DamageLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

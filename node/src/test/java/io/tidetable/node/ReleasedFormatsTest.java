@@ -2,9 +2,9 @@ package io.tidetable.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.wire.Codec;
-import io.tidetable.wire.Format;
-import io.tidetable.wire.Since;
+import io.tidetable.wire.codec.Codec;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;

@@ -3,16 +3,16 @@ package io.tidetable.node;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidetable.core.message.Envelope;
-import io.tidetable.core.port.Caller;
-import io.tidetable.core.port.Lookups;
-import io.tidetable.core.port.Peer;
-import io.tidetable.gateway.access.Accounts;
-import io.tidetable.node.client.ClientLimits;
-import io.tidetable.node.client.ClientPolicy;
-import io.tidetable.node.client.ClientPort;
-import io.tidetable.node.client.RequestMeters;
+import io.tidetable.core.spi.Caller;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.engine.Lookups;
+import io.tidetable.net.auth.Accounts;
 import io.tidetable.node.link.PeerTrust;
 import io.tidetable.node.link.TcpLinks;
+import io.tidetable.node.port.ClientLimits;
+import io.tidetable.node.port.ClientPolicy;
+import io.tidetable.node.port.ClientPort;
+import io.tidetable.node.port.RequestMeters;
 import io.tidetable.node.security.ClusterSecret;
 import io.tidetable.node.security.Tls;
 import io.tidetable.node.threads.ProtocolThread;
@@ -50,16 +50,16 @@ public final class Station implements AutoCloseable {
     public ClientPort clients;
 
     private final Setup setup;
-    private final Doorway doorway;
+    private final Acceptor acceptor;
 
     public Station(Setup setup) throws IOException {
         this.setup = setup;
-        doorway = Doorway.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), trust(), 1);
+        acceptor = Acceptor.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), trust(), 1);
         begin(port());
     }
 
     public int port() {
-        return doorway.port();
+        return acceptor.port();
     }
 
     /** Starts a new incarnation, which others reach at that port. */
@@ -71,7 +71,7 @@ public final class Station implements AutoCloseable {
     @Override
     public void close() {
         end();
-        doorway.close();
+        acceptor.close();
     }
 
     private PeerTrust trust() {
@@ -92,11 +92,11 @@ public final class Station implements AutoCloseable {
                 Duration.ofMillis(1),
                 setup.node,
                 setup.reads);
-        doorway.leadTo(Optional.of(new Doorway.Rooms(clients, links)));
+        acceptor.leadTo(Optional.of(new Acceptor.Rooms(clients, links)));
     }
 
     private void end() {
-        doorway.leadTo(Optional.empty());
+        acceptor.leadTo(Optional.empty());
         clients.close();
         links.close();
         host.close();

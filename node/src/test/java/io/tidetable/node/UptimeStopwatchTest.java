@@ -2,7 +2,7 @@ package io.tidetable.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Stopwatch.Reading;
+import io.tidetable.core.spi.Stopwatch.Reading;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -67,7 +67,7 @@ public final class Run {
         if (world.servers.stream().anyMatch(server -> server.damage.count() > 0))
             throw new Violation("Calm", "a node reported damage");
         if (world.trace.tally().containsKey(Server.RESTARTS)) throw new Violation("Calm", "a node restarted");
-        if (world.trace.tally().containsKey(Epochs.PASSED_OVER)) throw new Violation("Calm", "a node was passed over");
+        if (world.trace.tally().containsKey(Epochs.FENCED)) throw new Violation("Calm", "a node was fenced");
     }
 
     private void playFaults() {

@@ -3,10 +3,10 @@ package io.tidetable.simulator;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.message.ToMember;
-import io.tidetable.core.message.ToRunner;
-import io.tidetable.core.state.Decision;
-import io.tidetable.core.state.Proposal;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Proposal;
 import io.tidetable.simulator.time.Timeline;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
@@ -83,11 +83,11 @@ final class TrafficMeter implements Watcher {
 
     @Override
     public void sent(Server from, Server to, Message message) {
-        if (message instanceof ToRunner.Tick next && next.tick() != tick) {
+        if (message instanceof ToExecutor.Tick next && next.tick() != tick) {
             tick = next.tick();
             tickNanos = world.now();
         }
-        open |= message instanceof ToRunner.Opening;
+        open |= message instanceof ToExecutor.Opening;
         if (from.equals(to)) return;
         Count one = new Count(1, Envelope.CODEC.size(new Envelope(0, message)));
         byKind.merge(message.getClass().getSimpleName(), one, Count::plus);
@@ -97,7 +97,9 @@ final class TrafficMeter implements Watcher {
     }
 
     private static boolean ordersOfController(Message message) {
-        return message instanceof ToMember || message instanceof ToRunner.Tick || message instanceof ToRunner.Opening;
+        return message instanceof ToMember
+                || message instanceof ToExecutor.Tick
+                || message instanceof ToExecutor.Opening;
     }
 
     @Override

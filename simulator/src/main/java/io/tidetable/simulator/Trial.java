@@ -55,7 +55,7 @@ final class Trial implements AutoCloseable {
     final Epochs epochs;
     final Clients clients;
     final Operator operator;
-    private final AppliedPieces pieces;
+    private final AppliedPieces chunks;
     private final List<Invariant> invariants = new ArrayList<>();
     private final @Nullable Announced announced;
     private long noise;
@@ -77,8 +77,8 @@ final class Trial implements AutoCloseable {
                 new R14Kept(world, epochs));
         if (extra == Extra.TIMERS) invariants.add(new OnTime(epochs, world.trace));
         world.watch(epochs);
-        pieces = new AppliedPieces(epochs.state());
-        world.watch(pieces);
+        chunks = new AppliedPieces(epochs.state());
+        world.watch(chunks);
         invariants.forEach(world::watch);
         clients = new Clients(world, invariants);
         operator = new Operator(clients);
@@ -118,7 +118,7 @@ final class Trial implements AutoCloseable {
         awaitLevelDisks();
     }
 
-    /** If they are slow to level off, a scan shows whether an event clock keeps its partition busy. */
+    /** If they are slow to level off, a scan shows whether a watermark keeps its partition busy. */
     private void awaitLevelDisks() {
         long scanAt = world.now() + PATIENCE_NANOS / 2;
         Map<Integer, Long> ticking = new HashMap<>();
@@ -132,7 +132,7 @@ final class Trial implements AutoCloseable {
     /** Safety, over the whole history. */
     void judge() {
         History history = clients.history;
-        Model model = new Model(history, epochs.storedBatches(), pieces.epochs());
+        Model model = new Model(history, epochs.storedBatches(), chunks.epochs());
         for (Invariant invariant : invariants) invariant.atEnd(history, model);
         long judged = history.reads.stream()
                 .filter(read -> model.certain(read.key(), read.epoch()))

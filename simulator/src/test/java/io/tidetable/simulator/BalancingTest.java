@@ -93,13 +93,13 @@ class BalancingTest extends Script {
                 MILLI / 20, () -> ask(flooded, new Request.Update(0, 0, ++offset, 0, state.committed(), body)));
 
         assertStill(5);
-        assertThat(state.sidelined()).isEmpty();
+        assertThat(state.fenced()).isEmpty();
     }
 
     private void assertStill(int seconds) {
-        long generation = state.generation();
+        long routingVersion = state.routingVersion();
         world.timeline.runFor(seconds * SECOND);
-        assertThat(state.generation()).isEqualTo(generation);
+        assertThat(state.routingVersion()).isEqualTo(routingVersion);
     }
 
     /** Each event makes two records, of which three in ten are for the hot account. */

@@ -2,7 +2,7 @@ package io.tidetable.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.state.StreamId;
+import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.BatchOptions;

@@ -3,7 +3,7 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.message.ToExecutor;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -29,7 +29,7 @@ class BehindTest extends Script {
             Request.Produce m = move(offset);
             List<Reply> done =
                     ask(owner, new Request.Produce(0, 0, m.source(), "s", m.from(), m.to(), 1, m.events(), 100_000));
-            if (offset == 6 && lateMillis > 0) untilSent(ToRunner.Opening.class, () -> late.setPaused(true));
+            if (offset == 6 && lateMillis > 0) untilSent(ToExecutor.Opening.class, () -> late.setPaused(true));
             for (int ms = 0; done.isEmpty() && ms < 5000; ms++) {
                 world.timeline.runFor(MILLI);
                 if (ms == lateMillis) late.setPaused(false);

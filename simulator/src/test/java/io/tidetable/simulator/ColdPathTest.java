@@ -3,7 +3,7 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.state.Placement;
+import io.tidetable.core.metadata.Placement;
 import io.tidetable.simulator.world.Server;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -25,7 +25,7 @@ class ColdPathTest extends SettlingScript {
         owner.kill();
         for (Server server : world.servers) {
             if (server.running())
-                Objects.requireNonNull(server.incarnation()).pieces().drop(0, _ -> true);
+                Objects.requireNonNull(server.incarnation()).chunks().drop(0, _ -> true);
         }
         world.timeline.runFor(20 * SECOND);
 

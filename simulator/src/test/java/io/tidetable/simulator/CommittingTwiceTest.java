@@ -4,8 +4,8 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.message.ToRunner;
-import io.tidetable.core.port.Caller;
+import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.spi.Caller;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -46,7 +46,7 @@ class CommittingTwiceTest extends Script {
                 .filter(server -> !server.equals(leader()))
                 .findFirst()
                 .orElseThrow();
-        untilSent(ToRunner.Tick.class, () -> paused.setPaused(true));
+        untilSent(ToExecutor.Tick.class, () -> paused.setPaused(true));
         world.timeline.after(550 * MILLI, () -> paused.setPaused(false));
         for (int i = 0; i < 300; i++) {
             world.timeline.runFor(10 * MILLI);
@@ -54,7 +54,7 @@ class CommittingTwiceTest extends Script {
         }
         world.timeline.runFor(5 * SECOND);
         for (int phase = 0; phase < 250; phase += 25) {
-            untilSent(ToRunner.Tick.class, () -> {});
+            untilSent(ToExecutor.Tick.class, () -> {});
             world.timeline.runFor(phase * MILLI);
             paused.setPaused(true);
             world.timeline.after(450 * MILLI, () -> paused.setPaused(false));

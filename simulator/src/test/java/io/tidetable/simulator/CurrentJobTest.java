@@ -2,7 +2,7 @@ package io.tidetable.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Caller;
+import io.tidetable.core.spi.Caller;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Catalog;

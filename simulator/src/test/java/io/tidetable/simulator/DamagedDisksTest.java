@@ -3,9 +3,9 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.DamageLog;
+import io.tidetable.core.spi.storage.DamageLog;
 import io.tidetable.simulator.world.Server;
-import io.tidetable.storage.Disk;
+import io.tidetable.storage.io.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -34,7 +34,7 @@ class DamagedDisksTest extends Script {
         }
     }
 
-    private List<Server> trio() {
+    private List<Server> replicaSet() {
         return state.placement(partition(ACCOUNT)).assigned().names().stream()
                 .map(world::serverAt)
                 .toList();
@@ -48,16 +48,19 @@ class DamagedDisksTest extends Script {
     @Test
     void aRunningNodesOverwrittenFilesAreMadeAnewSoTwoOtherDisksCanBeLostAMinuteLater() {
         fill();
-        List<Server> trio = trio();
+        List<Server> replicaSet = replicaSet();
 
-        overwrite(trio.getLast(), "lineage-.*|checkpoint-.*|journal-.*|cluster");
+        overwrite(replicaSet.getLast(), "lineage-.*|checkpoint-.*|journal-.*|cluster");
         world.timeline.runFor(60 * SECOND);
 
         assertThat(status().healthy()).isTrue();
-        assertThat(status().problems()).anyMatch(notice -> notice.startsWith(trio.getLast() + ": damage was found"));
+        assertThat(status().problems())
+                .anyMatch(notice -> notice.startsWith(replicaSet.getLast() + ": damage was found"));
         assertThat(world.trace.tally()).doesNotContainKey(Server.RESTARTS);
         world.servers.forEach(Server::cutPower);
-        trio.subList(0, 2).forEach(server -> server.swapDrive(server.drive().blank()));
+        replicaSet
+                .subList(0, 2)
+                .forEach(server -> server.swapDrive(server.drive().blank()));
         serve();
         assertNothingLost();
     }
@@ -76,7 +79,7 @@ class DamagedDisksTest extends Script {
     @Test
     void filesThatARestartMissesAreReported() throws IOException {
         fill();
-        Server victim = trio().getLast();
+        Server victim = replicaSet().getLast();
         world.servers.forEach(Server::cutPower);
         try (Disk disk = victim.drive().mount()) {
             for (String name : disk.list()) if (name.matches("lineage-.*|checkpoint-.*")) disk.delete(name);
@@ -95,8 +98,8 @@ class DamagedDisksTest extends Script {
     void theLastCopiesOutliveTheLossOfTheirMarks() throws IOException {
         fill();
         world.servers.forEach(Server::cutPower);
-        for (Server server : trio()) rename(server, "cluster", "moved");
-        List<Server> unmarked = trio();
+        for (Server server : replicaSet()) rename(server, "cluster", "moved");
+        List<Server> unmarked = replicaSet();
 
         world.servers.forEach(Server::start);
         world.timeline.runFor(30 * SECOND);

@@ -3,7 +3,7 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.state.Placement;
+import io.tidetable.core.metadata.Placement;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -45,7 +45,7 @@ class DrainStatusTest extends SettlingScript {
     }
 
     @Test
-    void aMoveIsShortOfCopiesOnceTheReplacedHeirIsLost() {
+    void aMoveIsShortOfCopiesOnceTheReplacedFollowerIsLost() {
         answer(leader(), new Request.Drain(0, node.name, true));
         within(
                 10,

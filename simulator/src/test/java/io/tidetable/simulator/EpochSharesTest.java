@@ -3,9 +3,9 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Peer;
-import io.tidetable.core.state.Member;
-import io.tidetable.core.state.StreamId;
+import io.tidetable.core.metadata.decision.Member;
+import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;

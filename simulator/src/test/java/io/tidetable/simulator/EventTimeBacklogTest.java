@@ -4,7 +4,7 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Sources;
+import io.tidetable.core.spi.input.Sources;
 import io.tidetable.simulator.job.Alarms;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
@@ -17,7 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Each way in which a node knows of a stream's backlog holds event time, for longer than the job waits for a silent stream. */
+/** Each way in which a node knows of a stream's backlog holds the watermark, for longer than the job waits for a silent stream. */
 class EventTimeBacklogTest extends Script {
     private static final long SLOW = 1000, FAST = 9000, LATENESS = 200;
 
@@ -118,7 +118,7 @@ class EventTimeBacklogTest extends Script {
     }
 
     private void mark(boolean bulk, long nanos) {
-        questions = ask(taker, new Request.Watermark(0, 0, 1, source, "slow", bulk, nanos));
+        questions = ask(taker, new Request.ProgressReport(0, 0, 1, source, "slow", bulk, nanos));
     }
 
     private void answerWith(boolean bulk, long nanos) {

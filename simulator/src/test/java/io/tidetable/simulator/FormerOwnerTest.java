@@ -5,7 +5,7 @@ import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
-import io.tidetable.core.port.Lookups;
+import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.ReadOptions;
@@ -57,16 +57,16 @@ class FormerOwnerTest extends AccountScript {
         assertNoReadLacksTheUpdate();
     }
 
-    /** A firewall that rejects connections has the owner expelled at once, while its lease still runs. */
+    /** A firewall that rejects connections has the owner removed at once, while its lease still runs. */
     @Test
-    void afterItIsExpelledAlive() {
-        expelFormer();
+    void afterItIsRemovedAlive() {
+        removeFormer();
         within(5, () -> !owner(partition(ACCOUNT)).equals(former));
         assertNoReadLacksTheUpdate();
     }
 
     @Test
-    void afterItIsExpelledAliveByANewController() {
+    void afterItIsRemovedAliveByANewController() {
         former = leader();
         Ledger.Key row = IntStream.range(0, 1000)
                 .mapToObj(i -> new Ledger.Key(Ledger.ACCOUNTS, "b" + i))
@@ -103,7 +103,7 @@ class FormerOwnerTest extends AccountScript {
         assertThat(own).singleElement().isInstanceOf(Reply.Refused.class);
     }
 
-    private void expelFormer() {
+    private void removeFormer() {
         former.handicaps.slandered = true;
         within(5, () -> state.member(former.name) == null);
         cutOffFormer();

@@ -4,7 +4,7 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.state.Placement;
+import io.tidetable.core.metadata.Placement;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Reply;
@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** P4 for a pool: one connection updates a row, and another reads it at a standby that has not heard that it left the trio. */
+/** P4 for a pool: one connection updates a row, and another reads it at a standby that has not heard that it left the replica set. */
 class FormerStandbyTest extends AccountScript {
     private static final String SERVICE = "moderation";
 

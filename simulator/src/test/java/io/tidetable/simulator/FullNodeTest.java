@@ -46,7 +46,7 @@ class FullNodeTest extends Script {
     }
 
     @Test
-    void itHandsOnWhatItHasInheritedAlthoughAnotherNodeIsPassedOver() {
+    void itHandsOnWhatItHasInheritedAlthoughAnotherNodeIsFenced() {
         serve();
         List<Server> followers = world.servers.stream()
                 .filter(server -> !server.equals(leader()))
@@ -58,23 +58,24 @@ class FullNodeTest extends Script {
         restarted.kill();
         within(5, () -> owned(restarted) == 0 && state.layout().settled());
         restarted.start();
-        Server heir = world.servers.stream()
+        Server follower = world.servers.stream()
                 .max(Comparator.comparingLong(this::owned))
                 .orElseThrow();
-        long inherited = owned(heir);
-        world.timeline.every(10 * MILLI, () -> heir.handicaps.memoryPressure = (double) owned(heir) / inherited);
+        long inherited = owned(follower);
+        world.timeline.every(
+                10 * MILLI, () -> follower.handicaps.memoryPressure = (double) owned(follower) / inherited);
         world.timeline.runFor(SECOND);
 
         List<Reply> replies = produce(leader(), move(0));
         within(8, () -> !replies.isEmpty());
         assertThat(replies).singleElement().isInstanceOf(Reply.Committed.class);
-        assertThat(state.passedOver(absent.name)).isTrue();
-        assertThat(owned(heir)).isLessThan(inherited);
+        assertThat(state.fencedWithHistory(absent.name)).isTrue();
+        assertThat(owned(follower)).isLessThan(inherited);
     }
 
-    /** The nodes with room have come back too late to keep their places, so they are nobody's heirs. */
+    /** The nodes with room have come back too late to keep their places, so they are nobody's followers. */
     @Test
-    void whenAllOwnersAreFullEmptyNodesGetPartitionsAlthoughAnotherIsPassedOver() {
+    void whenAllOwnersAreFullEmptyNodesGetPartitionsAlthoughAnotherIsFenced() {
         serve();
         List<Server> followers = world.servers.stream()
                 .filter(server -> !server.equals(leader()))
@@ -86,7 +87,7 @@ class FullNodeTest extends Script {
             absent.setPaused(false);
             world.timeline.runFor(400 * MILLI);
         }
-        assertThat(state.passedOver(absent.name)).isTrue();
+        assertThat(state.fencedWithHistory(absent.name)).isTrue();
         List<Server> restarted = followers.subList(1, 3);
         for (Server server : restarted) {
             server.kill();
@@ -101,7 +102,7 @@ class FullNodeTest extends Script {
         List<Reply> replies = produce(leader(), move(0));
         within(20, () -> !replies.isEmpty());
         assertThat(replies).singleElement().isInstanceOf(Reply.Committed.class);
-        assertThat(state.passedOver(absent.name)).isTrue();
+        assertThat(state.fencedWithHistory(absent.name)).isTrue();
     }
 
     /** It owns no more than the others, but has less memory, or wider rows. */
@@ -148,10 +149,10 @@ class FullNodeTest extends Script {
     void whenAllAreFullNothingMoves() {
         serve();
         world.timeline.runFor(10 * SECOND);
-        long generation = state.generation();
+        long routingVersion = state.routingVersion();
         world.servers.forEach(server -> server.handicaps.memoryPressure = 1);
         world.timeline.runFor(20 * SECOND);
-        assertThat(state.generation()).isEqualTo(generation);
+        assertThat(state.routingVersion()).isEqualTo(routingVersion);
     }
 
     private static long rowBytes(Server server) {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
-import io.tidetable.core.message.ToRunner;
-import io.tidetable.core.port.Allowance;
+import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
@@ -50,8 +50,8 @@ class GivenUpUpdateTest extends SmallEpochs {
         world.watch(new Watcher() {
             @Override
             public void sent(Server from, Server to, Message message) {
-                if (givenUp || !to.equals(owner(partition)) || !(message instanceof ToRunner.Opening opening)) return;
-                Allowance.Scope scope = opening.allowance().scope();
+                if (givenUp || !to.equals(owner(partition)) || !(message instanceof ToExecutor.Opening opening)) return;
+                ShuffleBudget.Scope scope = opening.shuffleBudget().scope();
                 if (!scope.includes(partition)) return;
                 givenUp = scope.givenUp();
                 var overflowed = new ToController.Overflowed(opening.epoch().epoch());
@@ -66,6 +66,6 @@ class GivenUpUpdateTest extends SmallEpochs {
                 .node()
                 .receive(
                         Objects.requireNonNull(state.member(sender.name)).peer(),
-                        new Envelope(state.generation(), message));
+                        new Envelope(state.routingVersion(), message));
     }
 }

@@ -22,7 +22,7 @@ class HurryTest extends Script {
     }
 
     @Test
-    void andAfterANodeIsPassedOver() {
+    void andAfterANodeIsFenced() {
         Server silent = follower();
         silent.setPaused(true);
         assertOthersHurry(silent);

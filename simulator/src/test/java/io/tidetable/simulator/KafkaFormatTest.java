@@ -3,13 +3,13 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Caller;
-import io.tidetable.core.state.StreamId;
+import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.core.spi.Caller;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.KafkaFormat;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.catalog.KafkaFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -6,7 +6,7 @@ import io.tidetable.simulator.world.Server;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** One node owns all partitions by its weight alone, and so is nobody's heir. Its recovery is as long as the largest share. */
+/** One node owns all partitions by its weight alone, and so is nobody's follower. Its recovery is as long as the largest share. */
 class LargeOwnerTest extends Script {
 
     LargeOwnerTest() {
@@ -14,7 +14,7 @@ class LargeOwnerTest extends Script {
     }
 
     @Test
-    void eachOfItsHeirsInheritsOnePartition() {
+    void eachOfItsFollowersInheritsOnePartition() {
         Server large = world.servers.getLast();
         large.weight = 8;
         serve();
@@ -23,7 +23,7 @@ class LargeOwnerTest extends Script {
         large.kill();
         within(5, () -> owned(large) == 0 && state.layout().settled());
 
-        List<Server> heirs = world.servers.subList(0, 4);
-        assertThat(heirs).extracting(this::owned).containsOnly(1L);
+        List<Server> followers = world.servers.subList(0, 4);
+        assertThat(followers).extracting(this::owned).containsOnly(1L);
     }
 }

@@ -3,8 +3,8 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.message.ToKeeper;
-import io.tidetable.core.port.Lane;
+import io.tidetable.core.message.ToReplicator;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Reply;
@@ -29,9 +29,11 @@ class LateAppendTest extends AccountScript {
                 world.serverAt(state.placement(partition(ACCOUNT)).standby().address());
         assertThat(List.of(owner, standby)).doesNotContain(leader());
 
-        world.network.delay(owner, standby, Lane.PROMPT, 3 * SECOND / 2);
+        world.network.delay(owner, standby, TrafficClass.PROMPT, 3 * SECOND / 2);
         List<Reply> saved = askAs(SERVICE, addOne(Request.Update.CALLER_KEY));
-        untilSent(ToKeeper.Stored.class, () -> world.network.delay(leader(), standby, Lane.PROMPT, SECOND / 4));
+        untilSent(
+                ToReplicator.Stored.class,
+                () -> world.network.delay(leader(), standby, TrafficClass.PROMPT, SECOND / 4));
         within(1, () -> !saved.isEmpty());
         long stamp = ((Reply.Saved) saved.getFirst()).stamp();
 

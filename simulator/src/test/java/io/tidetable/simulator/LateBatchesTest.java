@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
-import io.tidetable.core.state.StreamId;
+import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.simulator.job.Alarms;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
@@ -28,7 +28,7 @@ import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** What senders are told when event time objects to a batch. The job waits 1.5 s for a silent stream. */
+/** What senders are told when the watermark objects to a batch. The job waits 1.5 s for a silent stream. */
 class LateBatchesTest extends Script {
     private static final long LATENESS = 200, DAY = Duration.ofDays(1).toMillis();
     private static final TimeRules STRICT = new TimeRules(TimeRules.Late.REFUSED, true);

@@ -3,15 +3,15 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.log.RequestId;
+import io.tidetable.core.wal.RequestId;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
-import io.tidetable.wire.FingerprintPage;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.UsedKeys;
+import io.tidetable.wire.frame.FingerprintPage;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.core.message.Message;
-import io.tidetable.core.message.ToRunner;
-import io.tidetable.core.port.Allowance;
-import io.tidetable.core.port.Lane;
+import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.spi.cluster.TrafficClass;
+import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class LimitsOfPiecesTest extends SmallEpochs {
     private static final int EVENTS = 3000;
     private static final int EPOCH_BYTES = 192;
-    private static final int LONGEST_KEY_BYTES = 1024;
+    private static final int MAX_KEY_BYTES = 1024;
 
     LimitsOfPiecesTest() {
         super(Extra.OUTPUTS, setup(5, 5, 2, false), EPOCH_BYTES);
@@ -43,7 +43,8 @@ class LimitsOfPiecesTest extends SmallEpochs {
         storeABatch(EVENTS);
         int partition = partition(ACCOUNT);
         within(10, () -> state.head(partition) > state.wholeEpoch());
-        world.servers.forEach(server -> server.handicaps.laneDelayNanos[Lane.EPOCH.ordinal()] = SECOND / 5);
+        world.servers.forEach(
+                server -> server.handicaps.trafficClassDelayNanos[TrafficClass.EPOCH.ordinal()] = SECOND / 5);
         owner(partition).kill();
         within(20, () -> state.checkpoints(partition).base() > state.wholeEpoch());
         world.servers.forEach(Server::cutPower);
@@ -63,14 +64,16 @@ class LimitsOfPiecesTest extends SmallEpochs {
         world.watch(new Watcher() {
             @Override
             public void sent(Server from, Server to, Message message) {
-                if (message instanceof ToRunner.Opening opening)
-                    limits.add(opening.allowance().mostBytes());
+                if (message instanceof ToExecutor.Opening opening)
+                    limits.add(opening.shuffleBudget().mostBytes());
             }
         });
-        addOne(new Ledger.Key(Ledger.ACCOUNTS, "k".repeat(LONGEST_KEY_BYTES)), 0);
+        addOne(new Ledger.Key(Ledger.ACCOUNTS, "k".repeat(MAX_KEY_BYTES)), 0);
         world.timeline.runFor(10 * SECOND);
 
-        assertThat(limits).contains(Allowance.HIGHEST_BYTES).allMatch(bytes -> bytes <= Allowance.HIGHEST_BYTES);
+        assertThat(limits)
+                .contains(ShuffleBudget.HIGHEST_BYTES)
+                .allMatch(bytes -> bytes <= ShuffleBudget.HIGHEST_BYTES);
     }
 
     private void storeABatch(int events) {

@@ -120,18 +120,18 @@ class LimitsOfThePromisesTest {
         }
 
         @Test
-        void aTrioThatIsLostForGoodIsNamedAndItsRowsAreRefused() {
+        void aReplicaSetThatIsLostForGoodIsNamedAndItsRowsAreRefused() {
             long written = commitMove(0);
             int partition = partition(ACCOUNT);
-            List<Server> trio = state.placement(partition).assigned().names().stream()
+            List<Server> replicaSet = state.placement(partition).assigned().names().stream()
                     .map(world::serverAt)
                     .toList();
-            trio.forEach(Server::cutPower);
+            replicaSet.forEach(Server::cutPower);
             world.timeline.runFor(10 * SECOND);
             Server survivor =
                     world.servers.stream().filter(Server::running).findFirst().orElseThrow();
             var waiting = ((Reply.StatusReport) answer(survivor, new Request.GetStatus(0))).status();
-            for (Server lost : trio) {
+            for (Server lost : replicaSet) {
                 assertThat(waiting.problems())
                         .anyMatch(problem -> problem.contains("wait") && problem.contains(lost.name));
                 assertThat(answer(survivor, new Request.Retire(0, lost.name))).isInstanceOf(Reply.Done.class);

@@ -3,7 +3,7 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Lane;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
@@ -55,7 +55,8 @@ class LoadsOfGoneRowsTest extends Script {
 
     @Test
     void aPartitionsPeakCountsAgainstMemoryUntilItsNewBaseIsRecorded() {
-        world.servers.forEach(server -> server.handicaps.laneDelayNanos[Lane.BULK.ordinal()] = SECOND / 2);
+        world.servers.forEach(
+                server -> server.handicaps.trafficClassDelayNanos[TrafficClass.BULK.ordinal()] = SECOND / 2);
         restartWithin(Long.MAX_VALUE);
         awaitLoads();
         long roomForLiveRows = fullest() * 3 / 2;
@@ -63,7 +64,7 @@ class LoadsOfGoneRowsTest extends Script {
         world.timeline.runFor(SECOND / 2);
         assertThat(status().problems()).anyMatch(line -> line.contains("memory"));
 
-        world.servers.forEach(server -> server.handicaps.laneDelayNanos[Lane.BULK.ordinal()] = 0);
+        world.servers.forEach(server -> server.handicaps.trafficClassDelayNanos[TrafficClass.BULK.ordinal()] = 0);
         world.timeline.runFor(10 * SECOND);
 
         assertThat(status().problems()).noneMatch(line -> line.contains("memory"));

@@ -4,8 +4,8 @@ import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.Message;
-import io.tidetable.core.message.ToLoans;
-import io.tidetable.core.port.Lane;
+import io.tidetable.core.message.ToHotRowCache;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
 import io.tidetable.wire.ReadOptions;
@@ -27,7 +27,7 @@ class LoansTest extends Script {
         world.watch(new Watcher() {
             @Override
             public void sent(Server from, Server to, Message message) {
-                if (message instanceof ToLoans.Borrow) borrowed++;
+                if (message instanceof ToHotRowCache.Borrow) borrowed++;
             }
         });
     }
@@ -63,7 +63,7 @@ class LoansTest extends Script {
 
     @Test
     void aBorrowerThatHearsNothingFromTheOwnerSendsTheReaderThere() {
-        owner(partition(ACCOUNT)).handicaps.laneDelayNanos[Lane.PROMPT.ordinal()] = 10 * SECOND;
+        owner(partition(ACCOUNT)).handicaps.trafficClassDelayNanos[TrafficClass.PROMPT.ordinal()] = 10 * SECOND;
 
         assertThat(((Reply.Refused) answer(borrower(), copyAt(0))).reason()).isEqualTo(Refusal.NOT_OWNER);
     }

@@ -3,7 +3,7 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.message.ToExecutor;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -55,12 +55,12 @@ class LostDrainedNodeTest extends Script {
         within(60, () -> !replies.isEmpty());
 
         assertThat(replies.getFirst()).isInstanceOf(Reply.Committed.class);
-        assertThat(state.member(drained.name)).as("it is yet to be expelled").isNotNull();
+        assertThat(state.member(drained.name)).as("it is yet to be removed").isNotNull();
     }
 
     /** Whatever holds that recovery up might be waiting for the lost node. */
     @Test
-    void itsExpulsionDoesNotWaitForAnEpochThatWaitsForARecovery() {
+    void itsRemovalDoesNotWaitForAnEpochThatWaitsForARecovery() {
         Server owner = owner(partition);
         standby().handicaps.memoryPressure = 0.95;
         world.timeline.runFor(5 * SECOND);
@@ -68,7 +68,7 @@ class LostDrainedNodeTest extends Script {
         drained.cutPower();
         ask(standby(), move(offset));
         owner.kill();
-        untilSent(ToRunner.Opening.class, () -> {});
+        untilSent(ToExecutor.Opening.class, () -> {});
         long committed = state.committed();
 
         answer(leader(), new Request.Retire(0, drained.name));
@@ -92,7 +92,7 @@ class LostDrainedNodeTest extends Script {
         world.timeline.runFor(awakeAt + SECOND - world.now());
         owner(partition).kill();
         List<Reply> replies = ask(standby, move(offset));
-        untilSent(ToRunner.Opening.class, () -> {});
+        untilSent(ToExecutor.Opening.class, () -> {});
         assertThat(owner(partition)).isEqualTo(standby);
         return replies;
     }

@@ -68,7 +68,7 @@ class LostProducersTest extends Script {
 
     private void mark(Server server) {
         long clock = world.now() + server.clockOffsetNanos;
-        questions = ask(server, new Request.Watermark(0, 0, 1, move(0).source(), "s", false, clock));
+        questions = ask(server, new Request.ProgressReport(0, 0, 1, move(0).source(), "s", false, clock));
     }
 
     /** Meanwhile the producer answers its node's questions, if it has a node. */

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
-import io.tidetable.storage.Disk;
+import io.tidetable.storage.io.Disk;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
 import java.io.ByteArrayOutputStream;
@@ -34,7 +34,7 @@ class ManyDamagedCopiesTest extends Script {
         answer(leader(), new Request.Produce(0, 0, source, "s", 0, count, count, events.toByteArray()));
         world.timeline.runFor(SECOND);
         Server victim = follower();
-        long generation = state.generation();
+        long routingVersion = state.routingVersion();
         try (Disk disk = victim.drive().mount()) {
             for (String name : disk.list()) if (name.startsWith("lineage-")) disk.delete(name);
         }
@@ -44,11 +44,11 @@ class ManyDamagedCopiesTest extends Script {
             assertThat(world.now()).isLessThan(deadline);
             world.timeline.runFor(20 * MILLI);
         }
-        assertThat(state.generation()).isGreaterThan(generation);
+        assertThat(state.routingVersion()).isGreaterThan(routingVersion);
         assertThat(IntStream.range(0, PARTITIONS)
                         .filter(p ->
-                                state.head(p) > 0 && state.placement(p).whole().contains(victim.name)))
+                                state.head(p) > 0 && state.placement(p).inSync().contains(victim.name)))
                 .isNotEmpty()
-                .noneMatch(p -> victim.incarnation().pieces().inventory(p).isEmpty());
+                .noneMatch(p -> victim.incarnation().chunks().inventory(p).isEmpty());
     }
 }

@@ -3,7 +3,7 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.state.Placement;
+import io.tidetable.core.metadata.Placement;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node is drained so slowly that faults can strike after it has left its last trio, and before its successors are whole. */
+/** A node is drained so slowly that faults can strike after it has left its last replica set, and before its successors are in sync. */
 class NeededCopiesTest extends Script {
     private Server node;
 
@@ -29,7 +29,7 @@ class NeededCopiesTest extends Script {
         quieten();
     }
 
-    private void drainUntilItIsInNoTrio(boolean voter) {
+    private void drainUntilItIsInNoReplicaSet(boolean voter) {
         node = voter ? follower() : world.servers.getLast();
         assertThat(world.control.voters().contains(node)).isEqualTo(voter);
         answer(leader(), new Request.Drain(0, node.name, true));
@@ -40,8 +40,8 @@ class NeededCopiesTest extends Script {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theLossOfAnotherHolderDoesNotMakeItDrained(boolean voter) {
-        drainUntilItIsInNoTrio(voter);
-        Server holder = moving().getFirst().whole().stream()
+        drainUntilItIsInNoReplicaSet(voter);
+        Server holder = moving().getFirst().inSync().stream()
                 .map(world::serverAt)
                 .filter(server -> !server.equals(leader()))
                 .findFirst()
@@ -57,7 +57,7 @@ class NeededCopiesTest extends Script {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aNewControllerKnowsOfTheMoves(boolean voter) {
-        drainUntilItIsInNoTrio(voter);
+        drainUntilItIsInNoReplicaSet(voter);
         long takeovers = state.takeovers();
         world.control.depose();
         within(5, () -> state.takeovers() > takeovers);
@@ -69,7 +69,7 @@ class NeededCopiesTest extends Script {
 
     @Test
     void itIsRetiredOnlyOnceNothingNeedsIt() {
-        drainUntilItIsInNoTrio(true);
+        drainUntilItIsInNoReplicaSet(true);
         world.timeline.runFor(SECOND / 10);
         assertThat(answer(leader(), new Request.Retire(0, node.name))).isInstanceOf(Reply.Refused.class);
         within(120, () -> moving().isEmpty());

@@ -3,8 +3,8 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Piece;
-import io.tidetable.core.port.PieceId;
+import io.tidetable.core.spi.storage.ChunkId;
+import io.tidetable.core.spi.storage.HistoryChunk;
 import io.tidetable.simulator.world.Server;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,15 +15,15 @@ class OldControlLogTest extends Script {
         serve();
         answer(leader(), move(0));
         int partition = partition(ACCOUNT);
-        Server heir = world.serverAt(state.placement(partition).standby().address());
+        Server follower = world.serverAt(state.placement(partition).standby().address());
         long from = state.head(partition) + epochsPastHead;
-        var id = new PieceId(partition, 1, PieceId.Kind.LINEAGE, from, from + 1, 0, true);
-        heir.incarnation().pieces().put(List.of(new Piece(id, List.of(new byte[1]))), () -> {});
+        var id = new ChunkId(partition, 1, ChunkId.Kind.LINEAGE, from, from + 1, 0, true);
+        follower.incarnation().chunks().put(List.of(new HistoryChunk(id, List.of(new byte[1]))), () -> {});
         world.timeline.runFor(SECOND / 10);
         world.servers.forEach(Server::cutPower);
         world.servers.forEach(Server::start);
-        within(20, () -> heir.ready() || !heir.running());
-        return heir;
+        within(20, () -> follower.ready() || !follower.running());
+        return follower;
     }
 
     @Test

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToMember;
-import io.tidetable.core.port.Lane;
-import io.tidetable.core.port.Sources;
+import io.tidetable.core.spi.cluster.TrafficClass;
+import io.tidetable.core.spi.input.Sources;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
 import java.util.ArrayList;
@@ -70,11 +70,12 @@ class OutsideInputTest extends Script {
         world.watch(new Watcher() {
             @Override
             public void sent(Server from, Server to, Message message) {
-                if (message instanceof ToMember.Lease lease) ages.add(lease.horizonNanos() - lease.freshNanos());
+                if (message instanceof ToMember.Lease lease)
+                    ages.add(lease.closedTimestampNanos() - lease.freshNanos());
             }
         });
 
-        next.handicaps.laneDelayNanos[Lane.PROMPT.ordinal()] = 200 * MILLI;
+        next.handicaps.trafficClassDelayNanos[TrafficClass.PROMPT.ordinal()] = 200 * MILLI;
         reader.kill();
         world.timeline.runFor(5 * SECOND);
         assertThat(ages).isNotEmpty().allMatch(age -> age > OLD / 2);

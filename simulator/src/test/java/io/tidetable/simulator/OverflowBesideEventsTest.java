@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
-import io.tidetable.core.message.ToRunner;
-import io.tidetable.core.port.Allowance;
+import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.LedgerJob;
@@ -43,7 +43,7 @@ class OverflowBesideEventsTest extends SmallEpochs {
     @Test
     void anAddThatComesWhileTheEpochRunsGoesBeforeItsEvents() {
         List<Reply> posted = raiseAfter(0);
-        untilSent(ToRunner.Opening.class, () -> {});
+        untilSent(ToExecutor.Opening.class, () -> {});
         delayShuffles(20 * MILLI);
         untilSent(ToController.Ran.class, () -> {});
         // A steady flow of adds must not keep the epoch from committing.
@@ -90,8 +90,8 @@ class OverflowBesideEventsTest extends SmallEpochs {
         world.watch(new Watcher() {
             @Override
             public void sent(Server from, Server to, Message message) {
-                if (message instanceof ToRunner.Opening open)
-                    storing[0] |= open.allowance().work() == Allowance.Work.STORE;
+                if (message instanceof ToExecutor.Opening open)
+                    storing[0] |= open.shuffleBudget().work() == ShuffleBudget.Work.STORE;
             }
         });
         List<Reply> posted = raiseAfter(300);

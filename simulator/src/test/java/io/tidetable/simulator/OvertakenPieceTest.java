@@ -4,7 +4,7 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.state.StoredBatch;
+import io.tidetable.core.metadata.decision.StoredBatch;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;

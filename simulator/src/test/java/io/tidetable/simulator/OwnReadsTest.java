@@ -3,7 +3,7 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Caller;
+import io.tidetable.core.spi.Caller;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.ReadOptions;
@@ -78,11 +78,11 @@ class OwnReadsTest extends AccountScript {
     @Test
     void aNodeThatBecomesTheOwnerDuringAReadDoesNotMissTheUpdate() {
         int partition = partition(ACCOUNT);
-        Server heir = world.serverAt(
+        Server follower = world.serverAt(
                 state.placement(partition).assigned().peers().get(1).address());
         List<Reply> replies = new ArrayList<>();
         Queue<Runnable> onConnection = new ArrayDeque<>();
-        Objects.requireNonNull(heir.incarnation()).node().handle(readOwn(ACCOUNT, "moderation"), new Caller() {
+        Objects.requireNonNull(follower.incarnation()).node().handle(readOwn(ACCOUNT, "moderation"), new Caller() {
             @Override
             public void reply(Reply reply) {
                 replies.add(reply);
@@ -100,7 +100,7 @@ class OwnReadsTest extends AccountScript {
         });
 
         owner(partition).kill();
-        within(5, () -> owner(partition).equals(heir));
+        within(5, () -> owner(partition).equals(follower));
         world.timeline.runFor(SECOND / 50);
         assertThat(state.committed()).isLessThan(stamp);
         within(5, () -> {

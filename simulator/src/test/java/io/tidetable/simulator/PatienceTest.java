@@ -4,8 +4,8 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.Tuning;
-import io.tidetable.core.port.Lane;
+import io.tidetable.core.config.Tuning;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.world.Server;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /** What a node may do and keep its partitions, with a longer {@code suspect-after} and the default {@code stall-after}. */
 class PatienceTest extends SettlingScript {
     private Server node;
-    private long generation;
+    private long routingVersion;
 
     PatienceTest() {
         super(Mode.FAULTS, patient(Duration.ofMillis(1500), Tuning.DEFAULTS.stallAfter()));
@@ -25,7 +25,7 @@ class PatienceTest extends SettlingScript {
         work();
         world.timeline.runFor(8 * SECOND);
         node = follower();
-        generation = state.generation();
+        routingVersion = state.routingVersion();
     }
 
     @Test
@@ -35,19 +35,19 @@ class PatienceTest extends SettlingScript {
         node.setPaused(false);
         world.timeline.runFor(15 * SECOND);
 
-        assertThat(state.generation()).isEqualTo(generation);
+        assertThat(state.routingVersion()).isEqualTo(routingVersion);
     }
 
     @Test
     void threeLateEpochsAreBorne() {
         long epoch = state.committed();
         node.handicaps.workSlowdown = 600;
-        node.handicaps.laneDelayNanos[Lane.EPOCH.ordinal()] = 50 * MILLI;
+        node.handicaps.trafficClassDelayNanos[TrafficClass.EPOCH.ordinal()] = 50 * MILLI;
         within(10, () -> state.committed() >= epoch + 3);
         node.handicaps.workSlowdown = 1;
-        node.handicaps.laneDelayNanos[Lane.EPOCH.ordinal()] = 0;
+        node.handicaps.trafficClassDelayNanos[TrafficClass.EPOCH.ordinal()] = 0;
         world.timeline.runFor(15 * SECOND);
 
-        assertThat(state.generation()).isEqualTo(generation);
+        assertThat(state.routingVersion()).isEqualTo(routingVersion);
     }
 }

@@ -3,7 +3,7 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.state.StoredBatch;
+import io.tidetable.core.metadata.decision.StoredBatch;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.LedgerJob;
@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 /** A stored batch that makes more rows than the nodes hold waits for room, and is then applied whole. */
 class PiecesAtTheLimitTest extends SmallEpochs {
     private static final int EVENTS = 8_000;
-    private static final long MOST_ROW_BYTES = 330_000;
+    private static final long MAX_ROW_BYTES = 330_000;
 
     private static final Ledger.Key SET = new Ledger.Key(Ledger.ACCOUNTS, "set");
 
@@ -44,11 +44,11 @@ class PiecesAtTheLimitTest extends SmallEpochs {
         }
         world.timeline.runFor(10 * SECOND);
         answer(leader(), move(0));
-        world.servers.forEach(server -> server.handicaps.mostRowBytes = MOST_ROW_BYTES);
+        world.servers.forEach(server -> server.handicaps.mostRowBytes = MAX_ROW_BYTES);
         answers = ask(leader(), batch("large", EVENTS));
         within(10, () -> state.arrears().any());
         whole = state.wholeEpoch();
-        untilItWaits(MOST_ROW_BYTES);
+        untilItWaits(MAX_ROW_BYTES);
     }
 
     @Test
@@ -73,7 +73,7 @@ class PiecesAtTheLimitTest extends SmallEpochs {
         running.forEach(Server::cutPower);
         running.forEach(Server::start);
         within(20, () -> running.stream().allMatch(Server::ready));
-        untilItWaits(MOST_ROW_BYTES);
+        untilItWaits(MAX_ROW_BYTES);
 
         assertThat(count((Reply.Row) read(ACCOUNT, whole))).isEqualTo(1);
     }
@@ -82,7 +82,7 @@ class PiecesAtTheLimitTest extends SmallEpochs {
     void moreNodesLetItEnd() {
         List<Reply> saved = setCountToOne();
         spare.forEach(Server::start);
-        within(300, () -> !answers.isEmpty() || mostRowBytes() > MOST_ROW_BYTES);
+        within(300, () -> !answers.isEmpty() || mostRowBytes() > MAX_ROW_BYTES);
 
         assertThat(answers).singleElement().isInstanceOf(Reply.Committed.class);
         assertThat(saved).singleElement().isInstanceOf(Reply.Saved.class);
@@ -101,7 +101,7 @@ class PiecesAtTheLimitTest extends SmallEpochs {
         int before = applied();
         assertThat(answer(leader(), new Request.Deploy(0, LedgerJob.deployment(LedgerJob.version(5)))))
                 .isInstanceOf(Reply.Done.class);
-        untilItWaits(MOST_ROW_BYTES * 21 / 20);
+        untilItWaits(MAX_ROW_BYTES * 21 / 20);
 
         assertThat(applied()).isGreaterThan(before);
     }

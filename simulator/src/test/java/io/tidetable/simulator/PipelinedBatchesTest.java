@@ -3,9 +3,9 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.message.ToRunner;
-import io.tidetable.core.port.Caller;
-import io.tidetable.core.state.StreamId;
+import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.core.spi.Caller;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -145,7 +145,7 @@ class PipelinedBatchesTest extends Script {
         send(0, "s", "a", 1);
         world.timeline.runFor(2 * SECOND);
         List<Reply> winner = ask(world.servers.get(0), batch("s", 1, 201, "a".repeat(200)));
-        untilSent(ToRunner.Opening.class, () -> {});
+        untilSent(ToExecutor.Opening.class, () -> {});
         List<Reply> loser = new ArrayList<>();
         Caller connection = connection(loser);
         for (int from = 1; from < 241; from += 20) handle(1, batch("s", from, from + 20, "X".repeat(20)), connection);

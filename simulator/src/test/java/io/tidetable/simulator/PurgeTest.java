@@ -7,17 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
-import io.tidetable.core.message.ToKeeper;
 import io.tidetable.core.message.ToLog;
-import io.tidetable.core.port.Peer;
+import io.tidetable.core.message.ToReplicator;
+import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.simulator.client.Eraser;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
-import io.tidetable.wire.ErasureState;
-import io.tidetable.wire.KeyHolder;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.erasure.ErasureState;
+import io.tidetable.wire.erasure.KeyHolder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -105,16 +105,16 @@ class PurgeTest extends SettlingScript {
         Peer former = Objects.requireNonNull(state.member(restarted.name)).peer();
         restarted.kill();
         restarted.start();
-        within(10, () -> state.wasExpelled(former));
+        within(10, () -> state.wasRemoved(former));
         trial.awaitWhole();
         world.timeline.runFor(5 * SECOND);
         List<Runnable> repeats = new ArrayList<>();
         world.watch(new Watcher() {
             @Override
             public void sent(Server from, Server to, Message message) {
-                if (!(message instanceof ToKeeper.Store || message instanceof ToLog.Append)
+                if (!(message instanceof ToReplicator.Store || message instanceof ToLog.Append)
                         || state.purges().wanted() > 0) return;
-                var envelope = new Envelope(state.generation(), message);
+                var envelope = new Envelope(state.routingVersion(), message);
                 repeats.add(
                         () -> Objects.requireNonNull(to.incarnation()).node().receive(former, envelope));
             }

@@ -3,8 +3,8 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Peer;
-import io.tidetable.core.state.Member;
+import io.tidetable.core.metadata.decision.Member;
+import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.simulator.world.Server;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,7 +39,7 @@ class RestartOfAllTest extends SettlingScript {
     }
 
     @Test
-    void oneThatAllWaitForIsNotExpelledForBeingSlow() {
+    void oneThatAllWaitForIsNotRemovedForBeingSlow() {
         Peer awaited = freezeOnceAdmitted();
         world.timeline.runFor(8 * SECOND);
         slow.setPaused(false);
@@ -49,7 +49,7 @@ class RestartOfAllTest extends SettlingScript {
     }
 
     @Test
-    void oneThatHangsIsExpelledInTheEnd() {
+    void oneThatHangsIsRemovedInTheEnd() {
         Peer awaited = freezeOnceAdmitted();
 
         within(15, () -> !state.isMember(awaited));
@@ -57,7 +57,7 @@ class RestartOfAllTest extends SettlingScript {
     }
 
     @Test
-    void oneWhoseDiskHangsStillGivesItsTailsAndIsPassedOver() {
+    void oneWhoseDiskHangsStillGivesItsTailsAndIsFenced() {
         admit();
         long epoch = state.committed();
         slow.handicaps.diskDelayNanos = 20 * SECOND;
@@ -66,16 +66,16 @@ class RestartOfAllTest extends SettlingScript {
     }
 
     @Test
-    void oneWhoseJournalCannotBeWrittenGivesItsTailsAndIsSidelined() {
+    void oneWhoseJournalCannotBeWrittenGivesItsTailsAndIsFenced() {
         slow.drive().failWrites("journal-");
         admit();
         long epoch = state.committed();
         within(10, () -> state.committed() > epoch);
-        assertThat(state.sidelined()).containsExactly(slow.name);
+        assertThat(state.fenced()).containsExactly(slow.name);
         world.timeline.runFor(SECOND);
         assertThat(status().problems()).anyMatch(line -> line.startsWith(slow.name + ": its disk has failed"));
         slow.drive().failWrites("");
-        within(30, () -> state.sidelined().isEmpty());
+        within(30, () -> state.fenced().isEmpty());
     }
 
     @ParameterizedTest

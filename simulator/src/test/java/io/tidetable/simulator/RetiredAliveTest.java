@@ -16,18 +16,18 @@ class RetiredAliveTest extends Script {
     }
 
     @Test
-    void aWholeTrioThatIsRetiredThroughItIsDrainedFirst() {
+    void aWholeReplicaSetThatIsRetiredThroughItIsDrainedFirst() {
         work();
         quieten();
         Reply.Row before = (Reply.Row) read(ACCOUNT, state.wholeEpoch());
-        List<Server> trio = state.placement(partition(ACCOUNT)).whole().stream()
+        List<Server> replicaSet = state.placement(partition(ACCOUNT)).inSync().stream()
                 .map(world::serverAt)
                 .toList();
-        retireThroughACutOffNode(trio);
+        retireThroughACutOffNode(replicaSet);
 
-        within(120, () -> state.retired().size() == trio.size());
+        within(120, () -> state.retired().size() == replicaSet.size());
         world.timeline.runFor(5 * SECOND);
-        assertThat(trio).noneMatch(holder -> state.member(holder.name) != null || state.needsCopyOn(holder.name));
+        assertThat(replicaSet).noneMatch(holder -> state.member(holder.name) != null || state.needsCopyOn(holder.name));
         assertThat(((Reply.Row) read(ACCOUNT, state.wholeEpoch())).row()).isEqualTo(before.row());
     }
 

@@ -5,7 +5,7 @@ import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.Message;
-import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.message.ToExecutor;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
 import io.tidetable.wire.Reply;
@@ -38,7 +38,7 @@ class RollingRestartTest extends Script {
             serve();
             world.timeline.every(50 * MILLI, this::produce);
             world.timeline.runFor(2 * SECOND);
-            untilSent(ToRunner.Tick.class, this::watchEpochs);
+            untilSent(ToExecutor.Tick.class, this::watchEpochs);
             List<List<Reply>> reads = new ArrayList<>();
             var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 1000);
             world.timeline.every(20 * MILLI, () -> reads.add(ask(owner(partition(ACCOUNT)), read)));
@@ -84,15 +84,15 @@ class RollingRestartTest extends Script {
         List<Long> afterCommitNanos = new ArrayList<>();
         world.watch(new Watcher() {
             private long epoch = state.committed();
-            private long generation = state.generation();
+            private long routingVersion = state.routingVersion();
             private long committedNanos;
 
             @Override
             public void committed(byte[] record) {
                 if (epoch != state.committed()) committedNanos = world.now();
-                if (generation != state.generation()) afterCommitNanos.add(world.now() - committedNanos);
+                if (routingVersion != state.routingVersion()) afterCommitNanos.add(world.now() - committedNanos);
                 epoch = state.committed();
-                generation = state.generation();
+                routingVersion = state.routingVersion();
             }
         });
 
@@ -123,7 +123,7 @@ class RollingRestartTest extends Script {
         answer(node, new Request.HandOver(0, node.name));
         within(30, () -> !state.placed(node.name) && !state.controller().name().equals(node.name));
         world.timeline.runFor(100 * MILLI);
-        untilSent(ToRunner.Opening.class, () -> {});
+        untilSent(ToExecutor.Opening.class, () -> {});
         node.kill();
         within(1, () -> state.member(node.name) == null);
         node.start();
@@ -155,7 +155,7 @@ class RollingRestartTest extends Script {
                 () -> world.watch(new Watcher() {
                     @Override
                     public void sent(Server from, Server to, Message message) {
-                        if (message instanceof ToRunner.Opening opening)
+                        if (message instanceof ToExecutor.Opening opening)
                             opened.add(opening.epoch().epoch());
                     }
 

@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.Tail;
 import io.tidetable.core.message.ToController;
-import io.tidetable.core.message.ToKeeper;
 import io.tidetable.core.message.ToLog;
-import io.tidetable.core.port.Lane;
-import io.tidetable.core.port.Peer;
-import io.tidetable.core.state.Placement;
+import io.tidetable.core.message.ToReplicator;
+import io.tidetable.core.metadata.Placement;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.job.Write;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
@@ -65,7 +65,7 @@ class ScenariosTest extends SettlingScript {
     void aPieceThatArrivesAfterItsCheckpointIsDropped() {
         work();
 
-        untilSent(ToKeeper.Store.class, () -> delayLineage(12 * SECOND));
+        untilSent(ToReplicator.Store.class, () -> delayLineage(12 * SECOND));
         world.timeline.runFor(20 * MILLI);
         delayLineage(0);
         trial.clients.stop();
@@ -73,20 +73,20 @@ class ScenariosTest extends SettlingScript {
     }
 
     @Test
-    void aNewControllerExpelsNobodyWhileMembersAreStillReachingIt() {
+    void aNewControllerRemovesNobodyWhileMembersAreStillReachingIt() {
         serve();
         var members = List.copyOf(state.members());
         long delay = 0;
         for (Server server : world.servers) {
             if (server.equals(leader())) continue;
-            server.handicaps.laneDelayNanos[Lane.PROMPT.ordinal()] = delay;
+            server.handicaps.trafficClassDelayNanos[TrafficClass.PROMPT.ordinal()] = delay;
             delay += 600 * MILLI;
         }
 
         world.timeline.runFor(10 * MILLI);
         world.control.confuse();
         world.timeline.runFor(200 * MILLI);
-        for (Server server : world.servers) server.handicaps.laneDelayNanos[Lane.PROMPT.ordinal()] = 0;
+        for (Server server : world.servers) server.handicaps.trafficClassDelayNanos[TrafficClass.PROMPT.ordinal()] = 0;
         world.timeline.runFor(3 * SECOND);
 
         assertThat(state.members()).containsExactlyElementsOf(members);
@@ -118,11 +118,11 @@ class ScenariosTest extends SettlingScript {
     void aCopyWhosePiecesAreFoundDamagedIsRepaired() {
         work();
         quieten();
-        Server heir = world.serverAt(
+        Server follower = world.serverAt(
                 trial.epochs.state().placement(0).assigned().peers().getLast().address());
         world.timeline.runFor(5 * SECOND);
 
-        Objects.requireNonNull(heir.incarnation()).pieces().drop(0, _ -> true);
+        Objects.requireNonNull(follower.incarnation()).chunks().drop(0, _ -> true);
     }
 
     @Test
@@ -130,7 +130,7 @@ class ScenariosTest extends SettlingScript {
         work();
 
         Server far = follower();
-        far.handicaps.laneDelayNanos[Lane.PROMPT.ordinal()] = 120 * MILLI;
+        far.handicaps.trafficClassDelayNanos[TrafficClass.PROMPT.ordinal()] = 120 * MILLI;
         world.timeline.runFor(3 * SECOND);
     }
 
@@ -140,9 +140,9 @@ class ScenariosTest extends SettlingScript {
         trial.operator.drain(follower(), true);
         assertThat(world.timeline.runUntil(() -> warmingUp().isPresent(), 10 * SECOND))
                 .isTrue();
-        List<String> trio = warmingUp().orElseThrow().assigned().names();
+        List<String> replicaSet = warmingUp().orElseThrow().assigned().names();
         List<Server> outside = world.servers.stream()
-                .filter(server -> !trio.contains(server.name))
+                .filter(server -> !replicaSet.contains(server.name))
                 .sorted(Comparator.comparing(server -> server.equals(leader())))
                 .toList();
 
@@ -209,12 +209,12 @@ class ScenariosTest extends SettlingScript {
     @Test
     void afterARestartOfAllEveryNodeKeepsItsPlaces() {
         work();
-        List<List<String>> before = trios();
+        List<List<String>> before = replicaSets();
         world.servers.forEach(Server::cutPower);
         world.servers.forEach(server -> server.handicaps.firewalled = true);
         start();
 
-        assertThat(trios()).isEqualTo(before);
+        assertThat(replicaSets()).isEqualTo(before);
     }
 
     @Test
@@ -242,7 +242,10 @@ class ScenariosTest extends SettlingScript {
 
         slow.handicaps.diskSlowdown = 1500;
 
-        within(8, () -> state.wasExpelled(before) || trios().stream().noneMatch(trio -> trio.contains(slow.name)));
+        within(
+                8,
+                () -> state.wasRemoved(before)
+                        || replicaSets().stream().noneMatch(replicaSet -> replicaSet.contains(slow.name)));
         slow.handicaps.diskSlowdown = 1;
     }
 
@@ -254,7 +257,7 @@ class ScenariosTest extends SettlingScript {
 
         assertThat(world.timeline.runUntil(
                         () -> state.members().size() < world.servers.size()
-                                || !state.sidelined().isEmpty(),
+                                || !state.fenced().isEmpty(),
                         300 * SECOND))
                 .isFalse();
         world.servers.forEach(server -> server.handicaps.diskSlowdown = 1);
@@ -267,13 +270,13 @@ class ScenariosTest extends SettlingScript {
         world.timeline.runFor(5 * SECOND);
         Server hung = follower();
         hung.handicaps.diskSlowdown = 1_000_000;
-        within(30, () -> state.sidelined().contains(hung.name));
+        within(30, () -> state.fenced().contains(hung.name));
         world.servers.forEach(server -> server.handicaps.diskSlowdown = 1);
         hung.cutPower();
         hung.start();
     }
 
-    private List<List<String>> trios() {
+    private List<List<String>> replicaSets() {
         return IntStream.range(0, state.partitions())
                 .mapToObj(p -> state.placement(p).assigned().names())
                 .toList();
@@ -284,7 +287,8 @@ class ScenariosTest extends SettlingScript {
     }
 
     private void delayLineage(long nanos) {
-        for (Server server : world.servers) server.handicaps.laneDelayNanos[Lane.EPOCH.ordinal()] = nanos;
+        for (Server server : world.servers)
+            server.handicaps.trafficClassDelayNanos[TrafficClass.EPOCH.ordinal()] = nanos;
     }
 
     /** Only the leader's own node asks to join, for now. */
@@ -301,7 +305,7 @@ class ScenariosTest extends SettlingScript {
     private Optional<Placement> warmingUp() {
         return IntStream.range(0, state.partitions())
                 .mapToObj(state::placement)
-                .filter(Placement::hasSuccessor)
+                .filter(Placement::hasTransferTarget)
                 .findFirst();
     }
 }

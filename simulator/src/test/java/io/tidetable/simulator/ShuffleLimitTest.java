@@ -4,8 +4,8 @@ import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.Message;
-import io.tidetable.core.message.ToRunner;
-import io.tidetable.core.state.StreamId;
+import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
@@ -40,13 +40,13 @@ class ShuffleLimitTest extends SmallEpochs {
             @Override
             public void sent(Server from, Server to, Message message) {
                 switch (message) {
-                    case ToRunner.Block block -> routedBytes += block.records().length;
-                    case ToRunner.Blocks blocks ->
+                    case ToExecutor.Block block -> routedBytes += block.records().length;
+                    case ToExecutor.Blocks blocks ->
                         blocks.parcels()
                                 .forEach(sent -> routedBytes += sent.parcel().bytes());
-                    case ToRunner.Shuffle shuffle ->
+                    case ToExecutor.Shuffle shuffle ->
                         largestShuffle = Math.max(largestShuffle, shuffle.records().length);
-                    case ToRunner.Shuffles shuffles ->
+                    case ToExecutor.Shuffles shuffles ->
                         largestShuffle =
                                 Math.max(largestShuffle, shuffles.parcel().bytes());
                     default -> {}

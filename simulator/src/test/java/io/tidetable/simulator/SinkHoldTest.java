@@ -11,7 +11,7 @@ import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.SinkState;
+import io.tidetable.wire.catalog.SinkState;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

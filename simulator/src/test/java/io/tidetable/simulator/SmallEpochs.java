@@ -1,7 +1,7 @@
 package io.tidetable.simulator;
 
-import io.tidetable.core.Tuning;
-import io.tidetable.core.port.Lane;
+import io.tidetable.core.config.Tuning;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Setup;
@@ -53,7 +53,7 @@ abstract class SmallEpochs extends Script {
     }
 
     void delayShuffles(long nanos) {
-        world.servers.forEach(server -> server.handicaps.laneDelayNanos[Lane.EPOCH.ordinal()] = nanos);
+        world.servers.forEach(server -> server.handicaps.trafficClassDelayNanos[TrafficClass.EPOCH.ordinal()] = nanos);
     }
 
     long countNow() {
@@ -92,7 +92,7 @@ abstract class SmallEpochs extends Script {
                 was.lineageBytes(),
                 was.chunkBytes(),
                 was.bulkBytesPerSecond(),
-                was.heirSpread(),
+                was.followerSpread(),
                 was.standbys(),
                 was.balance());
         return new Setup(

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.Message;
-import io.tidetable.core.message.RowRoom;
+import io.tidetable.core.message.RowBudget;
 import io.tidetable.core.message.ToController;
-import io.tidetable.core.message.ToRunner;
-import io.tidetable.core.port.Sources;
+import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.spi.input.Sources;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
 import io.tidetable.wire.Refusal;
@@ -78,7 +78,7 @@ class StaleReadsTest extends Script {
     @CsvSource({"10, true, false", "70, false, true", ", false, false"})
     void afterAStallWhatLayInASocketIsWaitedForOrCountsFromItsStart(Integer readMillis, boolean found, boolean stale) {
         taker.handicaps.stalledNanos = 725 * MILLI;
-        untilSent(ToRunner.Tick.class, () -> {});
+        untilSent(ToExecutor.Tick.class, () -> {});
         if (readMillis != null) world.timeline.after(readMillis * MILLI, () -> ask(taker, move(0)));
         world.timeline.runFor(490 * MILLI);
 
@@ -89,7 +89,7 @@ class StaleReadsTest extends Script {
     /** Its last batch is not routed in time. That is as old as it is, and not older by the tick's wait for the node. */
     @Test
     void aPauseThatBeginsAtATickDoesNotAgeWhatTheNodeLeavesBehind() {
-        untilSent(ToRunner.Tick.class, () -> {});
+        untilSent(ToExecutor.Tick.class, () -> {});
         world.timeline.runFor(490 * MILLI);
         taker.handicaps.workSlowdown = 10_000;
         ask(taker, move(0));
@@ -107,11 +107,11 @@ class StaleReadsTest extends Script {
 
     @Test
     void inputThatIsBeingRoutedWhenAPauseBeginsStillGetsIntoItsEpoch() {
-        untilSent(ToRunner.Tick.class, () -> {});
+        untilSent(ToExecutor.Tick.class, () -> {});
         world.timeline.runFor(10 * MILLI);
         taker.handicaps.workSlowdown = 40;
         ask(taker, move(0));
-        untilSent(ToRunner.Tick.class, () -> {});
+        untilSent(ToExecutor.Tick.class, () -> {});
         world.timeline.runFor(MILLI);
         taker.handicaps.workSlowdown = 1;
         taker.setPaused(true);
@@ -124,13 +124,13 @@ class StaleReadsTest extends Script {
     /** Most batches are routed ahead of the tick. The last must not be left behind just because those are ready. */
     @Test
     void aLateReadTaskIsWaitedForWhileThereIsSlack() {
-        untilSent(ToRunner.Tick.class, () -> {});
+        untilSent(ToExecutor.Tick.class, () -> {});
         world.timeline.runFor(10 * MILLI);
         for (int offset = 0; offset < 50; offset++) ask(taker, move(offset));
         world.timeline.runFor(440 * MILLI);
         taker.handicaps.workSlowdown = 300;
         List<Reply> late = ask(taker, move(50));
-        untilSent(ToRunner.Tick.class, () -> {});
+        untilSent(ToExecutor.Tick.class, () -> {});
         world.timeline.runFor(MILLI);
         taker.handicaps.workSlowdown = 1;
         world.timeline.runFor(60 * MILLI);
@@ -185,14 +185,14 @@ class StaleReadsTest extends Script {
 
     /** A client takes no leave of a node that is not on its map, and keeps the connection. */
     @Test
-    void oneThatWasBehindWhenItsNodeWasPassedOverDoesNotCountOnceThatIsBack() {
+    void oneThatWasBehindWhenItsNodeWasFencedDoesNotCountOnceThatIsBack() {
         var producer = new MarkingProducer();
         producer.give();
         assertThat(staleShare(producer::answer)).isOne();
         taker.setPaused(true);
-        within(5, () -> state.passedOver(taker.name));
+        within(5, () -> state.fencedWithHistory(taker.name));
         taker.setPaused(false);
-        within(30, () -> state.sidelined().isEmpty());
+        within(30, () -> state.fenced().isEmpty());
         world.timeline.runFor(5 * SECOND);
         assertThat(staleShare()).isZero();
     }
@@ -210,7 +210,7 @@ class StaleReadsTest extends Script {
 
     @Test
     void aProducerThatHasHungUpDoesNotCount() {
-        ask(taker, new Request.Watermark(0, 0, 1, move(0).source(), "s", false, 0), true);
+        ask(taker, new Request.ProgressReport(0, 0, 1, move(0).source(), "s", false, 0), true);
         assertThat(staleShare()).isZero();
     }
 
@@ -219,7 +219,7 @@ class StaleReadsTest extends Script {
         var producer = new MarkingProducer();
         producer.give();
         assertThat(staleShare(producer::answer)).isOne();
-        ask(taker, new Request.Watermark(0, 0, 1, move(0).source(), "s", false, producer.givenNanos), true);
+        ask(taker, new Request.ProgressReport(0, 0, 1, move(0).source(), "s", false, producer.givenNanos), true);
         assertThat(staleShare()).isOne();
         world.timeline.runFor(2 * SECOND);
         assertThat(staleShare()).isZero();
@@ -246,12 +246,12 @@ class StaleReadsTest extends Script {
         }
 
         void answer() {
-            if (!questions.isEmpty() && questions.getFirst() instanceof Reply.WantWatermark question)
+            if (!questions.isEmpty() && questions.getFirst() instanceof Reply.WantProgressReport question)
                 questions = send(question.offset() > 0 ? clock() : Math.min(givenNanos, clock()));
         }
 
         private List<Reply> send(long nanos) {
-            return ask(taker, new Request.Watermark(0, 0, 1, move(0).source(), "s", false, nanos));
+            return ask(taker, new Request.ProgressReport(0, 0, 1, move(0).source(), "s", false, nanos));
         }
 
         private long clock() {
@@ -263,7 +263,7 @@ class StaleReadsTest extends Script {
     @ParameterizedTest
     @CsvSource({"0, 0, false", "300, 0, true", "0, 300, true"})
     void inputThatIsLeftBehindIsOlderByItsTimeOnTheWay(int queuedMillis, int stalledMillis, boolean stale) {
-        untilSent(ToRunner.Tick.class, () -> {});
+        untilSent(ToExecutor.Tick.class, () -> {});
         world.timeline.runFor(300 * MILLI);
         taker.handicaps.workSlowdown = 10_000;
         taker.handicaps.stalledNanos = stalledMillis * MILLI;
@@ -305,10 +305,10 @@ class StaleReadsTest extends Script {
     void aMemberThatOwnsNothingAndReportsLateMakesNoReadStale() {
         assertThat(answer(leader(), new Request.HandOver(0, taker.name))).isInstanceOf(Reply.Done.class);
         world.timeline.runFor(10 * SECOND);
-        untilSent(ToRunner.Tick.class, () -> {});
+        untilSent(ToExecutor.Tick.class, () -> {});
         world.timeline.runFor(100 * MILLI);
         ask(leader(), move(0));
-        untilSent(ToRunner.Tick.class, () -> taker.setPaused(true));
+        untilSent(ToExecutor.Tick.class, () -> taker.setPaused(true));
         world.timeline.after(200 * MILLI, () -> taker.setPaused(false));
 
         for (int step = 0; step < 100; step++) {
@@ -319,11 +319,11 @@ class StaleReadsTest extends Script {
 
     /** The node owns nothing, so no recovery delays the next epoch. */
     @Test
-    void inputThatASidelinedNodeHandsBackLeavesReadsStaleUntilItCanHaveBeenSentAgain() {
+    void inputThatAFencedNodeHandsBackLeavesReadsStaleUntilItCanHaveBeenSentAgain() {
         assertThat(answer(leader(), new Request.HandOver(0, taker.name))).isInstanceOf(Reply.Done.class);
         world.timeline.runFor(10 * SECOND);
         answer(leader(), new Request.Drain(0, taker.name, false));
-        untilSent(ToRunner.Tick.class, () -> {});
+        untilSent(ToExecutor.Tick.class, () -> {});
         assertThat(owned(taker)).isZero();
         world.timeline.runFor(10 * MILLI);
         List<Reply> replies = ask(taker, move(0));
@@ -331,7 +331,7 @@ class StaleReadsTest extends Script {
         reportFullDisk();
         world.timeline.runFor(630 * MILLI);
 
-        assertThat(state.sidelined()).containsExactly(taker.name);
+        assertThat(state.fenced()).containsExactly(taker.name);
         assertThat(state.member(taker.name)).isNotNull();
         assertThat(replies).singleElement().isInstanceOf(Reply.Unknown.class);
         assertThat(read().found()).isFalse();
@@ -343,7 +343,7 @@ class StaleReadsTest extends Script {
         var usual = Objects.requireNonNull(lastHeartbeat);
         var full = new ToController.Heartbeat(
                 usual.sentNanos(),
-                new ToController.Vitals(0, 0, 0, 0, true, false, List.of(), RowRoom.NONE),
+                new ToController.Vitals(0, 0, 0, 0, true, false, List.of(), RowBudget.NONE),
                 usual.warm(),
                 List.of(),
                 List.of(),
@@ -352,7 +352,7 @@ class StaleReadsTest extends Script {
                 usual.producers());
         Objects.requireNonNull(leader().incarnation())
                 .node()
-                .receive(state.member(taker.name).peer(), new Envelope(state.generation(), full));
+                .receive(state.member(taker.name).peer(), new Envelope(state.routingVersion(), full));
     }
 
     @Test

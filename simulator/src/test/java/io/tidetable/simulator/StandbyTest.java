@@ -5,7 +5,7 @@ import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.ToController;
-import io.tidetable.core.state.Placement;
+import io.tidetable.core.metadata.Placement;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.ReadOptions;
@@ -68,7 +68,7 @@ class StandbyTest {
         /** After this, only memory can have the partition's rows. */
         void loseHistory() {
             for (Server server : world.servers)
-                Objects.requireNonNull(server.incarnation()).pieces().drop(partition, _ -> true);
+                Objects.requireNonNull(server.incarnation()).chunks().drop(partition, _ -> true);
         }
     }
 
@@ -97,13 +97,13 @@ class StandbyTest {
             var saved = (Reply.Saved) answer(owner(partition), addOne());
             within(2, () -> state.committed() >= saved.stamp());
             byte[] row = ownersRow();
-            Server heir = standby();
+            Server follower = standby();
 
             loseHistory();
             owner(partition).kill();
-            within(3, () -> owner(partition).equals(heir) && state.settled(partition));
+            within(3, () -> owner(partition).equals(follower) && state.settled(partition));
 
-            assertThat(answer(heir, addOne())).isEqualTo(saved);
+            assertThat(answer(follower, addOne())).isEqualTo(saved);
             assertThat(ownersRow()).isEqualTo(row);
         }
 
@@ -253,12 +253,12 @@ class StandbyTest {
         void aDrainedOwnerSwapsWithItAndNeitherLoads() {
             commitMove(0);
             Server former = owner(partition);
-            Server heir = standby();
+            Server follower = standby();
             byte[] row = ownersRow();
             loseHistory();
 
             answer(leader(), new Request.Drain(0, former.name, true));
-            within(5, () -> owner(partition).equals(heir) && state.settled(partition));
+            within(5, () -> owner(partition).equals(follower) && state.settled(partition));
 
             assertThat(ownersRow()).isEqualTo(row);
             assertThat(standby()).isEqualTo(former);

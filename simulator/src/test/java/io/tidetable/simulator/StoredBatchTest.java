@@ -4,9 +4,9 @@ import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.Message;
-import io.tidetable.core.message.ToRunner;
-import io.tidetable.core.port.Lane;
-import io.tidetable.core.state.StoredBatch;
+import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.metadata.decision.StoredBatch;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
@@ -43,9 +43,9 @@ class StoredBatchTest extends SmallEpochs {
         world.watch(new Watcher() {
             @Override
             public void sent(Server from, Server to, Message message) {
-                if (message instanceof ToRunner.Shuffle shuffle)
+                if (message instanceof ToExecutor.Shuffle shuffle)
                     largestShuffle = Math.max(largestShuffle, shuffle.records().length);
-                if (message instanceof ToRunner.Shuffles shuffles)
+                if (message instanceof ToExecutor.Shuffles shuffles)
                     largestShuffle = Math.max(largestShuffle, shuffles.parcel().bytes());
             }
         });
@@ -154,7 +154,7 @@ class StoredBatchTest extends SmallEpochs {
         ask(leader(), batch("large", 20 * EVENTS));
         world.servers.stream()
                 .filter(server -> !server.equals(owner) && !server.equals(leader()))
-                .forEach(heir -> world.network.delay(owner, heir, Lane.PROMPT, 5 * SECOND));
+                .forEach(follower -> world.network.delay(owner, follower, TrafficClass.PROMPT, 5 * SECOND));
         addOne(key, 1);
         within(2, () -> state.arrears().any());
         owner.kill();

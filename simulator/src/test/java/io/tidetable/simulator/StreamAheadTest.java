@@ -4,7 +4,7 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Sources;
+import io.tidetable.core.spi.input.Sources;
 import io.tidetable.simulator.job.Alarms;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
@@ -20,7 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The stream "slow" holds event time, while "fast" sends one account's events of a later time as fast as they commit. */
+/** The stream "slow" holds the watermark, while "fast" sends one account's events of a later time as fast as they commit. */
 class StreamAheadTest extends Script {
     private static final long SLOW = 1000, FAST = 100_000, END = 200_000;
     private static final int BATCHES = 20;

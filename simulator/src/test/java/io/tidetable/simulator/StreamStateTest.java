@@ -3,7 +3,7 @@ package io.tidetable.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.state.StreamId;
+import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;

@@ -4,10 +4,10 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.message.ToRunner;
-import io.tidetable.core.port.Caller;
-import io.tidetable.core.state.Span;
-import io.tidetable.core.state.StreamId;
+import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.metadata.decision.Span;
+import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.core.spi.Caller;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Refusal;
@@ -37,7 +37,7 @@ class StreamsTest extends Script {
         List<Reply> deserted = ask(leader(), move(0), true);
         List<Reply> awaited = ask(other, move(0), false);
 
-        untilSent(ToRunner.Opening.class, world.control::confuse);
+        untilSent(ToExecutor.Opening.class, world.control::confuse);
         within(10, () -> !deserted.isEmpty() && !awaited.isEmpty());
 
         assertThat(deserted).singleElement().isInstanceOf(Reply.Unknown.class);
@@ -51,7 +51,7 @@ class StreamsTest extends Script {
                 .filter(server -> !server.equals(owner) && !server.equals(leader()))
                 .findFirst()
                 .orElseThrow();
-        untilSent(ToRunner.Tick.class, () -> {});
+        untilSent(ToExecutor.Tick.class, () -> {});
         world.timeline.runFor(10 * MILLI);
         ask(taker, move(0));
         world.timeline.runFor(350 * MILLI);

@@ -3,7 +3,7 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.state.CommittedEpoch;
+import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.simulator.job.Alarms;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;

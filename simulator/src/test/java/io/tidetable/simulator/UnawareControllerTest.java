@@ -4,7 +4,7 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Lane;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
@@ -47,10 +47,10 @@ class UnawareControllerTest extends SmallEpochs {
         List<Server> outside =
                 others.stream().filter(voter -> !holds(voter, key)).toList();
         for (Server deaf : List.of(deposed, outside.get(0)))
-            world.network.delay(leader(), deaf, Lane.PROMPT, 60 * SECOND);
-        world.network.delay(leader(), outside.get(1), Lane.PROMPT, SECOND);
+            world.network.delay(leader(), deaf, TrafficClass.PROMPT, 60 * SECOND);
+        world.network.delay(leader(), outside.get(1), TrafficClass.PROMPT, SECOND);
         world.timeline.runFor(100 * MILLI);
-        world.network.delay(leader(), outside.get(1), Lane.PROMPT, 0);
+        world.network.delay(leader(), outside.get(1), TrafficClass.PROMPT, 0);
         within(1, () -> !owner(partition(key)).equals(deposed));
 
         for (int id = 1; !isSaved(addOne(key, id)); id++) assertThat(id).isLessThan(200);

@@ -4,8 +4,8 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Lane;
-import io.tidetable.core.port.Peer;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -32,7 +32,7 @@ class UnfitNodesTest extends SettlingScript {
     }
 
     @Test
-    void aNewcomerThatIsSlowToStartIsNotExpelled() {
+    void aNewcomerThatIsSlowToStartIsNotRemoved() {
         node.kill();
         within(10, () -> state.member(node.name) == null);
         node.start();
@@ -54,7 +54,7 @@ class UnfitNodesTest extends SettlingScript {
     }
 
     @Test
-    void aDiskThatKeepsUpWithEpochsButHoldsUpdatesLosesItsPlacesWithoutAnExpulsion() {
+    void aDiskThatKeepsUpWithEpochsButHoldsUpdatesLosesItsPlacesWithoutARemoval() {
         Peer incarnation = state.member(node.name).peer();
         node.handicaps.diskDelayNanos = 200 * MILLI;
         assertStaysOut(10);
@@ -87,7 +87,7 @@ class UnfitNodesTest extends SettlingScript {
     @Test
     void epochsAreOnTimeWithinTenSecondsOfANodeSlowingDown() {
         node.handicaps.workSlowdown = 600;
-        node.handicaps.laneDelayNanos[Lane.EPOCH.ordinal()] = 50 * MILLI;
+        node.handicaps.trafficClassDelayNanos[TrafficClass.EPOCH.ordinal()] = 50 * MILLI;
         world.timeline.runFor(10 * SECOND);
 
         assertThat(places()).isZero();
@@ -103,16 +103,16 @@ class UnfitNodesTest extends SettlingScript {
 
     @Test
     void aNodeThatIsLateForAFewEpochsKeepsItsPartitions() {
-        long generation = state.generation();
+        long routingVersion = state.routingVersion();
         long epoch = state.committed();
         node.handicaps.workSlowdown = 600;
-        node.handicaps.laneDelayNanos[Lane.EPOCH.ordinal()] = 50 * MILLI;
+        node.handicaps.trafficClassDelayNanos[TrafficClass.EPOCH.ordinal()] = 50 * MILLI;
         within(10, () -> state.committed() >= epoch + 2);
         node.handicaps.workSlowdown = 1;
-        node.handicaps.laneDelayNanos[Lane.EPOCH.ordinal()] = 0;
+        node.handicaps.trafficClassDelayNanos[TrafficClass.EPOCH.ordinal()] = 0;
         world.timeline.runFor(15 * SECOND);
 
-        assertThat(state.generation()).isEqualTo(generation);
+        assertThat(state.routingVersion()).isEqualTo(routingVersion);
     }
 
     @Test
@@ -125,20 +125,20 @@ class UnfitNodesTest extends SettlingScript {
 
     /** For a minute, no epoch is aborted and no partition moves. */
     private void assertStaysOut(int withinSeconds) {
-        within(withinSeconds, () -> state.sidelined().contains(node.name) && places() == 0);
+        within(withinSeconds, () -> state.fenced().contains(node.name) && places() == 0);
         world.timeline.runFor(15 * SECOND);
-        long generation = state.generation();
+        long routingVersion = state.routingVersion();
         world.timeline.runFor(60 * SECOND);
-        assertThat(state.generation()).isEqualTo(generation);
+        assertThat(state.routingVersion()).isEqualTo(routingVersion);
         assertThat(shows(status(), "slow")).isTrue();
     }
 
     private long secondsOutForASlowSpell() {
         node.handicaps.diskDelayNanos = 200 * MILLI;
-        within(20, () -> state.sidelined().contains(node.name));
+        within(20, () -> state.fenced().contains(node.name));
         long since = world.now();
         node.handicaps.diskDelayNanos = 0;
-        within(60, () -> state.sidelined().isEmpty());
+        within(60, () -> state.fenced().isEmpty());
         return Math.round((double) (world.now() - since) / SECOND);
     }
 

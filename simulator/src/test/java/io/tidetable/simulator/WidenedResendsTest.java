@@ -2,8 +2,8 @@ package io.tidetable.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Caller;
-import io.tidetable.core.state.StreamId;
+import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.core.spi.Caller;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;

@@ -1,22 +1,25 @@
 package io.tidetable.storage;
 
-import io.tidetable.core.port.PieceStore;
+import io.tidetable.core.spi.storage.ChunkStore;
+import io.tidetable.storage.folder.Folder;
+import io.tidetable.storage.segment.ChunkLog;
+import io.tidetable.storage.segment.Segment;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Empties and deletes, one at a time, the files that hold the bytes of a dropped piece of some epoch or an earlier one. */
+/** Empties and deletes, one at a time, the files that hold the bytes of a dropped chunk of some epoch or an earlier one. */
 final class FilePurge {
     private final Folder folder;
     private final long epoch;
-    private final PieceStore.Pause pause;
+    private final ChunkStore.Pause pause;
     private final Runnable done;
 
-    /** The puts that each log had taken at the start. Their pieces may be dropped as soon as they are written. */
-    private final Map<PieceLog, Long> earlierPuts = new LinkedHashMap<>();
+    /** The puts that each log had taken at the start. Their chunks may be dropped as soon as they are written. */
+    private final Map<ChunkLog, Long> earlierPuts = new LinkedHashMap<>();
 
-    FilePurge(Folder folder, Collection<PieceLog> logs, long epoch, PieceStore.Pause pause, Runnable done) {
+    FilePurge(Folder folder, Collection<ChunkLog> logs, long epoch, ChunkStore.Pause pause, Runnable done) {
         this.folder = folder;
         this.epoch = epoch;
         this.pause = pause;
@@ -26,7 +29,7 @@ final class FilePurge {
 
     void step() {
         for (var earlier : earlierPuts.entrySet()) {
-            PieceLog log = earlier.getKey();
+            ChunkLog log = earlier.getKey();
             if (log.putsWritten() < earlier.getValue() || log.segments().removing()) {
                 pause.after(0, this::step);
                 return;

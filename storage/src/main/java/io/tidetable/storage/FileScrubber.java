@@ -1,33 +1,39 @@
 package io.tidetable.storage;
 
-import io.tidetable.core.port.DamageLog;
-import io.tidetable.core.port.Scrubber;
+import io.tidetable.core.spi.storage.DamageLog;
+import io.tidetable.core.spi.storage.Scrubber;
+import io.tidetable.storage.folder.ClusterIdFile;
+import io.tidetable.storage.folder.Folder;
+import io.tidetable.storage.segment.ChunkLog;
+import io.tidetable.storage.segment.SegmentCheck;
+import io.tidetable.storage.wal.FileJournal;
+import io.tidetable.storage.wal.JournalFiles;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.function.Consumer;
 
-/** A pass verifies each file of pieces that was in use at its start, and last the mark and the journal. */
+/** A pass verifies each file of chunks that was in use at its start, and last the cluster id file and the journal. */
 final class FileScrubber implements Scrubber {
     private final Folder folder;
     private final FileJournal journal;
-    private final LoggedPieces pieces;
+    private final LoggedChunks chunks;
     private final boolean openedEmpty;
     private final Deque<SegmentCheck> unverified = new ArrayDeque<>();
     private boolean inPass;
 
-    FileScrubber(Folder folder, FileJournal journal, LoggedPieces pieces) {
+    FileScrubber(Folder folder, FileJournal journal, LoggedChunks chunks) {
         this.folder = folder;
         this.journal = journal;
-        this.pieces = pieces;
-        this.openedEmpty = folder.mark().cluster() == 0;
+        this.chunks = chunks;
+        this.openedEmpty = folder.clusterIdFile().cluster() == 0;
     }
 
     @Override
     public void step(Consumer<Step> then) {
         if (!inPass) {
-            for (PieceLog log : pieces.logs())
+            for (ChunkLog log : chunks.logs())
                 log.segments().inUse().forEach(segment -> unverified.add(new SegmentCheck(folder, log, segment)));
         }
         while (!unverified.isEmpty() && unverified.getFirst().finished()) unverified.remove();
@@ -37,9 +43,11 @@ final class FileScrubber implements Scrubber {
     }
 
     private void endPass(Consumer<Step> then) throws IOException {
-        if (folder.mark().mend())
+        if (folder.clusterIdFile().mend())
             folder.damage()
-                    .found(DamageLog.Kind.MARK, "the file '" + Mark.FILE + "' had changed, and was written anew");
+                    .found(
+                            DamageLog.Kind.MARK,
+                            "the file '" + ClusterIdFile.FILE + "' had changed, and was written anew");
         JournalFiles.Verified verified = journal.verify();
         if (!verified.intact())
             folder.damage()
@@ -52,7 +60,7 @@ final class FileScrubber implements Scrubber {
     @Override
     public BitSet takeHarmed() {
         BitSet harmed = new BitSet();
-        pieces.logs().forEach(log -> log.takeHarmed(harmed));
+        chunks.logs().forEach(log -> log.takeHarmed(harmed));
         return harmed;
     }
 

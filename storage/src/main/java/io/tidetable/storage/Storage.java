@@ -1,10 +1,21 @@
 package io.tidetable.storage;
 
-import io.tidetable.core.port.ClusterMark;
-import io.tidetable.core.port.DamageLog;
-import io.tidetable.core.port.Journal;
-import io.tidetable.core.port.PieceStore;
-import io.tidetable.core.port.Scrubber;
+import io.tidetable.core.spi.storage.ChunkStore;
+import io.tidetable.core.spi.storage.ClusterIdStore;
+import io.tidetable.core.spi.storage.DamageLog;
+import io.tidetable.core.spi.storage.Journal;
+import io.tidetable.core.spi.storage.Scrubber;
+import io.tidetable.storage.folder.ClusterIdFile;
+import io.tidetable.storage.folder.Folder;
+import io.tidetable.storage.folder.SetAside;
+import io.tidetable.storage.io.Buffers;
+import io.tidetable.storage.io.Disk;
+import io.tidetable.storage.io.DiskIo;
+import io.tidetable.storage.io.FileDisk;
+import io.tidetable.storage.io.Sizes;
+import io.tidetable.storage.io.Tasks;
+import io.tidetable.storage.io.Threads;
+import io.tidetable.storage.wal.FileJournal;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,7 +29,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** One node's data folder: the update journal, the pieces and the cluster's mark. */
+/** One node's data folder: the update journal, the chunks and the cluster id file. */
 public final class Storage implements Closeable {
     /** Small direct reads wait on the device, not the processor, so there are more readers than cores. */
     private static final int READERS = 16;
@@ -27,7 +38,7 @@ public final class Storage implements Closeable {
 
     private final Folder folder;
     private final FileJournal journal;
-    private final LoggedPieces pieces;
+    private final LoggedChunks chunks;
     private final FileScrubber scrubber;
     private final List<ExecutorService> ownThreads;
 
@@ -39,12 +50,12 @@ public final class Storage implements Closeable {
         try {
             disk.syncFolder();
             var aside = new SetAside(disk);
-            var mark = new Mark(disk, tasks, aside, damage, seed);
-            folder = new Folder(disk, sizes, threads, tasks, new Buffers(disk, sizes), mark, aside, damage);
-            aside.takeBack(mark, folder.buffers());
+            var clusterIdFile = new ClusterIdFile(disk, tasks, aside, damage, seed);
+            folder = new Folder(disk, sizes, threads, tasks, new Buffers(disk, sizes), clusterIdFile, aside, damage);
+            aside.takeBack(clusterIdFile, folder.buffers());
             journal = new FileJournal(folder, seed);
-            pieces = new LoggedPieces(folder, journal);
-            scrubber = new FileScrubber(folder, journal, pieces);
+            chunks = new LoggedChunks(folder, journal);
+            scrubber = new FileScrubber(folder, journal, chunks);
         } catch (IOException | RuntimeException e) {
             close(tasks, ownThreads, disk);
             throw e;
@@ -54,7 +65,7 @@ public final class Storage implements Closeable {
     /**
      * Opens a real folder, with threads of its own that end at {@link #close}.
      *
-     * @param readerStarts is run first on each thread that reads pieces
+     * @param readerStarts is run first on each thread that reads chunks
      */
     public static Storage open(
             Path folder,
@@ -107,16 +118,16 @@ public final class Storage implements Closeable {
         return journal;
     }
 
-    public PieceStore pieces() {
-        return pieces;
+    public ChunkStore chunks() {
+        return chunks;
     }
 
     public Scrubber scrubber() {
         return scrubber;
     }
 
-    public ClusterMark mark() {
-        return folder.mark();
+    public ClusterIdStore clusterIdFile() {
+        return folder.clusterIdFile();
     }
 
     /** Waits for the transfers under way, and drops the rest with their callbacks. */

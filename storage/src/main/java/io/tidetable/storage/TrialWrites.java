@@ -1,5 +1,9 @@
 package io.tidetable.storage;
 
+import io.tidetable.storage.folder.Folder;
+import io.tidetable.storage.io.Disk;
+import io.tidetable.storage.io.FrameWriter;
+import io.tidetable.storage.io.Tasks;
 import java.io.IOException;
 import java.util.function.Consumer;
 

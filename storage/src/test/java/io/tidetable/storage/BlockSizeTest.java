@@ -2,7 +2,8 @@ package io.tidetable.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Piece;
+import io.tidetable.core.spi.storage.HistoryChunk;
+import io.tidetable.storage.io.Sizes;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BlockSizeTest {
     private static final int WRITTEN_BLOCK_BYTES = 64;
     private static final int GROUP_BYTES = 3 * WRITTEN_BLOCK_BYTES;
-    private static final int PIECES = 9;
+    private static final int CHUNKS = 9;
     private static final Sizes SIZES = new Sizes(1 << 20, 1 << 20, 1024);
 
     @ParameterizedTest
@@ -23,7 +24,7 @@ class BlockSizeTest {
         Rig moved = open(written(), blockBytes);
 
         assertThat(moved.damage.count()).isZero();
-        assertThat(moved.read(moved.held(1))).hasSize(PIECES);
+        assertThat(moved.read(moved.held(1))).hasSize(CHUNKS);
     }
 
     @ParameterizedTest
@@ -34,17 +35,17 @@ class BlockSizeTest {
 
         Rig moved = open(files, blockBytes);
 
-        assertThat(moved.damage.latest()).contains("some pieces in lineage-");
-        assertThat(moved.held(1)).hasSize(PIECES - 1);
+        assertThat(moved.damage.latest()).contains("some chunks in lineage-");
+        assertThat(moved.held(1)).hasSize(CHUNKS - 1);
     }
 
     private static NavigableMap<String, byte[]> written() throws IOException {
         var rig = new Rig(1, WRITTEN_BLOCK_BYTES, SIZES);
-        for (int epoch = 1; epoch <= PIECES; epoch++) {
-            rig.storage.pieces().put(List.of(new Piece(Rig.lineage(0, epoch), List.of(new byte[80]))), () -> {});
+        for (int epoch = 1; epoch <= CHUNKS; epoch++) {
+            rig.storage.chunks().put(List.of(new HistoryChunk(Rig.lineage(0, epoch), List.of(new byte[80]))), () -> {});
             rig.settle();
         }
-        assertThat(rig.disk.contents().lastEntry().getValue()).hasSize(PIECES * GROUP_BYTES);
+        assertThat(rig.disk.contents().lastEntry().getValue()).hasSize(CHUNKS * GROUP_BYTES);
         return rig.disk.contents();
     }
 

@@ -1,5 +1,6 @@
 package io.tidetable.storage;
 
+import io.tidetable.storage.io.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import java.util.random.RandomGenerator;
  * A disk as unkind as {@link Disk} allows. It outlives {@link #close}, so storage can be
  * opened on it again. For one thread.
  */
-final class MemoryDisk implements Disk {
+public final class MemoryDisk implements Disk {
     private final RandomGenerator random;
     private final int blockBytes;
     private NavigableMap<String, MemoryFile> files = new TreeMap<>();
@@ -33,7 +34,7 @@ final class MemoryDisk implements Disk {
     }
 
     /** Drops or tears unsynced writes, and undoes some of the folder's unsynced changes. Close the storage first. */
-    void cutPower() {
+    public void cutPower() {
         for (var change : unsyncedChanges) {
             if (random.nextBoolean()) change.accept(durableFiles);
         }
@@ -58,16 +59,16 @@ final class MemoryDisk implements Disk {
         capacityBytes = Long.MAX_VALUE;
     }
 
-    long writtenBytes() {
+    public long writtenBytes() {
         return writtenBytes;
     }
 
-    long usedBytes() {
+    public long usedBytes() {
         return files.values().stream().mapToLong(MemoryFile::size).sum();
     }
 
     /** Every file as it reads now. With {@link #restore}, this makes old copies and foreign files. */
-    NavigableMap<String, byte[]> contents() {
+    public NavigableMap<String, byte[]> contents() {
         NavigableMap<String, byte[]> contents = new TreeMap<>();
         files.forEach((name, file) -> contents.put(name, file.content()));
         return contents;

@@ -1,5 +1,6 @@
 package io.tidetable.storage;
 
+import io.tidetable.storage.io.Disk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -3,10 +3,10 @@ package io.tidetable.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Journal;
-import io.tidetable.core.port.Piece;
-import io.tidetable.core.port.PieceId;
-import io.tidetable.core.port.PieceStore;
+import io.tidetable.core.spi.storage.ChunkId;
+import io.tidetable.core.spi.storage.ChunkStore;
+import io.tidetable.core.spi.storage.HistoryChunk;
+import io.tidetable.core.spi.storage.Journal;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,10 +23,10 @@ class PurgeTest {
     private static final int PURGED_EPOCH = 150;
 
     @Test
-    void droppedPiecesLeaveFilesThatAreSharedRecycledSpareOrStillToBeWritten() throws IOException {
+    void droppedChunksLeaveFilesThatAreSharedRecycledSpareOrStillToBeWritten() throws IOException {
         for (int seed = 0; seed < SEEDS; seed++) {
             Rig rig = new Rig(seed);
-            List<Piece> kept = new ArrayList<>();
+            List<HistoryChunk> kept = new ArrayList<>();
             for (int epoch = 1; epoch <= PURGED_EPOCH; epoch++) {
                 putAndDrop(rig, epoch, SECRET);
                 if (epoch % 10 == 0) putAndKeep(rig, epoch, kept);
@@ -36,7 +36,7 @@ class PurgeTest {
 
             Deque<Runnable> steps = new ArrayDeque<>();
             var done = new AtomicBoolean();
-            rig.storage.pieces().purge(PURGED_EPOCH, (_, next) -> steps.add(next), () -> done.set(true));
+            rig.storage.chunks().purge(PURGED_EPOCH, (_, next) -> steps.add(next), () -> done.set(true));
             for (int epoch = PURGED_EPOCH + 1; !done.get(); epoch++) {
                 assertThat(epoch).as("the purge ends beside new writes").isLessThan(10_000);
                 putAndDrop(rig, epoch, "innocent");
@@ -46,7 +46,8 @@ class PurgeTest {
             cutPowerAndOpen(rig);
 
             assertThat(filesWithSecret(rig)).as("seed %d", seed).isEmpty();
-            assertThat(rig.read(kept.stream().map(Piece::id).toList()).stream().map(Rig::text))
+            assertThat(rig.read(kept.stream().map(HistoryChunk::id).toList()).stream()
+                            .map(Rig::text))
                     .containsExactlyElementsOf(kept.stream().map(Rig::text).toList());
         }
     }
@@ -59,7 +60,7 @@ class PurgeTest {
         long written = rig.disk.writtenBytes();
         var done = new AtomicBoolean();
 
-        rig.storage.pieces().purge(PURGED_EPOCH, (_, next) -> next.run(), () -> done.set(true));
+        rig.storage.chunks().purge(PURGED_EPOCH, (_, next) -> next.run(), () -> done.set(true));
         rig.settle();
 
         assertThat(done).isTrue();
@@ -90,14 +91,16 @@ class PurgeTest {
     }
 
     private static void putAndDrop(Rig rig, long epoch, String content) {
-        PieceStore store = rig.storage.pieces();
-        PieceId id = Rig.lineage(0, epoch);
-        store.put(List.of(new Piece(id, List.of(bytes(content), rig.bytes(200)))), () -> store.drop(0, id::equals));
+        ChunkStore store = rig.storage.chunks();
+        ChunkId id = Rig.lineage(0, epoch);
+        store.put(
+                List.of(new HistoryChunk(id, List.of(bytes(content), rig.bytes(200)))),
+                () -> store.drop(0, id::equals));
     }
 
-    private static void putAndKeep(Rig rig, long epoch, List<Piece> kept) {
-        kept.add(rig.piece(Rig.lineage(1, epoch)));
-        rig.storage.pieces().put(List.of(kept.getLast()), () -> {});
+    private static void putAndKeep(Rig rig, long epoch, List<HistoryChunk> kept) {
+        kept.add(rig.chunk(Rig.lineage(1, epoch)));
+        rig.storage.chunks().put(List.of(kept.getLast()), () -> {});
     }
 
     private static void cutPowerAndOpen(Rig rig) throws IOException {

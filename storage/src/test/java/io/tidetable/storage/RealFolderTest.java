@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
-import io.tidetable.core.port.DamageLog;
-import io.tidetable.core.port.Piece;
+import io.tidetable.core.spi.storage.DamageLog;
+import io.tidetable.core.spi.storage.HistoryChunk;
+import io.tidetable.storage.io.Disk;
+import io.tidetable.storage.io.DiskIo;
+import io.tidetable.storage.io.FileDisk;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
@@ -59,7 +62,7 @@ class RealFolderTest {
         var worked = new CompletableFuture<Boolean>();
         try (Storage storage = Storage.open(
                 folder, DiskIo.BUFFERED, protocol::add, worked::completeExceptionally, damage, readersMayRun::join)) {
-            storage.pieces().trySync(worked::complete);
+            storage.chunks().trySync(worked::complete);
             try {
                 assertThat(worked).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(true);
             } finally {
@@ -70,19 +73,19 @@ class RealFolderTest {
 
     @ParameterizedTest
     @CsvSource({"DIRECT, DIRECT", "DIRECT, BUFFERED", "BUFFERED, DIRECT", "BUFFERED, BUFFERED"})
-    void keepsRecordsAndPiecesAcrossOpeningsAndACutFile(DiskIo writing, DiskIo reading) throws Exception {
+    void keepsRecordsAndChunksAcrossOpeningsAndACutFile(DiskIo writing, DiskIo reading) throws Exception {
         var random = new SplittableRandom(1);
-        List<Piece> pieces = new ArrayList<>();
+        List<HistoryChunk> chunks = new ArrayList<>();
         for (int size : new int[] {0, 1, 4096, 15_000, 9_000_001, 100, 20_000}) {
             byte[] bytes = new byte[size];
             random.nextBytes(bytes);
-            pieces.add(new Piece(Rig.lineage(0, pieces.size() + 1), List.of(bytes)));
+            chunks.add(new HistoryChunk(Rig.lineage(0, chunks.size() + 1), List.of(bytes)));
         }
-        byte[] record = pieces.get(4).sections().getFirst();
+        byte[] record = chunks.get(4).sections().getFirst();
         try (Storage storage = open(writing)) {
             var synced = new AtomicInteger();
-            storage.mark().claim(9);
-            storage.pieces().put(pieces, synced::incrementAndGet);
+            storage.clusterIdFile().claim(9);
+            storage.chunks().put(chunks, synced::incrementAndGet);
             storage.journal().snapshot(record);
             storage.journal().append(new byte[] {7}, synced::incrementAndGet);
             await(() -> synced.get() == 2);
@@ -93,13 +96,13 @@ class RealFolderTest {
         }
         try (Storage storage = open(reading)) {
             assertThat(storage.journal().recover()).containsExactly(record, new byte[] {7});
-            List<Piece> read = new ArrayList<>();
-            storage.pieces().read(pieces.stream().map(Piece::id).toList(), read::addAll);
+            List<HistoryChunk> read = new ArrayList<>();
+            storage.chunks().read(chunks.stream().map(HistoryChunk::id).toList(), read::addAll);
             await(() -> !read.isEmpty());
             assertThat(read).hasSize(6);
             for (int i = 0; i < read.size(); i++) {
                 assertThat(read.get(i).sections())
-                        .containsExactly(pieces.get(i).sections().getFirst());
+                        .containsExactly(chunks.get(i).sections().getFirst());
             }
         }
     }
@@ -136,7 +139,7 @@ class RealFolderTest {
                     .redirectErrorStream(true)
                     .start();
             assertThat(other.inputReader().lines()).anyMatch(line -> line.contains("in use by another process"));
-            assertThat(storage.mark().cluster()).isZero();
+            assertThat(storage.clusterIdFile().cluster()).isZero();
         }
     }
 

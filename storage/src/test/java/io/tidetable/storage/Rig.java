@@ -1,9 +1,11 @@
 package io.tidetable.storage;
 
-import io.tidetable.core.port.DamageLog;
-import io.tidetable.core.port.Piece;
-import io.tidetable.core.port.PieceId;
-import io.tidetable.core.port.PieceStore;
+import io.tidetable.core.spi.storage.ChunkId;
+import io.tidetable.core.spi.storage.ChunkStore;
+import io.tidetable.core.spi.storage.DamageLog;
+import io.tidetable.core.spi.storage.HistoryChunk;
+import io.tidetable.storage.io.Sizes;
+import io.tidetable.storage.io.Threads;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,19 +19,19 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Storage on a memory disk with tiny files, whose tasks run one at a time in an order drawn from a seed. */
-final class Rig {
-    static final long CLUSTER = 42;
+public final class Rig {
+    public static final long CLUSTER = 42;
 
-    final SplittableRandom random;
-    final MemoryDisk disk;
-    final DamageLog damage = new DamageLog();
+    public final SplittableRandom random;
+    public final MemoryDisk disk;
+    public final DamageLog damage = new DamageLog();
     final List<Throwable> failures = new ArrayList<>();
     private final Deque<Runnable> protocol = new ArrayDeque<>();
     private final List<Runnable> io = new ArrayList<>();
     Sizes sizes;
-    Storage storage;
+    public Storage storage;
 
-    Rig(long seed) throws IOException {
+    public Rig(long seed) throws IOException {
         var random = new SplittableRandom(seed);
         this(
                 random,
@@ -37,7 +39,7 @@ final class Rig {
                 new Sizes(random.nextInt(100, 3000), random.nextInt(200, 8000), random.nextInt(8, 1500)));
     }
 
-    Rig(long seed, int blockBytes, Sizes sizes) throws IOException {
+    public Rig(long seed, int blockBytes, Sizes sizes) throws IOException {
         var random = new SplittableRandom(seed);
         this(random, new MemoryDisk(random.split(), blockBytes), sizes);
     }
@@ -47,10 +49,10 @@ final class Rig {
         this.disk = disk;
         this.sizes = sizes;
         open();
-        storage.mark().claim(CLUSTER);
+        storage.clusterIdFile().claim(CLUSTER);
     }
 
-    void open() throws IOException {
+    public void open() throws IOException {
         failures.clear();
         var threads =
                 new Threads(protocol::add, io::add, io::add, io::add, io::add, io::add, Runnable::run, failures::add);
@@ -64,7 +66,7 @@ final class Rig {
         disk.repair();
     }
 
-    void reopenAfter(Consumer<NavigableMap<String, byte[]>> changeFiles) throws IOException {
+    public void reopenAfter(Consumer<NavigableMap<String, byte[]>> changeFiles) throws IOException {
         settle();
         storage.close();
         var contents = disk.contents();
@@ -73,7 +75,7 @@ final class Rig {
         open();
     }
 
-    boolean step() {
+    public boolean step() {
         if (!protocol.isEmpty() && (io.isEmpty() || random.nextBoolean()))
             protocol.remove().run();
         else if (!io.isEmpty()) io.remove(random.nextInt(io.size())).run();
@@ -82,50 +84,50 @@ final class Rig {
     }
 
     /** Fails if storage never goes idle. */
-    void settle() {
+    public void settle() {
         for (int steps = 0; step(); steps++) {
             if (steps > 1_000_000) throw new AssertionError("storage is still busy");
         }
     }
 
-    byte[] bytes(int most) {
+    public byte[] bytes(int most) {
         byte[] bytes = new byte[random.nextInt(most + 1)];
         random.nextBytes(bytes);
         return bytes;
     }
 
-    Piece piece(PieceId id) {
+    public HistoryChunk chunk(ChunkId id) {
         int most = random.nextInt(20) == 0 ? 3000 : 100;
-        return new Piece(
+        return new HistoryChunk(
                 id, Stream.generate(() -> bytes(most)).limit(random.nextInt(4)).toList());
     }
 
-    List<PieceId> held(int partitions) {
+    public List<ChunkId> held(int partitions) {
         return IntStream.range(0, partitions)
-                .mapToObj(storage.pieces()::inventory)
+                .mapToObj(storage.chunks()::inventory)
                 .flatMap(List::stream)
-                .map(PieceStore.Held::id)
+                .map(ChunkStore.Held::id)
                 .toList();
     }
 
-    List<Piece> read(List<PieceId> ids) {
-        List<Piece> pieces = new ArrayList<>();
-        storage.pieces().read(ids, pieces::addAll);
+    public List<HistoryChunk> read(List<ChunkId> ids) {
+        List<HistoryChunk> chunks = new ArrayList<>();
+        storage.chunks().read(ids, chunks::addAll);
         settle();
-        return pieces;
+        return chunks;
     }
 
-    static PieceId lineage(int partition, long epoch) {
-        return new PieceId(partition, 1, PieceId.Kind.LINEAGE, epoch - 1, epoch, 0, true);
+    public static ChunkId lineage(int partition, long epoch) {
+        return new ChunkId(partition, 1, ChunkId.Kind.LINEAGE, epoch - 1, epoch, 0, true);
     }
 
-    /** Comparable with equals, as a piece is not. */
-    static String text(Piece piece) {
-        return piece.id()
-                + piece.sections().stream()
+    /** Comparable with equals, as a chunk is not. */
+    static String text(HistoryChunk chunk) {
+        return chunk.id()
+                + chunk.sections().stream()
                         .map(HexFormat.of()::formatHex)
                         .toList()
                         .toString()
-                + piece.sections().size();
+                + chunk.sections().size();
     }
 }

@@ -1,14 +1,14 @@
 package io.tidetable.testkit;
 
-import io.tidetable.core.port.Engine;
-import io.tidetable.core.port.EpochRun;
-import io.tidetable.core.port.OutputDeadline;
-import io.tidetable.core.port.Program;
-import io.tidetable.core.port.Routing;
-import io.tidetable.core.port.Rows;
-import io.tidetable.core.port.Workers;
-import io.tidetable.core.serve.OutputShard;
-import io.tidetable.core.state.CommittedEpoch;
+import io.tidetable.core.metadata.decision.CommittedEpoch;
+import io.tidetable.core.scan.OutputShard;
+import io.tidetable.core.spi.engine.Engine;
+import io.tidetable.core.spi.engine.EpochRun;
+import io.tidetable.core.spi.engine.OutputDeadline;
+import io.tidetable.core.spi.engine.Program;
+import io.tidetable.core.spi.engine.Routing;
+import io.tidetable.core.spi.engine.Rows;
+import io.tidetable.core.spi.engine.Workers;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Partitioning;

@@ -6,9 +6,9 @@ public enum BatchKind {
     EVENTS,
     /** A {@link KafkaEntry} for each Kafka record. */
     KAFKA_RECORDS,
-    /** Rows for an import source, each with its {@link Deadlines deadline}. */
+    /** Rows for an import source, each with its {@link io.tidetable.wire.catalog.Deadlines deadline}. */
     DATED_ROWS,
-    /** {@link Resent} dead letters, for {@link Catalog#LETTER_SOURCE}. */
+    /** {@code Resent} dead letters, for {@link Catalog#LETTER_SOURCE}. */
     RESENT_LETTERS;
 
     /** Whether the source of that name takes batches of this kind. */

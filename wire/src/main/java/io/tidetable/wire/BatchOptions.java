@@ -3,9 +3,9 @@ package io.tidetable.wire;
 /**
  * What the sender of a {@link Request.Produce} says about its batch.
  *
- * @param kafkaFormat unless it is 0, the {@link KafkaFormat} in which the events were packed. No job that has another gets them.
+ * @param kafkaFormat unless it is 0, the {@code KafkaFormat} in which the events were packed. No job that has another gets them.
  * @param sourceWidth unless it is 0, new events are refused once their source has more fields than this
- * @param finishes whether the sender has no more events for the stream, so that event time need not wait for any
+ * @param finishes whether the sender has no more events for the stream, so that the watermark need not wait for any
  * @param standalone whether the batch is sent by itself, as an HTTP post is, and not by a producer. Such a batch is compared alone,
  *     leaves a checksum of its own, and is not applied at all if its overlap cannot be compared.
  */

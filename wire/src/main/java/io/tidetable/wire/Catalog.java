@@ -1,5 +1,7 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -37,10 +39,10 @@ public record Catalog(
     /** Before a table's name, in that of the stage which removes its expired rows if the job takes its changes. */
     public static final String EXPIRY_PREFIX = "expiry:";
 
-    /** Follows a source's name, in that of the timer's stage which works out its event time. */
+    /** Follows a source's name, in that of the timer's stage which works out its watermark. */
     public static final String TICK_SUFFIX = "_tick";
 
-    /** Stands between a table's name and a stage's, in the name of the table where that stage's records wait for event time. */
+    /** Stands between a table's name and a stage's, in the name of the table where that stage's records wait for the watermark. */
     public static final String HELD_INFIX = ":held:";
 
     /** The position of a stream with this prefix says where the nodes go on reading a Kafka partition. */
@@ -103,7 +105,7 @@ public record Catalog(
         return expiries >= 0 && sources.get(expiries).live();
     }
 
-    /** Whether the current job keeps an event time for the source of that number. */
+    /** Whether the current job keeps a watermark for the source of that number. */
     public boolean hasEventTime(int source) {
         int tick = sourceIndex(TIMER_PREFIX + sources.get(source).name() + TICK_SUFFIX);
         return tick >= 0 && sources.get(tick).live();

@@ -16,7 +16,7 @@ import java.util.TreeMap;
  * @param undeclared by source: the fields that the current job does not declare
  * @param waitingFields by stage in event time: the fields that the last job with that stage gave its records
  * @param waitingOrder by table of waiting records: the key and the time under which the records wait
- * @param unnamedChanges by table: the first epoch of its {@link UnnamedChanges}
+ * @param unnamedChanges by table: the first epoch of its {@code UnnamedChanges}
  */
 public record Declarations(
         List<String> order,

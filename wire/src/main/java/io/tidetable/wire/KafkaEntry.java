@@ -1,5 +1,6 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.codec.MalformedException;
 import java.nio.ByteBuffer;
 
 /**
@@ -17,7 +18,7 @@ public enum KafkaEntry {
      * entries of their own, they could make a batch look as if each offset had one event, and a resend would be trimmed wrongly.
      */
     BUNDLE,
-    /** The content is a {@link Rejected}. */
+    /** The content is a {@code Rejected}. */
     REJECTED;
 
     public static final int HEADER_BYTES = 1;

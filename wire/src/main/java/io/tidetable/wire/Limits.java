@@ -19,14 +19,14 @@ public final class Limits {
     /** For how many epochs after its birth a dated key is remembered. It is fixed, since every node must agree on it. */
     public static final int DATED_KEY_EPOCHS = 1400;
 
-    /** For about how long a node holds a producer's watermark at most, before it asks for the next. */
-    public static final int WATERMARK_HOLD_MILLIS = 1000;
+    /** For about how long a node holds a producer's progress report at most, before it asks for the next. */
+    public static final int PROGRESS_REPORT_HOLD_MILLIS = 1000;
 
     /** For how long a silent producer keeps reads stale, unless it was behind. */
     public static final int PRODUCER_SILENCE_MILLIS = 5000;
 
     /** For how long after the controller last heard it a node goes on giving its rows, map and job as current. */
-    public static final int VOUCH_MILLIS = 700;
+    public static final int READ_LEASE_MILLIS = 700;
 
     private Limits() {}
 

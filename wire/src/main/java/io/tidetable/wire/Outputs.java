@@ -1,5 +1,6 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.codec.Varint;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.List;
  * key "3/17"   its chunk 17: some records of one epoch, as a {@link Packed} batch. Chunks expire in order.
  * </pre>
  *
- * After a restore, a log may also have the rows of {@link Predecessor}s, and the row {@link #GAP_KEY}.
+ * After a restore, a log may also have the rows of {@code Predecessor}s, and the row {@link #GAP_KEY}.
  */
 public final class Outputs {
     public static final String PREFIX = "output:";
@@ -58,7 +59,7 @@ public final class Outputs {
         /** The reverse of {@link #of}. */
         public byte[] toRow() {
             long[] numbers = {number, epoch, timeMillis, first, previousEpoch};
-            byte[] row = new byte[(numbers.length + 1) * Packed.varintSize(-1) + records.length];
+            byte[] row = new byte[(numbers.length + 1) * Varint.varintSize(-1) + records.length];
             int end = 0;
             for (long each : numbers) end = Packed.putVarint(row, end, Packed.zigzag(each));
             end = Packed.putVarint(row, end, records.length);

@@ -1,5 +1,7 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.codec.MalformedException;
+import io.tidetable.wire.codec.Varint;
 import java.io.ByteArrayOutputStream;
 
 /**
@@ -8,10 +10,6 @@ import java.io.ByteArrayOutputStream;
  */
 public final class Packed {
     private Packed() {}
-
-    public static int varintSize(long value) {
-        return (70 - Long.numberOfLeadingZeros(value | 1)) / 7;
-    }
 
     public static long zigzag(long value) {
         return (value << 1) ^ (value >> 63);
@@ -30,12 +28,12 @@ public final class Packed {
 
     /** The bytes behind their length, which is also a batch of that one record. */
     public static byte[] sized(byte[] bytes) {
-        byte[] sized = new byte[varintSize(bytes.length) + bytes.length];
+        byte[] sized = new byte[Varint.varintSize(bytes.length) + bytes.length];
         System.arraycopy(bytes, 0, sized, putVarint(sized, 0, bytes.length), bytes.length);
         return sized;
     }
 
-    static byte[] concat(byte[]... parts) {
+    public static byte[] concat(byte[]... parts) {
         var whole = new ByteArrayOutputStream();
         for (byte[] part : parts) whole.writeBytes(part);
         return whole.toByteArray();

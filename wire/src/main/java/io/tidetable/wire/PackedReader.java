@@ -1,5 +1,7 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.codec.MalformedException;
+
 /** A cursor over {@link Packed} bytes. Running past the end throws {@link MalformedException}. */
 public final class PackedReader {
     private final byte[] bytes;

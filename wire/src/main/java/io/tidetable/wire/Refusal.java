@@ -24,7 +24,7 @@ public enum Refusal {
     KEY_EXPIRED,
     /** A conditional update was judged, and did not apply. Nodes say so by {@link Reply.Judged}. */
     UNMET_CONDITION,
-    /** Event time has passed the batch's stream, and some of its events. The sender may accept dead letters, and send it again. */
+    /** The watermark has passed the batch's stream, and some of its events. The sender may accept dead letters, and send it again. */
     LATE,
     /** The batch ends in a leap of its event times. The sender may say that the leap is real, and send it again. */
     LEAP

@@ -1,5 +1,7 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.codec.Format;
+
 /** The numbers of Tidetable's releases, as users see them. CHANGELOG.md has a section for each. */
 public final class Release {
     public static final String CURRENT = "0.7.0";

@@ -1,5 +1,12 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.codec.Codec;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
+import io.tidetable.wire.codec.Tag;
+import io.tidetable.wire.erasure.ErasureState;
+import io.tidetable.wire.erasure.KeyField;
+import io.tidetable.wire.erasure.KeyHolder;
 import java.util.List;
 
 /** What a node answers. Any request may get {@link Refused}, and any write {@link Unknown}. */
@@ -37,13 +44,13 @@ public sealed interface Reply {
         public ClusterMap(
                 long id,
                 long cluster,
-                long generation,
+                long routingVersion,
                 long epoch,
                 int intervalMillis,
                 List<Endpoint> nodes,
                 List<Integer> owners,
                 Catalog catalog) {
-            this(id, cluster, generation, epoch, intervalMillis, nodes, owners, catalog, false);
+            this(id, cluster, routingVersion, epoch, intervalMillis, nodes, owners, catalog, false);
         }
     }
 
@@ -51,7 +58,7 @@ public sealed interface Reply {
 
     /** @param standbys for each partition an index into {@code addresses}, or -1; empty if the cluster keeps none */
     @Tag(0x8786)
-    record Standbys(long id, long generation, List<String> addresses, List<Integer> standbys) implements Reply {}
+    record Standbys(long id, long routingVersion, List<String> addresses, List<Integer> standbys) implements Reply {}
 
     /** @param row the {@link Packed} fields, if {@code found} */
     @Tag(0x41ba)
@@ -148,7 +155,7 @@ public sealed interface Reply {
      * @param windowBytes the producer should send no further batch while this much is unanswered
      */
     @Tag(0x7814)
-    record WantWatermark(long id, long clockNanos, long offset, long windowBytes) implements Reply {}
+    record WantProgressReport(long id, long clockNanos, long offset, long windowBytes) implements Reply {}
 
     /** The batch leaves a gap or, if {@code differs}, is not what was committed there. Nothing of it was applied. */
     @Tag(0x8ff2)
@@ -209,7 +216,7 @@ public sealed interface Reply {
 
     /**
      * @param through the last epoch whose keys are among these
-     * @param next the position of the next page of fingerprints, or {@link FingerprintPage#END}
+     * @param next the position of the next page of fingerprints, or {@code FingerprintPage.END}
      */
     @Tag(0xa214)
     record Keys(
@@ -251,7 +258,7 @@ public sealed interface Reply {
     @Tag(0xabda)
     record ErasedIds(long id, long oldestStamp, long untilMillis) implements Reply {}
 
-    /** @param rows none unless records wait for event time and the controller has them */
+    /** @param rows none unless records wait for the watermark and the controller has them */
     record PendingErasure(ErasureState state, List<ErasureState.Row> rows) {}
 
     @Tag(0xa5d8)

@@ -1,5 +1,10 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.codec.Codec;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
+import io.tidetable.wire.codec.Tag;
+import io.tidetable.wire.erasure.ErasureState;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
@@ -214,7 +219,7 @@ public sealed interface Request {
 
     /**
      * A producer's word on how far it has sent. The node holds the request, and its reply is the next question, a
-     * {@link Reply.WantWatermark}. Reads are stale while an answer is overdue.
+     * {@link Reply.WantProgressReport}. Reads are stale while an answer is overdue.
      *
      * @param producer a random number, new for each node that the producer turns to
      * @param bulk whether it sends bulk input. Its answers then do not count, and it only learns how much to send.
@@ -222,10 +227,10 @@ public sealed interface Request {
      *     last asked about. In the first request it means nothing.
      */
     @Tag(0x8844)
-    record Watermark(long id, long cluster, long producer, int source, String stream, boolean bulk, long nanos)
+    record ProgressReport(long id, long cluster, long producer, int source, String stream, boolean bulk, long nanos)
             implements Request {}
 
-    /** The producer sends this node no more watermarks, and no other node speaks for its events below that offset. Answered by {@link Reply.Done}. */
+    /** The producer sends this node no more progress reports, and no other node speaks for its events below that offset. Answered by {@link Reply.Done}. */
     @Tag(0x5e97)
     record Leave(long id, long producer, long offset) implements Request {}
 
@@ -235,10 +240,10 @@ public sealed interface Request {
 
     /**
      * Answered at once by {@link Reply.AtEpoch} with the newest epoch that this node knows of. It is refused unless the node
-     * has that generation and that many members, as the asker's map does.
+     * has that routing version and that many members, as the asker's map does.
      */
     @Tag(0xe6f3)
-    record GetEpoch(long id, long generation, int members) implements Request {}
+    record GetEpoch(long id, long routingVersion, int members) implements Request {}
 
     /**
      * Answered by {@link Reply.AtEpoch} with this node's newest epoch, once that is at least the given one, and no former
@@ -312,7 +317,7 @@ public sealed interface Request {
     /**
      * Page 0, 1, 2 ... of a partition at the scan's epoch, asked of its owner one after another. Answered by {@link Reply.Page}.
      *
-     * @param deadlines whether each row starts with its {@link Deadlines#FIELD}
+     * @param deadlines whether each row starts with its {@code Deadlines.FIELD}
      */
     @Tag(0x3a9d)
     record Scan(

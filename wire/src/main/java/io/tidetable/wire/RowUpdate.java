@@ -1,5 +1,7 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.codec.Codec;
+import io.tidetable.wire.codec.MalformedException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;

@@ -1,5 +1,7 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
 import java.util.List;
 
 /**
@@ -37,8 +39,8 @@ public record Status(
 
     /**
      * @param recovering being loaded, or starting a new log segment
-     * @param shortOfCopies whose history is not yet whole on all three of the trio
-     * @param recoveryMillis the estimated time for its heirs to replay the node with the most debt, without standbys
+     * @param shortOfCopies whose history is not yet whole on all three of the replica set
+     * @param recoveryMillis the estimated time for its followers to replay the node with the most debt, without standbys
      */
     public record Partitions(int total, int recovering, int shortOfCopies, int moving, long recoveryMillis) {}
 

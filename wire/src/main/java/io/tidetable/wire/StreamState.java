@@ -1,5 +1,6 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.codec.MalformedException;
 import java.util.Arrays;
 import java.util.HexFormat;
 

@@ -1,7 +1,7 @@
 package io.tidetable.wire;
 
 /**
- * What a batch's sender wants if event time objects to the batch. A source without a stage in event time objects to none.
+ * What a batch's sender wants if the watermark objects to the batch. A source without a stage in event time objects to none.
  *
  * @param late for a batch with an event that the clock has passed, if the clock has passed its stream too
  * @param refusesLeap whether the batch is refused, with {@link Refusal#LEAP}, if it ends in a leap of over a day

@@ -1,12 +1,15 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
+import io.tidetable.wire.codec.StoredCodec;
 import java.util.List;
 
 /**
  * Idempotency keys that one partition remembers (R7), on their way into a backup or out of it. Backups store this form.
  *
  * @param keys those within their lifetime
- * @param fingerprints a {@link FingerprintPage}, or nothing
+ * @param fingerprints a {@code FingerprintPage}, or nothing
  */
 public record UsedKeys(
         int partition, List<Key> keys, @Since(Format.V6) byte[] fingerprints) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidetable.wire.frame.ReadFrames;
+import io.tidetable.wire.frame.RowFrames;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -3,6 +3,10 @@ package io.tidetable.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidetable.wire.codec.Codec;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
+import io.tidetable.wire.codec.StoredCodec;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -3,6 +3,8 @@ package io.tidetable.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidetable.wire.codec.MalformedException;
+import io.tidetable.wire.codec.Varint;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import net.jqwik.api.ForAll;
@@ -15,7 +17,7 @@ class PackedTest {
         byte[] bytes = new byte[10];
         int end = Packed.putVarint(bytes, 0, Packed.zigzag(value));
 
-        assertThat(end).isEqualTo(Packed.varintSize(Packed.zigzag(value)));
+        assertThat(end).isEqualTo(Varint.varintSize(Packed.zigzag(value)));
         assertThat(Packed.unzigzag(new PackedReader(bytes, 0, end).varint())).isEqualTo(value);
         assertThatThrownBy(() -> new PackedReader(bytes, 0, end - 1).varint()).isInstanceOf(MalformedException.class);
     }

@@ -2,6 +2,7 @@ package io.tidetable.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.wire.codec.MalformedException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;

@@ -12,11 +12,11 @@ import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Combinators;
 
 /** Random messages, and random damage to bytes. */
-final class Samples {
+public final class Samples {
     private Samples() {}
 
     /** Follows the types, so a new message is covered without being listed. */
-    static Arbitrary<Object> of(Type type) {
+    public static Arbitrary<Object> of(Type type) {
         if (type instanceof ParameterizedType map && map.getRawType() == Map.class)
             return Arbitraries.maps(of(String.class), of(map.getActualTypeArguments()[1]))
                     .ofMaxSize(3)
@@ -56,7 +56,7 @@ final class Samples {
     }
 
     /** Cuts or pads the bytes, or neither, and overwrites a few with values that make lengths and tags go wrong. */
-    static byte[] damage(byte[] bytes, long seed) {
+    public static byte[] damage(byte[] bytes, long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         byte[] damaged = Arrays.copyOf(bytes, random.nextBoolean() ? bytes.length : random.nextInt(bytes.length + 4));
         for (int runs = random.nextInt(3); runs > 0 && damaged.length > 0; runs--) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** One reader or moderator, with its own session. It lives on the event loop of its connections. */
 abstract class Caller {
     /** Lets a caller that has fallen behind catch up without starving the answers on its loop. */
-    private static final int MOST_PER_TICK = 256;
+    private static final int MAX_PER_TICK = 256;
 
     final Run run;
     final Session session;
@@ -43,7 +43,7 @@ abstract class Caller {
     /** Sends what is due, whether or not earlier requests were answered. Returns whether all its work is done. */
     final boolean tick() {
         long now = run.clock.nanos();
-        for (int sent = 0; sent < MOST_PER_TICK && next < schedule.total(); sent++) {
+        for (int sent = 0; sent < MAX_PER_TICK && next < schedule.total(); sent++) {
             long due = schedule.dueNanos(next);
             if (due > now) break;
             if (sent == 0) run.meter.time(Timing.SEND_DELAY, due, now - due);

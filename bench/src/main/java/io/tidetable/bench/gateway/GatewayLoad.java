@@ -41,7 +41,7 @@ public final class GatewayLoad implements GatewayReader.Outcomes {
     private static final int WINDOW_SECONDS = 10;
     private static final double COLD_SHARE = 0.2;
     private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(15);
-    private static final long MOST_MICROS = TimeUnit.HOURS.toMicros(3);
+    private static final long MAX_MICROS = TimeUnit.HOURS.toMicros(3);
 
     /** The connections are spread evenly over the addresses. */
     public record Shape(Dialect dialect, int perSecond, int connections, int warmupSeconds, int seconds) {}
@@ -52,7 +52,7 @@ public final class GatewayLoad implements GatewayReader.Outcomes {
     private final long firstMeasured;
     private final long total;
     private final List<Histogram> windows;
-    private final Histogram ofServed = new AtomicHistogram(MOST_MICROS, 2);
+    private final Histogram ofServed = new AtomicHistogram(MAX_MICROS, 2);
     private final LongAdder failed = new LongAdder();
     private final LongAdder samples = new LongAdder();
     private volatile long startNanos;
@@ -66,7 +66,7 @@ public final class GatewayLoad implements GatewayReader.Outcomes {
                 new Schedule.Stretch(shape.perSecond, shape.warmupSeconds + shape.seconds));
         total = schedule.total();
         firstMeasured = total - (long) shape.perSecond * shape.seconds;
-        windows = Stream.<Histogram>generate(() -> new AtomicHistogram(MOST_MICROS, 2))
+        windows = Stream.<Histogram>generate(() -> new AtomicHistogram(MAX_MICROS, 2))
                 .limit(Math.ceilDiv(shape.seconds, WINDOW_SECONDS))
                 .toList();
     }
@@ -151,7 +151,7 @@ public final class GatewayLoad implements GatewayReader.Outcomes {
     }
 
     private String summary() {
-        Histogram all = new Histogram(MOST_MICROS, 2);
+        Histogram all = new Histogram(MAX_MICROS, 2);
         windows.forEach(all::add);
         return String.format(
                 Locale.ROOT,

@@ -21,7 +21,7 @@ public record Plan(
         boolean faults) {
 
     /** A warm-up this long climbs to the full rate over its first half, so that cold JVMs leave no backlog behind. */
-    private static final int LEAST_RAMPED_SECONDS = 40;
+    private static final int MIN_RAMPED_SECONDS = 40;
 
     public record Keys(int viewers, int videos) {
         public Keys {
@@ -106,7 +106,7 @@ public record Plan(
 
     private Schedule schedule(double perSecond, double factor) {
         double from = Math.min(totalSeconds(), warmupSeconds + (double) burst.atSecond);
-        double ramp = warmupSeconds >= LEAST_RAMPED_SECONDS ? warmupSeconds / 4.0 : 0;
+        double ramp = warmupSeconds >= MIN_RAMPED_SECONDS ? warmupSeconds / 4.0 : 0;
         return new Schedule(
                 new Schedule.Stretch(perSecond / 3, ramp),
                 new Schedule.Stretch(perSecond * 2 / 3, 2 * ramp),

@@ -19,7 +19,7 @@ public final class Meter {
 
     public static final int TENTHS = 10;
 
-    private static final long LONGEST_MICROS = TimeUnit.MINUTES.toMicros(10);
+    private static final long MAX_MICROS = TimeUnit.MINUTES.toMicros(10);
 
     /**
      * A meter's contents, to be sent to another share.
@@ -109,7 +109,7 @@ public final class Meter {
     }
 
     private Latency latency(int fromSlot, int toSlot) {
-        Histogram sum = new Histogram(1, LONGEST_MICROS, 2);
+        Histogram sum = new Histogram(1, MAX_MICROS, 2);
         for (int slot = fromSlot; slot < toSlot; slot++) {
             AtomicHistogram part = histograms.get(slot);
             if (part != null) sum.add(part);
@@ -118,8 +118,7 @@ public final class Meter {
     }
 
     private AtomicHistogram histogram(int slot) {
-        if (histograms.get(slot) == null)
-            histograms.compareAndSet(slot, null, new AtomicHistogram(1, LONGEST_MICROS, 2));
+        if (histograms.get(slot) == null) histograms.compareAndSet(slot, null, new AtomicHistogram(1, MAX_MICROS, 2));
         return histograms.get(slot);
     }
 
@@ -130,6 +129,6 @@ public final class Meter {
     }
 
     private static long micros(long nanos) {
-        return Math.clamp(nanos / 1000, 0, LONGEST_MICROS);
+        return Math.clamp(nanos / 1000, 0, MAX_MICROS);
     }
 }

@@ -1,6 +1,7 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.cli.LocalPaths;
+import io.tidetable.cli.command.DataCommand;
+import io.tidetable.cli.command.LocalPaths;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Operator;
@@ -9,7 +10,16 @@ import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.ExportJson;
 import io.tidetable.node.DataFolder;
-import io.tidetable.storage.Durably;
+import io.tidetable.storage.io.Durably;
+import io.tidetable.tools.backup.BackupCatalog;
+import io.tidetable.tools.backup.BackupChecksums;
+import io.tidetable.tools.backup.BackupKeys;
+import io.tidetable.tools.backup.BackupManifest;
+import io.tidetable.tools.backup.BackupOutputs;
+import io.tidetable.tools.backup.BackupSinks;
+import io.tidetable.tools.backup.BackupStreams;
+import io.tidetable.tools.backup.ExpiredRows;
+import io.tidetable.tools.export.TableExport;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Refusal;
@@ -35,7 +45,7 @@ public final class BackupCommand extends DataCommand {
     private Path folder = Path.of("");
 
     @Override
-    void run(Tidetable client) throws IOException {
+    public void run(Tidetable client) throws IOException {
         if (!Files.isDirectory(folder)
                 && (LocalPaths.foreignEnding(folder).isPresent()
                         || folder.toString().endsWith(".gz")))
@@ -51,7 +61,7 @@ public final class BackupCommand extends DataCommand {
     }
 
     /** Without expiry and timers an idle cluster commits no epochs, so the time of its last says nothing. */
-    static BackupManifest.Clock clock(Snapshot snapshot, ClientOptions cluster) {
+    public static BackupManifest.Clock clock(Snapshot snapshot, ClientOptions cluster) {
         Catalog catalog = snapshot.catalog();
         if (!catalog.hasTimers() && !catalog.rowsMayExpire()) return BackupManifest.Clock.UNKNOWN;
         try (Operator operator = Operator.of(cluster)) {

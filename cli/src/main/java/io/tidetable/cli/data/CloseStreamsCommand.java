@@ -1,9 +1,12 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.cli.command.DataCommand;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
+import io.tidetable.tools.text.JsonObjects;
+import io.tidetable.tools.text.Printable;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Request;
 import java.util.List;
@@ -31,13 +34,13 @@ public final class CloseStreamsCommand extends DataCommand {
     private boolean forGood;
 
     @Override
-    void run(Tidetable client) {
+    public void run(Tidetable client) {
         if (prefix.isEmpty() || !forGood || prefix.endsWith(Request.Produce.ANY_ENDING))
             throw new IllegalArgumentException("give the first characters of the names, with no *, and --for-good");
         for (String kind : DATED_KINDS)
             if (ProducerOptions.todaysPrefix(kind).startsWith(prefix))
-                throw new IllegalArgumentException("'" + printable(prefix) + "' covers the names that new " + kind
-                        + " streams get today, which would all be refused: close an earlier month or day");
+                throw new IllegalArgumentException("'" + Printable.printable(prefix) + "' covers the names that new "
+                        + kind + " streams get today, which would all be refused: close an earlier month or day");
         List<String> sources = sourceName != null
                 ? List.of(sourceName)
                 : client.map().catalog().sources().stream()
@@ -52,6 +55,8 @@ public final class CloseStreamsCommand extends DataCommand {
                         new EventBatch(client.source(source))))
                 .toList()
                 .forEach(Futures::await);
-        report("streams whose names start with '" + printable(prefix) + "' are closed", object().put("closed", prefix));
+        report(
+                "streams whose names start with '" + Printable.printable(prefix) + "' are closed",
+                JsonObjects.object().put("closed", prefix));
     }
 }

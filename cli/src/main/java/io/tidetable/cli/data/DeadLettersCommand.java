@@ -1,7 +1,11 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.cli.command.DataCommand;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
+import io.tidetable.tools.deadletter.DeadLetter;
+import io.tidetable.tools.text.JsonObjects;
+import io.tidetable.tools.text.Printable;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -24,20 +28,20 @@ public final class DeadLettersCommand {
         private int limit = 100;
 
         @Override
-        void run(Tidetable client) {
+        public void run(Tidetable client) {
             Listing listing = client.withSnapshot(this::list);
             TreeSet<DeadLetter> newest = listing.newest;
             long total = listing.total;
-            var json = object().put("total", total);
+            var json = JsonObjects.object().put("total", total);
             var letters = json.putArray("letters");
             StringBuilder text = new StringBuilder();
             for (DeadLetter letter : newest) {
                 var shown = letter.toJson(client);
                 letters.add(shown);
-                text.append(printable(letter.key() + "  " + shown.get("time").asString() + "  " + letter.stage() + ": "
-                                + letter.cause()))
+                text.append(Printable.printable(letter.key() + "  "
+                                + shown.get("time").asString() + "  " + letter.stage() + ": " + letter.cause()))
                         .append("\n    ")
-                        .append(printable(shown.objectNode()
+                        .append(Printable.printable(shown.objectNode()
                                 .setAll(shown)
                                 .retain("record", "record_base64")
                                 .toString()))

@@ -1,9 +1,12 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.cli.command.DataCommand;
 import io.tidetable.client.Erasure;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Tidetable;
+import io.tidetable.tools.text.JsonObjects;
+import io.tidetable.tools.text.Printable;
 import io.tidetable.wire.Refusal;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,9 +55,9 @@ public final class EraseCommand extends DataCommand {
     private @Nullable Long resumed;
 
     @Override
-    void run(Tidetable client) throws IOException {
+    public void run(Tidetable client) throws IOException {
         List<RowKey> rows = resumed != null && tables.isEmpty() && keysFile == null ? List.of() : rows();
-        ObjectNode json = object();
+        ObjectNode json = JsonObjects.object();
         long number = resumed != null ? resumed : begin(client, rows, json);
         Erasure.Progress progress = noWait ? look(client, number, rows) : awaitGone(client, number, rows);
         json.put("erasure", number).put("gone", progress.gone()).put("partitions_left", progress.partitions());
@@ -78,7 +81,7 @@ public final class EraseCommand extends DataCommand {
             remark(
                     "these dead letters hold a key's bytes but may be someone else's, so they stay. To erase them too, give them as"
                             + " keys of the table dead_letters: "
-                            + printable(some(erasure.keptLetters())));
+                            + Printable.printable(some(erasure.keptLetters())));
         if (!noWait && !erasure.waitsFor().isEmpty()) remark(waitsFor(erasure.number(), erasure.waitsFor()));
         json.put("rows", erasure.rows()).put("dead_letters", erasure.deadLetters());
         erasure.keptIn().forEach(json.putArray("kept_in")::add);
@@ -135,7 +138,7 @@ public final class EraseCommand extends DataCommand {
     }
 
     private static String waitsFor(long number, List<String> holders) {
-        return "erasure " + number + " waits for " + printable(String.join("; and for ", holders));
+        return "erasure " + number + " waits for " + Printable.printable(String.join("; and for ", holders));
     }
 
     private static String waits(long number, Erasure.Progress progress) {
@@ -146,7 +149,7 @@ public final class EraseCommand extends DataCommand {
         return "erasure " + number + " waits for "
                 + (progress.partitions() > 0
                         ? "new checkpoints of " + progress.partitions() + " partitions"
-                        : printable(String.join(", ", progress.nodes()))
+                        : Printable.printable(String.join(", ", progress.nodes()))
                                 + " to remove older files; a node that is down does so when it returns");
     }
 }

@@ -1,8 +1,11 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.cli.LocalPaths;
+import io.tidetable.cli.command.DataCommand;
+import io.tidetable.cli.command.LocalPaths;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
+import io.tidetable.tools.export.TableExport;
+import io.tidetable.tools.text.JsonObjects;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -29,7 +32,7 @@ public final class ExportCommand extends DataCommand {
     private @Nullable Path output;
 
     @Override
-    void run(Tidetable client) throws IOException {
+    public void run(Tidetable client) throws IOException {
         String name = client.table(table).name();
         Path file = output;
         if (file == null) {
@@ -47,6 +50,9 @@ public final class ExportCommand extends DataCommand {
                 snapshot -> new Written(TableExport.toFile(snapshot, name, file), snapshot.epoch()));
         report(
                 "exported " + written.rows + " rows at epoch " + written.epoch,
-                object().put("table", name).put("rows", written.rows).put("epoch", written.epoch));
+                JsonObjects.object()
+                        .put("table", name)
+                        .put("rows", written.rows)
+                        .put("epoch", written.epoch));
     }
 }

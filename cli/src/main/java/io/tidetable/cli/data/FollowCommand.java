@@ -1,11 +1,13 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.cli.command.DataCommand;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.OutputJson;
+import io.tidetable.tools.backup.BackupManifest;
 import io.tidetable.wire.Refusal;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -48,7 +50,7 @@ public final class FollowCommand extends DataCommand {
     private boolean untilNow;
 
     @Override
-    void run(Tidetable client) throws IOException {
+    public void run(Tidetable client) throws IOException {
         long last = untilNow ? client.session().sync() : Long.MAX_VALUE;
         OutputCursor cursor = cursorFile != null && Files.exists(cursorFile)
                 ? OutputCursor.parse(Files.readString(cursorFile).strip())

@@ -1,10 +1,13 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.cli.command.DataCommand;
 import io.tidetable.client.MultiReadResult;
 import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
+import io.tidetable.tools.text.JsonObjects;
+import io.tidetable.tools.text.Printable;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -30,17 +33,17 @@ public final class GetCommand extends DataCommand {
     private boolean sync;
 
     @Override
-    void run(Tidetable client) {
+    public void run(Tidetable client) {
         Session session = client.session(tokens);
         if (sync) session.sync();
         MultiReadResult result =
                 session.getAll(keys.stream().map(key -> RowKey.of(table, key)).toList());
         StringBuilder text = new StringBuilder("epoch " + result.epoch() + (result.stale() ? " (stale)" : ""));
-        var json = object().put("epoch", result.epoch()).put("stale", result.stale());
+        var json = JsonObjects.object().put("epoch", result.epoch()).put("stale", result.stale());
         var rows = json.putArray("rows");
         for (int i = 0; i < keys.size(); i++) {
             Row row = result.rows().get(i);
-            text.append('\n').append(printable(keys.get(i) + "  " + (row == null ? "(no row)" : row)));
+            text.append('\n').append(Printable.printable(keys.get(i) + "  " + (row == null ? "(no row)" : row)));
             rows.addRawValue(new RawValue(String.valueOf(row)));
         }
         report(text.toString(), json.put("session", session.token()));

@@ -1,8 +1,17 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.cli.command.DataCommand;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.ExportJson;
+import io.tidetable.tools.export.ImportedRecords;
+import io.tidetable.tools.export.PackedRecords;
+import io.tidetable.tools.ingest.MissingFields;
+import io.tidetable.tools.input.InputOptions;
+import io.tidetable.tools.input.JsonLinesReader;
+import io.tidetable.tools.input.Remarks;
+import io.tidetable.tools.input.Spool;
+import io.tidetable.tools.text.JsonObjects;
 import io.tidetable.wire.Catalog;
 import java.io.IOException;
 import java.util.Set;
@@ -34,7 +43,7 @@ public final class ImportCommand extends DataCommand {
     private MissingFields missing = new MissingFields();
 
     @Override
-    void run(Tidetable client) throws IOException {
+    public void run(Tidetable client) throws IOException {
         Remarks remarks = options.remarks(this::remark);
         ExportJson lines = new ExportJson(client.table(table), options.json(remarks));
         try (Spool spool = new Spool(client.source(Catalog.IMPORT_PREFIX + table))) {
@@ -52,7 +61,10 @@ public final class ImportCommand extends DataCommand {
             report(
                     "imported " + spool.records() + " rows into " + table
                             + (remarks.skipped() == 0 ? "" : "; skipped " + remarks.skipped() + " bad lines"),
-                    object().put("table", table).put("rows", spool.records()).put("skipped_lines", remarks.skipped()));
+                    JsonObjects.object()
+                            .put("table", table)
+                            .put("rows", spool.records())
+                            .put("skipped_lines", remarks.skipped()));
         }
     }
 }

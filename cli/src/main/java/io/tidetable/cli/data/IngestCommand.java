@@ -1,6 +1,6 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.cli.files.FileState;
+import io.tidetable.cli.command.DataCommand;
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OverlapException;
@@ -9,10 +9,27 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
+import io.tidetable.tools.ingest.EventFile;
+import io.tidetable.tools.ingest.EventInput;
+import io.tidetable.tools.ingest.EventSender;
+import io.tidetable.tools.ingest.FileStreams;
+import io.tidetable.tools.ingest.MissingFields;
+import io.tidetable.tools.ingest.NewEvents;
+import io.tidetable.tools.ingest.Overtaken;
+import io.tidetable.tools.ingest.Rereadable;
+import io.tidetable.tools.ingest.Resumption;
+import io.tidetable.tools.ingest.Start;
+import io.tidetable.tools.ingest.Survey;
+import io.tidetable.tools.ingest.stream.FileState;
+import io.tidetable.tools.input.Input;
+import io.tidetable.tools.input.Remarks;
+import io.tidetable.tools.input.Spool;
+import io.tidetable.tools.text.JsonObjects;
+import io.tidetable.tools.text.Printable;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.DroppedFields;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.catalog.DroppedFields;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +47,7 @@ import picocli.CommandLine.Parameters;
         })
 public final class IngestCommand extends DataCommand {
     /** Each reading but the last ends because another run has got further, or a deploy has added a field. */
-    private static final int MOST_READINGS = 20;
+    private static final int MAX_READINGS = 20;
 
     @Parameters(paramLabel = "FILE", description = "A file, or - for standard input, which is a new stream each time.")
     private String file = "";
@@ -79,7 +96,7 @@ public final class IngestCommand extends DataCommand {
     private boolean hasSent;
 
     @Override
-    void run(Tidetable client) throws IOException {
+    public void run(Tidetable client) throws IOException {
         String stream =
                 streamName == null && file.equals(Input.STANDARD) ? ProducerOptions.newStreamName("stdin") : streamName;
         if (sameAs != null && (stream != null || applyWhole))
@@ -94,7 +111,7 @@ public final class IngestCommand extends DataCommand {
                     ingest(client, client.source(source), input, named);
                     return;
                 } catch (Overtaken | ConflictException | OverlapException e) {
-                    if (readings == MOST_READINGS || !copy.canBeReadAgain()) throw cutShort(e, stream);
+                    if (readings == MAX_READINGS || !copy.canBeReadAgain()) throw cutShort(e, stream);
                     remark("reading the input again, because " + e.getMessage());
                 } catch (TidetableException | IOException e) {
                     if (hasSent) throw cutShort(e, stream);
@@ -187,8 +204,9 @@ public final class IngestCommand extends DataCommand {
                         + (remarks.heldBackFrom() == 0
                                 ? ""
                                 : "; held back the unfinished line " + remarks.heldBackFrom())
-                        + " (stream " + printable(start.stream()) + ")",
-                object().put("stream", start.stream())
+                        + " (stream " + Printable.printable(start.stream()) + ")",
+                JsonObjects.object()
+                        .put("stream", start.stream())
                         .put("events", already + applied)
                         .put("applied", applied)
                         .put("already_committed", already)

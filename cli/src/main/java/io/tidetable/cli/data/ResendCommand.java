@@ -2,16 +2,21 @@ package io.tidetable.cli.data;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import io.tidetable.cli.command.DataCommand;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.ResendStream;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
-import io.tidetable.kafka.RecordDecoder;
+import io.tidetable.kafka.record.RecordDecoder;
+import io.tidetable.tools.deadletter.DeadLetter;
+import io.tidetable.tools.deadletter.ResendMarks;
+import io.tidetable.tools.text.JsonObjects;
+import io.tidetable.tools.text.Printable;
 import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
-import io.tidetable.wire.Resent;
-import io.tidetable.wire.SinkState;
+import io.tidetable.wire.catalog.SinkState;
+import io.tidetable.wire.frame.Resent;
 import io.tidetable.wire.upgrade.ReleasedBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -39,7 +44,7 @@ import picocli.CommandLine.Option;
         name = "resend",
         description =
                 "Sends dead letters again to the stage where they failed, once each, and removes them. One that fails again is a new dead letter. Those that no source can take stay, and are named.")
-final class ResendCommand extends DataCommand {
+public final class ResendCommand extends DataCommand {
     private static final int BATCH_BYTES = Limits.BATCH_BYTES / 2;
 
     /** A node must route a batch whole, however many records the job makes of each letter. */
@@ -62,7 +67,7 @@ final class ResendCommand extends DataCommand {
     private final Map<String, Optional<RecordDecoder>> decoders = new HashMap<>();
 
     @Override
-    void run(Tidetable client) {
+    public void run(Tidetable client) {
         Pending first = client.withSnapshot(this::scan);
         Set<ByteBuffer> keys = new HashSet<>();
         first.letters.forEach(letter -> keys.add(letter.identity()));
@@ -90,13 +95,13 @@ final class ResendCommand extends DataCommand {
         int resent = keys.size() - kept;
         String summary = "sent " + resent + " dead letters again";
         if (!refusals.isEmpty())
-            throw new IllegalStateException(printable(summary + ", but " + String.join("; ", refusals)
+            throw new IllegalStateException(Printable.printable(summary + ", but " + String.join("; ", refusals)
                     + ". They are no newer than their stage's last resend, so they were imported, or left by an earlier"
                     + " release's resend that was cut short, and may have been applied. Delete them, or send them with"
                     + " --stream and a new name."));
         report(
                 summary + (kept == 0 ? "" : ", and kept " + kept + " that cannot be sent"),
-                object().put("resent", resent).put("kept", kept));
+                JsonObjects.object().put("resent", resent).put("kept", kept));
     }
 
     private Pending scan(Snapshot snapshot) {

@@ -1,9 +1,20 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.cli.command.DataCommand;
 import io.tidetable.client.Tidetable;
+import io.tidetable.tools.backup.BackupCatalog;
+import io.tidetable.tools.backup.BackupKeys;
+import io.tidetable.tools.backup.BackupManifest;
+import io.tidetable.tools.backup.BackupOutputs;
+import io.tidetable.tools.backup.BackupRows;
+import io.tidetable.tools.backup.BackupSinks;
+import io.tidetable.tools.backup.BackupStreams;
+import io.tidetable.tools.backup.RestoreTarget;
+import io.tidetable.tools.backup.upgrade.RestoredSources;
+import io.tidetable.tools.input.Spool;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.SinkState;
+import io.tidetable.wire.catalog.SinkState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.LongAdder;
@@ -34,7 +45,7 @@ public final class RestoreCommand extends DataCommand {
     private boolean restartLifetimes;
 
     @Override
-    void run(Tidetable client) throws IOException {
+    public void run(Tidetable client) throws IOException {
         BackupManifest manifest = BackupManifest.read(folder);
         JobSpec job = manifest.job(folder);
         Catalog catalog = BackupCatalog.read(folder, manifest);
@@ -57,11 +68,11 @@ public final class RestoreCommand extends DataCommand {
                 sourceHere = sources::name;
             }
             if (state == RestoreTarget.State.ENDED) {
-                target.requireLifetimes(dated);
+                target.requireTtls(dated);
                 target.requireUnchanged(job, rows);
                 remark("an earlier run had finished this restore, so nothing was sent");
             } else {
-                target.fixLifetimes(dated);
+                target.fixTtls(dated);
                 if (dated)
                     for (String table : rows.spools().keySet()) remarkOnExpired(table, rows, target.batchMillis());
                 for (Spool spool : rows.spools().values()) spool.sendRows(client, target.streamPrefix(), false);

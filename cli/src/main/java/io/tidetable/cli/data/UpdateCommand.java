@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.cli.command.DataCommand;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.RefusedException;
@@ -8,6 +9,8 @@ import io.tidetable.client.Saved;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
+import io.tidetable.tools.text.JsonObjects;
+import io.tidetable.tools.text.Printable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -56,7 +59,7 @@ public final class UpdateCommand extends DataCommand {
     private boolean noWait;
 
     @Override
-    void run(Tidetable client) {
+    public void run(Tidetable client) {
         String identity = id != null ? id : Futures.await(client.newKey()).toString();
         Update update = Update.of(table, key).withKey(identity);
         for (String edit : sets) update = with(edit, update::setText);
@@ -73,9 +76,10 @@ public final class UpdateCommand extends DataCommand {
         report(
                 (conditions.isEmpty() ? "saved" : "applied") + " with stamp " + saved.stamp() + ", at position "
                         + saved.position() + "; a repeat with --id "
-                        + printable(identity) + " gets this answer for "
+                        + Printable.printable(identity) + " gets this answer for "
                         + saved.keyLifetime().toSeconds() + " s",
-                object().put("stamp", saved.stamp())
+                JsonObjects.object()
+                        .put("stamp", saved.stamp())
                         .put("position", saved.position())
                         .put("id", identity)
                         .put("key_lifetime_s", saved.keyLifetime().toSeconds())

@@ -1,6 +1,8 @@
 package io.tidetable.cli.node;
 
-import io.tidetable.control.NewCluster;
+import io.tidetable.consensus.NewCluster;
+import io.tidetable.tools.settings.Settings;
+import io.tidetable.tools.settings.Units;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

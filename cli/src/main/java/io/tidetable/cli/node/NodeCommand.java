@@ -1,6 +1,7 @@
 package io.tidetable.cli.node;
 
 import io.tidetable.node.Server;
+import io.tidetable.tools.settings.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,7 +28,6 @@ import picocli.CommandLine.Spec;
                     + " Flags override variables, which override the file."
         })
 public final class NodeCommand implements Callable<Integer> {
-    public static final int MIN_NODES = 5;
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
     private static final long CLOSE_SECONDS = 5;
@@ -41,12 +41,6 @@ public final class NodeCommand implements Callable<Integer> {
     @Spec
     @SuppressWarnings("NullAway.Init")
     CommandSpec command;
-
-    public static void checkClusterSize(int nodes, String setting) {
-        if (nodes < MIN_NODES)
-            throw new IllegalArgumentException(setting + ": a cluster needs at least " + MIN_NODES
-                    + " nodes to survive the loss of two, not " + nodes);
-    }
 
     @Override
     public Integer call() throws IOException {

@@ -1,10 +1,13 @@
 package io.tidetable.cli.node;
 
-import io.tidetable.cli.node.FoundingSettings.JobCheck;
+import io.tidetable.net.transport.Address;
 import io.tidetable.node.DataFolder;
 import io.tidetable.node.ServerConfig;
-import io.tidetable.node.net.Address;
 import io.tidetable.node.security.SecretsFolder;
+import io.tidetable.tools.settings.ClusterSize;
+import io.tidetable.tools.settings.FoundingSettings.JobCheck;
+import io.tidetable.tools.settings.Settings;
+import io.tidetable.tools.settings.SharedSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -124,7 +127,7 @@ final class NodeSettings {
                 .map(seed -> Address.parse(seed).toString())
                 .toList();
         if (Set.copyOf(list).size() < list.size()) throw new IllegalArgumentException("seeds names an address twice");
-        NodeCommand.checkClusterSize(list.size(), "seeds");
+        ClusterSize.checkClusterSize(list.size(), "seeds");
         return list;
     }
 

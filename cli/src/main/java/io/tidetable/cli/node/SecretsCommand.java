@@ -1,7 +1,7 @@
 package io.tidetable.cli.node;
 
-import io.tidetable.gateway.access.AccountsFile;
-import io.tidetable.gateway.access.Right;
+import io.tidetable.net.auth.AccountsFile;
+import io.tidetable.net.auth.Right;
 import io.tidetable.node.security.SecretsFolder;
 import java.io.IOException;
 import java.nio.file.Path;

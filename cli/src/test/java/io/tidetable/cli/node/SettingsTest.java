@@ -3,9 +3,10 @@ package io.tidetable.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidetable.core.Tuning;
+import io.tidetable.core.config.Tuning;
 import io.tidetable.node.ServerConfig;
-import io.tidetable.storage.DiskIo;
+import io.tidetable.storage.io.DiskIo;
+import io.tidetable.tools.settings.Settings;
 import io.tidetable.wire.JobSpec;
 import java.io.IOException;
 import java.nio.file.Files;

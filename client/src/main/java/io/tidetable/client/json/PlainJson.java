@@ -26,12 +26,12 @@ final class PlainJson {
     private static final int PLAIN_NUMBER_BYTES = 32;
 
     /** Of a name or a number. Jackson's own limits are higher. */
-    private static final int LONGEST_TOKEN = 512;
+    private static final int MAX_TOKEN = 512;
 
     /** The limit on nesting is shared between the objects that the cursor enters and a value inside them. */
-    private static final int MOST_OBJECTS = Json.NESTING / 2;
+    private static final int MAX_OBJECTS = Json.NESTING / 2;
 
-    private static final JsonFactory VALUES = Json.factory(Json.NESTING - MOST_OBJECTS);
+    private static final JsonFactory VALUES = Json.factory(Json.NESTING - MAX_OBJECTS);
 
     private static final class NotPlain extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -81,7 +81,7 @@ final class PlainJson {
 
     /** Enters an object. Unless that is empty, the cursor is then at the value of its first member. */
     boolean firstMember() {
-        require(take('{') && ++objects <= MOST_OBJECTS);
+        require(take('{') && ++objects <= MAX_OBJECTS);
         return !take('}') && readName();
     }
 
@@ -156,7 +156,7 @@ final class PlainJson {
         nameFrom = at + 1;
         require(skipString());
         nameTo = at - 1;
-        require(nameTo - nameFrom <= LONGEST_TOKEN && take(':'));
+        require(nameTo - nameFrom <= MAX_TOKEN && take(':'));
         return true;
     }
 
@@ -244,7 +244,7 @@ final class PlainJson {
             if (!takeByte('-')) takeByte('+');
             skipDigits();
         }
-        require(at - from <= LONGEST_TOKEN);
+        require(at - from <= MAX_TOKEN);
         return true;
     }
 

@@ -1,15 +1,36 @@
 package io.tidetable.core.controller;
 
-import io.tidetable.core.NodeConfig;
+import io.tidetable.core.config.NodeConfig;
+import io.tidetable.core.controller.admin.AdminService;
+import io.tidetable.core.controller.admin.Deploys;
+import io.tidetable.core.controller.admin.StatusReporter;
+import io.tidetable.core.controller.context.LeaderContext;
+import io.tidetable.core.controller.epoch.EpochCoordinator;
+import io.tidetable.core.controller.health.FailureDetector;
+import io.tidetable.core.controller.health.HeartbeatTracker;
+import io.tidetable.core.controller.health.OwnPauses;
+import io.tidetable.core.controller.health.TaskTimes;
+import io.tidetable.core.controller.input.Freshness;
+import io.tidetable.core.controller.membership.Admissions;
+import io.tidetable.core.controller.membership.Fencing;
+import io.tidetable.core.controller.membership.Leases;
+import io.tidetable.core.controller.membership.Leavers;
+import io.tidetable.core.controller.membership.Outage;
+import io.tidetable.core.controller.membership.Resignation;
+import io.tidetable.core.controller.placement.Balancer;
+import io.tidetable.core.controller.placement.DamagedCopies;
+import io.tidetable.core.controller.placement.PartitionCosts;
+import io.tidetable.core.controller.placement.Planner;
+import io.tidetable.core.controller.placement.UnloadedPartitions;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
-import io.tidetable.core.port.Peer;
-import io.tidetable.core.port.SnapshotPart;
-import io.tidetable.core.state.ClusterState;
-import io.tidetable.core.state.Decision;
-import io.tidetable.core.state.Grouping;
-import io.tidetable.core.state.Proposal;
-import io.tidetable.core.state.Trio;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.ReplicaSet;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Grouping;
+import io.tidetable.core.metadata.decision.Proposal;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.engine.SnapshotPart;
 import io.tidetable.wire.Problem;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -33,20 +54,20 @@ final class Controller {
     private final LeaderContext context;
     private final ClusterState state;
     private final OwnPauses pauses;
-    private final Roster roster;
+    private final HeartbeatTracker tracker;
     private final Freshness freshness;
     private final Leases leases;
     private final Leavers leavers;
-    private final Sidelines sidelines;
+    private final Fencing fencing;
     private final Admissions admissions;
-    private final Barrier barrier;
+    private final EpochCoordinator coordinator;
     private final Balancer balancer;
     private final Resignation resignation;
     private final Planner planner;
     private final DamagedCopies damaged;
     private final UnloadedPartitions unloaded;
-    private final AdminDesk admin;
-    private final StatusBoard board;
+    private final AdminService admin;
+    private final StatusReporter statusReporter;
     private final Outage outage;
     private final List<Decision> activations = new ArrayList<>();
     private final List<Decision> checkpoints = new ArrayList<>();
@@ -60,26 +81,26 @@ final class Controller {
         this.context = context;
         state = context.state();
         pauses = new OwnPauses(context.now());
-        var detector = new Detector(state, context.tuning());
-        roster = new Roster(context, detector);
+        var detector = new FailureDetector(state, context.tuning());
+        tracker = new HeartbeatTracker(context, detector);
         freshness = new Freshness(context);
-        leases = new Leases(context, roster, freshness);
+        leases = new Leases(context, tracker, freshness);
         leavers = new Leavers(state, leases);
-        sidelines = new Sidelines(context, roster, detector);
-        admissions = new Admissions(context, roster, sidelines);
-        resignation = new Resignation(context, roster);
+        fencing = new Fencing(context, tracker, detector);
+        admissions = new Admissions(context, tracker, fencing);
+        resignation = new Resignation(context, tracker);
         var tasks = new TaskTimes(state, detector);
         var costs = new PartitionCosts(state);
-        barrier = new Barrier(context, freshness, leases, tasks, costs, this::step);
-        balancer = new Balancer(context, roster, tasks, costs);
+        coordinator = new EpochCoordinator(context, freshness, leases, tasks, costs, this::step);
+        balancer = new Balancer(context, tracker, tasks, costs);
         planner = new Planner(
-                context.tuning().heirSpread(),
+                context.tuning().followerSpread(),
                 context.tuning().standbys(),
-                Math.max(Planner.LEAST_NODES, context.config().seeds().size()));
-        admin = new AdminDesk(context, leases, barrier, this::step);
+                Math.max(Planner.MIN_NODES, context.config().seeds().size()));
+        admin = new AdminService(context, leases, coordinator, this::step);
         damaged = new DamagedCopies(state);
-        unloaded = new UnloadedPartitions(context, roster);
-        board = new StatusBoard(context, roster, freshness);
+        unloaded = new UnloadedPartitions(context, tracker);
+        statusReporter = new StatusReporter(context, tracker, freshness);
         outage = new Outage(context);
     }
 
@@ -133,10 +154,10 @@ final class Controller {
         context.ports().links().flush();
         if (!installed) leases.tookOver();
         leavers.follow();
-        roster.follow();
+        tracker.follow();
         freshness.follow();
         admissions.review();
-        barrier.decided(proposal);
+        coordinator.decided(proposal);
         admin.decided();
         outage.decided(proposal);
         if (!installed) {
@@ -153,11 +174,11 @@ final class Controller {
     }
 
     private void poll() {
-        roster.age(pauses.look(context.now()));
+        tracker.age(pauses.look(context.now()));
         admissions.invite();
         leases.endNotices();
         reviewMembers();
-        if (inFlight == null) resignation.consider(barrier.betweenEpochs());
+        if (inFlight == null) resignation.consider(coordinator.betweenEpochs());
         context.after(POLL.toNanos(), this::poll);
     }
 
@@ -168,7 +189,7 @@ final class Controller {
 
     /** Returns whether the heartbeat calls for a decision at once. */
     private boolean heard(Peer from, ToController.Heartbeat heartbeat) {
-        roster.heard(from, heartbeat);
+        tracker.heard(from, heartbeat);
         freshness.heard(from, heartbeat.producers());
         admissions.retire(heartbeat.retiring());
         if (heartbeat.vitals().diskFull()) admissions.review();
@@ -181,7 +202,7 @@ final class Controller {
         if (!state.isMember(from)) return;
         switch (message) {
             case ToController.Join _ -> {}
-            case ToController.Follows follows -> leases.follows(from, follows.generation());
+            case ToController.Follows follows -> leases.follows(from, follows.routingVersion());
             case ToController.WantState _ -> image().forEach(part -> context.send(from, part));
             case ToController.Heartbeat heartbeat -> {
                 boolean urgent = heard(from, heartbeat);
@@ -192,12 +213,12 @@ final class Controller {
                 leases.owe(from);
                 if (!heard(from, heartbeat)) return;
             }
-            case ToController.Report report -> barrier.reported(from, report);
-            case ToController.Lag lag -> barrier.lagged(from, lag);
-            case ToController.Ran ran -> barrier.ran(from, ran);
-            case ToController.Overflowed overflowed -> barrier.overflowed(overflowed);
-            case ToController.GaveWay gaveWay -> barrier.gaveWay(gaveWay);
-            case ToController.Prepared prepared -> barrier.prepared(from, prepared);
+            case ToController.Report report -> coordinator.reported(from, report);
+            case ToController.Lag lag -> coordinator.lagged(from, lag);
+            case ToController.Ran ran -> coordinator.ran(from, ran);
+            case ToController.Overflowed overflowed -> coordinator.overflowed(overflowed);
+            case ToController.GaveWay gaveWay -> coordinator.gaveWay(gaveWay);
+            case ToController.Prepared prepared -> coordinator.prepared(from, prepared);
             case ToController.Activated activated -> {
                 if (activations.isEmpty()) activationsDueNanos = context.now() + GATHERING.toNanos();
                 activations.addAll(activated.segments());
@@ -207,12 +228,12 @@ final class Controller {
             case ToController.Purged done -> checkpoints.add(new Decision.Purged(from.name(), done.epoch()));
             case ToController.Forward forward
             when forward.request() instanceof Request.GetStatus -> {
-                Status status = board.status(
-                        barrier.waitingFor(),
+                Status status = statusReporter.status(
+                        coordinator.waitingFor(),
                         planner.awaited(),
                         Stream.of(
-                                        barrier.problems(),
-                                        sidelines.problems().stream()
+                                        coordinator.problems(),
+                                        fencing.problems().stream()
                                                 .map(Problem.Code.UNFIT_NODE::fault)
                                                 .toList(),
                                         admin.erasureNotes())
@@ -237,22 +258,22 @@ final class Controller {
         return image;
     }
 
-    /** Proposes the most pressing thing, or else moves the barrier on. */
+    /** Proposes the most pressing thing, or else moves the epoch coordinator on. */
     private void step() {
         if (inFlight != null || !installed) return;
-        List<Decision> decisions = new ArrayList<>(barrier.outcome());
+        List<Decision> decisions = new ArrayList<>(coordinator.outcome());
         if (decisions.isEmpty()) decisions.addAll(repairs());
-        if (decisions.isEmpty() && barrier.takeEnd()) decisions.addAll(balancer.moves(barrier.full()));
+        if (decisions.isEmpty() && coordinator.takeEnd()) decisions.addAll(balancer.moves(coordinator.full()));
         // Checkpoints ride with the next commit, and without one they are gathered, since each record costs every node.
-        if (!decisions.isEmpty() || (barrier.idle() && context.now() - proposedNanos > GATHERING.toNanos())) {
+        if (!decisions.isEmpty() || (coordinator.idle() && context.now() - proposedNanos > GATHERING.toNanos())) {
             decisions.addAll(0, checkpoints);
             checkpoints.clear();
         }
         if (decisions.isEmpty()) {
-            if (state.job().catalog().undatedWatches().isEmpty()) barrier.advance();
+            if (state.job().catalog().undatedWatches().isEmpty()) coordinator.advance();
             return;
         }
-        if (decisions.stream().anyMatch(Decision.Disruptive.class::isInstance) && barrier.interrupt())
+        if (decisions.stream().anyMatch(Decision.Disruptive.class::isInstance) && coordinator.interrupt())
             decisions.addFirst(new Decision.Abort());
         propose(decisions);
     }
@@ -265,26 +286,26 @@ final class Controller {
             decisions.addAll(activations);
             activations.clear();
         }
-        List<Decision> aboutMembers = admissions.changes(barrier::commitsWithout);
+        List<Decision> aboutMembers = admissions.changes(coordinator::commitsWithout);
         decisions.addAll(aboutMembers);
         ClusterState next = state.after(aboutMembers);
-        // After a restart of all, the last node to be found gone would pass for a survivor, and inherit all its trios.
+        // After a restart of all, the last node to be found gone would pass for a survivor, and inherit all its replica
+        // sets.
         // And a node that has restarted must see for which partitions its disk counted, before new terms end that.
-        if (roster.allAccountedFor(next) && aboutMembers.stream().noneMatch(Decision.Admit.class::isInstance)) {
-            List<Decision.Assign> terms = planner.repairs(next, roster.stalledLinks());
-            context.tally().takeovers += terms.stream()
-                    .filter(term -> takesFromSidelined(term, next))
-                    .count();
+        if (tracker.allAccountedFor(next) && aboutMembers.stream().noneMatch(Decision.Admit.class::isInstance)) {
+            List<Decision.Assign> terms = planner.repairs(next, tracker.stalledLinks());
+            context.tally().takeovers +=
+                    terms.stream().filter(term -> takesFromFenced(term, next)).count();
             decisions.addAll(terms);
         }
         if (decisions.isEmpty()) decisions.addAll(damaged.newTerms());
         if (decisions.isEmpty()) decisions.addAll(unloaded.newTerms());
-        if (decisions.isEmpty()) decisions.addAll(admin.next(barrier.hasSlack()));
+        if (decisions.isEmpty()) decisions.addAll(admin.next(coordinator.hasSlack()));
         return decisions;
     }
 
-    private static boolean takesFromSidelined(Decision.Assign term, ClusterState next) {
-        Trio old = next.placement(term.partition()).assigned();
+    private static boolean takesFromFenced(Decision.Assign term, ClusterState next) {
+        ReplicaSet old = next.placement(term.partition()).assigned();
         return old.term() > 0
                 && next.isMember(old.owner())
                 && next.spares(old.owner().name());

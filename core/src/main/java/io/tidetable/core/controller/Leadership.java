@@ -1,12 +1,13 @@
 package io.tidetable.core.controller;
 
-import io.tidetable.core.NodeConfig;
+import io.tidetable.core.config.NodeConfig;
+import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.message.ToController;
-import io.tidetable.core.port.ControlLog;
-import io.tidetable.core.port.Peer;
-import io.tidetable.core.port.Ports;
-import io.tidetable.core.state.ClusterState;
-import io.tidetable.core.state.Proposal;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.decision.Proposal;
+import io.tidetable.core.spi.Ports;
+import io.tidetable.core.spi.cluster.ControlLog;
+import io.tidetable.core.spi.cluster.Peer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a controller for as long as this node leads the control log. Each new lead starts afresh. */

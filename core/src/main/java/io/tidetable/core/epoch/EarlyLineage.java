@@ -1,29 +1,29 @@
 package io.tidetable.core.epoch;
 
-import io.tidetable.core.history.Keeper;
+import io.tidetable.core.history.HistoryReplicator;
 import io.tidetable.core.member.Context;
-import io.tidetable.core.port.EpochRun;
-import io.tidetable.core.port.Piece;
-import io.tidetable.core.port.PieceId;
-import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.spi.engine.EpochRun;
+import io.tidetable.core.spi.storage.ChunkId;
+import io.tidetable.core.spi.storage.HistoryChunk;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
 /**
- * Sends the first round's inputs to the trios while the epoch still runs, so that the disks work beside the processors.
- * Such an input becomes part 0 of its partition's lineage. A small one is not worth a piece of its own, and stays in the last.
+ * Sends the first round's inputs to the replica sets while the epoch still runs, so that the disks work beside the processors.
+ * Such an input becomes part 0 of its partition's lineage. A small one is not worth a chunk of its own, and stays in the last.
  */
 final class EarlyLineage implements EpochRun.InputListener {
-    /** The least input that gets a piece, as a part of a message. */
-    private static final int LEAST_DIVISOR = 1024;
+    /** The least input that gets a chunk, as a part of a message. */
+    private static final int MIN_DIVISOR = 1024;
 
     private record Input(int partition, byte[] bytes) {}
 
     private final Context context;
-    private final Keeper keeper;
+    private final HistoryReplicator replicator;
     private final long epoch;
-    private final long generation;
+    private final long routingVersion;
     private final BitSet sent = new BitSet();
     private int unsynced;
     private Runnable synced = () -> {};
@@ -32,17 +32,17 @@ final class EarlyLineage implements EpochRun.InputListener {
     private List<Input> gathered = new ArrayList<>();
     private long gatheredBytes;
 
-    EarlyLineage(Context context, Keeper keeper, long epoch) {
+    EarlyLineage(Context context, HistoryReplicator replicator, long epoch) {
         this.context = context;
-        this.keeper = keeper;
+        this.replicator = replicator;
         this.epoch = epoch;
-        generation = context.state().generation();
+        routingVersion = context.state().routingVersion();
     }
 
     @Override
     public void ran(int partition, byte[] input) {
         int messageBytes = context.tuning().chunkBytes();
-        if (input.length <= messageBytes / LEAST_DIVISOR) return;
+        if (input.length <= messageBytes / MIN_DIVISOR) return;
         List<Input> full;
         synchronized (this) {
             gathered.add(new Input(partition, input));
@@ -57,17 +57,17 @@ final class EarlyLineage implements EpochRun.InputListener {
 
     private void send(List<Input> inputs) {
         ClusterState state = context.state();
-        if (state.generation() != generation) return;
-        List<Piece> pieces = new ArrayList<>(inputs.size());
+        if (state.routingVersion() != routingVersion) return;
+        List<HistoryChunk> chunks = new ArrayList<>(inputs.size());
         for (Input input : inputs) {
             long term = state.placement(input.partition).assigned().term();
-            var id = new PieceId(
-                    input.partition, term, PieceId.Kind.LINEAGE, state.head(input.partition), epoch, 0, false);
-            pieces.add(new Piece(id, List.of(input.bytes)));
+            var id = new ChunkId(
+                    input.partition, term, ChunkId.Kind.LINEAGE, state.head(input.partition), epoch, 0, false);
+            chunks.add(new HistoryChunk(id, List.of(input.bytes)));
             sent.set(input.partition);
         }
         unsynced++;
-        keeper.replicate(pieces, () -> {
+        replicator.replicate(chunks, () -> {
             if (--unsynced == 0) synced.run();
         });
     }

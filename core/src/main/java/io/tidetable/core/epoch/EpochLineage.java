@@ -1,27 +1,27 @@
 package io.tidetable.core.epoch;
 
-import io.tidetable.core.history.Lineage;
-import io.tidetable.core.history.Replica;
-import io.tidetable.core.history.RequestLedger;
-import io.tidetable.core.log.Cut;
+import io.tidetable.core.idempotency.IdempotencyTable;
+import io.tidetable.core.lineage.Lineage;
 import io.tidetable.core.message.LogEntry;
-import io.tidetable.core.port.EpochRun;
-import io.tidetable.core.port.Piece;
-import io.tidetable.core.port.PieceId;
-import io.tidetable.core.state.CommittedEpoch;
+import io.tidetable.core.metadata.decision.CommittedEpoch;
+import io.tidetable.core.replica.Replica;
+import io.tidetable.core.spi.engine.EpochRun;
+import io.tidetable.core.spi.storage.ChunkId;
+import io.tidetable.core.spi.storage.HistoryChunk;
+import io.tidetable.core.wal.Cut;
 import java.util.ArrayList;
 import java.util.List;
 
 /** One node's lineage for one epoch. It is put together on a worker, since updates would wait for the protocol thread. */
 record EpochLineage(CommittedEpoch epoch, int jobVersion, Cut updates) {
-    /** Each piece takes a read of its own, which under light load is most of a replay. */
-    private static final long PIECE_NANOS = 30_000;
+    /** Each chunk takes a read of its own, which under light load is most of a replay. */
+    private static final long CHUNK_NANOS = 30_000;
 
     /** A partition that the epoch changed, as it stood before, and how many of its inputs have gone ahead as parts. */
     record Change(Replica replica, long term, long head, int earlyParts, EpochRun.Outcome outcome) {}
 
     /** @param busyNanos what replaying it is likely to take */
-    record Written(Replica replica, Piece piece, RequestLedger.Applied updates, long busyNanos, long bytes) {}
+    record Written(Replica replica, HistoryChunk chunk, IdempotencyTable.Applied updates, long busyNanos, long bytes) {}
 
     List<Written> write(List<Change> changes) {
         double nanosPerRecord = nanosPerRecord(changes);
@@ -29,24 +29,24 @@ record EpochLineage(CommittedEpoch epoch, int jobVersion, Cut updates) {
         for (Change change : changes) {
             EpochRun.Outcome outcome = change.outcome;
             List<LogEntry> applied = withVerdicts(outcome);
-            var id = new PieceId(
+            var id = new ChunkId(
                     outcome.partition(),
                     change.term,
-                    PieceId.Kind.LINEAGE,
+                    ChunkId.Kind.LINEAGE,
                     change.head,
                     epoch.epoch(),
                     change.earlyParts,
                     true);
-            Piece piece = new Lineage(jobVersion, epoch.timeMillis(), applied, outcome.digests())
-                    .toPiece(
+            HistoryChunk chunk = new Lineage(jobVersion, epoch.timeMillis(), applied, outcome.digests())
+                    .toChunk(
                             id,
                             outcome.inputs()
                                     .subList(change.earlyParts, outcome.inputs().size()));
-            long bytes = piece.bytes()
+            long bytes = chunk.bytes()
                     + (change.earlyParts == 0 ? 0 : outcome.inputs().getFirst().length);
-            long busyNanos = (1 + change.earlyParts) * PIECE_NANOS + (long) (nanosPerRecord * (outcome.records() + 1));
+            long busyNanos = (1 + change.earlyParts) * CHUNK_NANOS + (long) (nanosPerRecord * (outcome.records() + 1));
             written.add(new Written(
-                    change.replica, piece, RequestLedger.Applied.of(applied, epoch.timeMillis()), busyNanos, bytes));
+                    change.replica, chunk, IdempotencyTable.Applied.of(applied, epoch.timeMillis()), busyNanos, bytes));
         }
         return written;
     }

@@ -1,17 +1,17 @@
 package io.tidetable.core.epoch;
 
-import io.tidetable.core.message.ToRunner;
-import io.tidetable.core.port.Program;
-import io.tidetable.core.port.Routing;
-import io.tidetable.core.port.Rows;
-import io.tidetable.core.state.ClusterState;
-import io.tidetable.core.state.StoredBatch;
+import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.decision.StoredBatch;
+import io.tidetable.core.spi.engine.Program;
+import io.tidetable.core.spi.engine.Routing;
+import io.tidetable.core.spi.engine.Rows;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
 /** The read task of an epoch that applies a piece of the {@link StoredBatch}. It runs on the owner of the rows that hold the batch. */
-final class PieceTask implements Program.Room {
+final class PieceTask implements Program.Budget {
     private static final int STEPS = 64;
 
     private final Program.Piece piece;
@@ -21,9 +21,9 @@ final class PieceTask implements Program.Room {
     private final long mostBytes;
     private long madeBytes;
 
-    PieceTask(ClusterState state, ToRunner.Open open) {
+    PieceTask(ClusterState state, ToExecutor.Open open) {
         StoredBatch batch = state.arrears().batch().orElseThrow();
-        ToRunner.Portion portion = open.portion();
+        ToExecutor.Portion portion = open.portion();
         piece = new Program.Piece(
                 batch.stream().source(),
                 batch.stream().name(),
@@ -38,7 +38,7 @@ final class PieceTask implements Program.Room {
         epoch = Math.max(state.committed(), state.head(StoredBatch.PARTITION));
         timeMillis = state.recent(1).getFirst().timeMillis();
         routing = state.layout().routing();
-        mostBytes = open.allowance().mostBytes();
+        mostBytes = open.shuffleBudget().mostBytes();
     }
 
     /**

@@ -1,2 +1,2 @@
-/** Taking in events, routing them to the owners, and running one epoch at a time over this node's partitions. */
+/** Runs one epoch at a time over this node's partitions, and sends its lineage to their replica sets. */
 package io.tidetable.core.epoch;

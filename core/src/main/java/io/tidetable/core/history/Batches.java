@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 
 /** Cuts a list into runs of bounded size. */
-final class Batches {
+public final class Batches {
     private Batches() {}
 
     /** An item above the limit gets a run of its own. */
-    static <T> List<List<T>> of(List<T> items, ToLongFunction<T> size, long limit) {
+    public static <T> List<List<T>> of(List<T> items, ToLongFunction<T> size, long limit) {
         List<List<T>> batches = new ArrayList<>();
         long filled = 0;
         for (T item : items) {

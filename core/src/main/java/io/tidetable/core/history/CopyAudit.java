@@ -2,9 +2,9 @@ package io.tidetable.core.history;
 
 import io.tidetable.core.member.Context;
 import io.tidetable.core.message.ToController;
-import io.tidetable.core.port.DamageLog;
-import io.tidetable.core.state.ClusterState;
-import io.tidetable.core.state.Placement;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.Placement;
+import io.tidetable.core.spi.storage.DamageLog;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -15,21 +15,21 @@ import org.slf4j.LoggerFactory;
 
 /**
  * R13: checks that this disk can rebuild the partitions of which it counts as a copy. If it cannot, it asks the controller
- * for a new term. At the start of that term this node says that its copy is not whole, so the owner writes a base from
+ * for a new term. At the start of that term this node says that its copy is not in sync, so the owner writes a base from
  * its memory. A base within the old term could reuse the names of an earlier one's parts, and mix with them.
  */
 public final class CopyAudit {
     private static final Logger LOG = LoggerFactory.getLogger(CopyAudit.class);
 
-    /** Each look walks a partition's history, on the protocol thread. So a beat walks about this many pieces at most. */
-    private static final int PIECES_PER_BEAT = 1 << 16;
+    /** Each look walks a partition's history, on the protocol thread. So a beat walks about this many chunks at most. */
+    private static final int CHUNKS_PER_BEAT = 1 << 16;
 
-    /** What a look costs apart from its pieces, in pieces. */
-    private static final int PIECES_PER_LOOK = 64;
+    /** What a look costs apart from its chunks, counted in chunks. */
+    private static final int CHUNKS_PER_LOOK = 64;
 
     private final Context context;
     private final ClusterState state;
-    private final Keeper keeper;
+    private final HistoryReplicator replicator;
     private final BitSet everHarmed = new BitSet();
 
     /** What the present round has yet to look at. Nothing is added to a round, so each one ends and is reported. */
@@ -38,7 +38,7 @@ public final class CopyAudit {
     /** What the next round is to look at. */
     private final BitSet suspects = new BitSet();
 
-    /** The partitions that have lost a piece here, until a later look finds this copy and the trio whole. */
+    /** The partitions that have lost a chunk here, until a later look finds this copy and the replica set in sync. */
     private final BitSet doubted = new BitSet();
 
     private final BitSet repairing = new BitSet();
@@ -53,9 +53,9 @@ public final class CopyAudit {
     private int newlyLacking;
     private int rotation;
 
-    public CopyAudit(Context context, Keeper keeper) {
+    public CopyAudit(Context context, HistoryReplicator replicator) {
         this.context = context;
-        this.keeper = keeper;
+        this.replicator = replicator;
         state = context.state();
         countedBefore = new long[state.partitions()];
         if (context.ports().scrubber().openedEmpty()) return;
@@ -67,8 +67,8 @@ public final class CopyAudit {
     }
 
     /** For the start of a term. A copy that has counted all along needs no look, which a recovery has no time for. */
-    public boolean countsAsWhole(int partition) {
-        if ((counted(partition) && !lacking.containsKey(partition)) || keeper.holdsWhole(partition)) return true;
+    public boolean countsAsInSync(int partition) {
+        if ((counted(partition) && !lacking.containsKey(partition)) || replicator.holdsWhole(partition)) return true;
         if (countedBefore[partition] > 0
                 && countedBefore[partition]
                         >= state.placement(partition).active().term()) {
@@ -85,7 +85,7 @@ public final class CopyAudit {
         doubted.or(harmed);
     }
 
-    /** A piece that was lost before its epoch or checkpoint was recorded is missed only afterwards. */
+    /** A chunk that was lost before its epoch or checkpoint was recorded is missed only afterwards. */
     void lookAgain() {
         suspects.or(everHarmed);
     }
@@ -102,11 +102,11 @@ public final class CopyAudit {
             round.or(suspects);
             suspects.clear();
         }
-        for (int pieces = 0; pieces < PIECES_PER_BEAT && !round.isEmpty(); ) {
+        for (int chunks = 0; chunks < CHUNKS_PER_BEAT && !round.isEmpty(); ) {
             int partition = round.nextSetBit(0);
             round.clear(partition);
             look(partition);
-            pieces += PIECES_PER_LOOK + keeper.own(partition).size();
+            chunks += CHUNKS_PER_LOOK + replicator.own(partition).size();
         }
         // New terms abort an epoch, so they are asked for together.
         if (round.isEmpty()) report();
@@ -126,14 +126,14 @@ public final class CopyAudit {
         if (counted(partition)
                 && placement.activated()
                 && placement.active().peers().contains(context.self())
-                && !keeper.holdsWhole(partition)) {
+                && !replicator.holdsWhole(partition)) {
             lacking.put(partition, placement.active().term());
             doubted.set(partition);
             repairing.set(partition);
             newlyLacking++;
         } else if (placement.complete()) doubted.clear(partition);
         // A term that is starting takes this copy's word unseen, and a planned move counts on a copy that has left the
-        // trio.
+        // replica set.
         else if (doubted.get(partition)) suspects.set(partition);
     }
 
@@ -160,6 +160,6 @@ public final class CopyAudit {
     }
 
     private boolean counted(int partition) {
-        return state.placement(partition).whole().contains(context.self().name());
+        return state.placement(partition).inSync().contains(context.self().name());
     }
 }

@@ -2,7 +2,7 @@ package io.tidetable.core.history;
 
 import io.tidetable.core.member.Context;
 import io.tidetable.core.message.ToController;
-import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.metadata.ClusterState;
 import java.time.Duration;
 import java.util.function.Consumer;
 
@@ -11,21 +11,21 @@ public final class DiskPurge {
     /** The part of the bulk rate at which files go. The journal's syncs wait while the device frees their blocks. */
     private static final int RATE_DIVISOR = 8;
 
-    private static final Duration LEAST_PAUSE = Duration.ofMillis(20);
+    private static final Duration MIN_PAUSE = Duration.ofMillis(20);
     private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(1);
 
     private final Context context;
     private final ClusterState state;
-    private final Keeper keeper;
+    private final HistoryReplicator replicator;
     private final Consumer<Runnable> purgeJournal;
     private long begun;
     private long finished;
     private long reportedNanos;
 
     /** @param purgeJournal leaves no committed update in the journal's files, and calls back */
-    public DiskPurge(Context context, Keeper keeper, Consumer<Runnable> purgeJournal) {
+    public DiskPurge(Context context, HistoryReplicator replicator, Consumer<Runnable> purgeJournal) {
         this.context = context;
-        this.keeper = keeper;
+        this.replicator = replicator;
         this.purgeJournal = purgeJournal;
         state = context.state();
     }
@@ -38,15 +38,15 @@ public final class DiskPurge {
         long epoch = state.purges().rebased();
         if (begun > finished || epoch <= Math.max(recorded, finished) || !mayBegin()) return;
         begun = epoch;
-        keeper.dropPurged();
-        purgeJournal.accept(() -> context.ports().pieces().purge(epoch, this::pause, () -> {
+        replicator.dropPurged();
+        purgeJournal.accept(() -> context.ports().chunks().purge(epoch, this::pause, () -> {
             finished = epoch;
             report();
         }));
     }
 
     /**
-     * A sidelined node's disk may be full, and a write to it would end the incarnation. Files that are set aside may be
+     * A fenced node's disk may be full, and a write to it would end the incarnation. Files that are set aside may be
      * the last copies, so they stay until the scrub has deleted them.
      */
     private boolean mayBegin() {
@@ -56,7 +56,7 @@ public final class DiskPurge {
 
     private void pause(long bytes, Runnable next) {
         double seconds = (double) bytes * RATE_DIVISOR / context.tuning().bulkBytesPerSecond();
-        context.host().after(Math.max(LEAST_PAUSE.toNanos(), (long) (seconds * 1e9)), next);
+        context.host().after(Math.max(MIN_PAUSE.toNanos(), (long) (seconds * 1e9)), next);
     }
 
     private void report() {

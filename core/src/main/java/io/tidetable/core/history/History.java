@@ -1,9 +1,9 @@
 package io.tidetable.core.history;
 
-import io.tidetable.core.port.Peer;
-import io.tidetable.core.port.PieceId;
-import io.tidetable.core.port.PieceStore;
-import io.tidetable.core.state.Checkpoints;
+import io.tidetable.core.metadata.Checkpoints;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.storage.ChunkId;
+import io.tidetable.core.spi.storage.ChunkStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,16 +14,16 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** R13: finds the pieces that lead from one of a partition's epochs to its head, and nothing else. */
-final class History {
-    /** A piece, and who has it. */
-    record Copy(PieceStore.Held held, Peer holder) {
-        PieceId id() {
+/** R13: finds the chunks that lead from one of a partition's epochs to its head, and nothing else. */
+public final class History {
+    /** A chunk, and who has it. */
+    public record Copy(ChunkStore.Held held, Peer holder) {
+        public ChunkId id() {
             return held.id();
         }
     }
 
-    private record Step(long term, PieceId.Kind kind, long from, long to) {}
+    private record Step(long term, ChunkId.Kind kind, long from, long to) {}
 
     private record Way(
             long cost, List<Copy> parts, @Nullable Way before) {}
@@ -34,18 +34,18 @@ final class History {
     private History() {}
 
     /**
-     * The cheapest chain, in the order of applying it. Of several copies of a piece, the first is taken.
+     * The cheapest chain, in the order of applying it. Of several copies of a chunk, the first is taken.
      *
      * @param from 0, or the head of a replica, which only lineage can continue
      */
-    static Optional<List<Copy>> chain(List<Copy> copies, Checkpoints recorded, long from, long head, Peer self) {
+    public static Optional<List<Copy>> chain(List<Copy> copies, Checkpoints recorded, long from, long head, Peer self) {
         Map<Step, TreeMap<Integer, Copy>> steps = new LinkedHashMap<>();
         for (Copy copy : copies) {
-            PieceId id = copy.id();
+            ChunkId id = copy.id();
             if (recorded.cover(id)
                     || id.from() < from
                     || id.to() > head
-                    || (from > 0 && id.kind() != PieceId.Kind.LINEAGE)) continue;
+                    || (from > 0 && id.kind() != ChunkId.Kind.LINEAGE)) continue;
             steps.computeIfAbsent(new Step(id.term(), id.kind(), id.from(), id.to()), _ -> new TreeMap<>())
                     .putIfAbsent(id.part(), copy);
         }
@@ -54,7 +54,7 @@ final class History {
                 .sorted(Comparator.comparingLong(entry -> entry.getKey().to()))
                 .forEachOrdered(entry -> {
                     Way before = ways.get(entry.getKey().from());
-                    PieceId last = entry.getValue().lastEntry().getValue().id();
+                    ChunkId last = entry.getValue().lastEntry().getValue().id();
                     if (before == null
                             || !last.last()
                             || last.part() != entry.getValue().size() - 1) return;
@@ -76,11 +76,11 @@ final class History {
 
     private static long cost(Copy copy, Peer self) {
         return (1L + copy.held.bytes())
-                * (copy.id().kind() == PieceId.Kind.LINEAGE ? PENALTY : 1)
+                * (copy.id().kind() == ChunkId.Kind.LINEAGE ? PENALTY : 1)
                 * (copy.holder.equals(self) ? 1 : PENALTY);
     }
 
-    static List<Copy> copies(List<PieceStore.Held> inventory, Peer holder) {
+    public static List<Copy> copies(List<ChunkStore.Held> inventory, Peer holder) {
         return inventory.stream().map(held -> new Copy(held, holder)).toList();
     }
 }

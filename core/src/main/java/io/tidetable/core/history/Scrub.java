@@ -1,9 +1,9 @@
 package io.tidetable.core.history;
 
 import io.tidetable.core.member.Context;
-import io.tidetable.core.port.DamageLog;
-import io.tidetable.core.port.Scrubber;
-import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.spi.storage.DamageLog;
+import io.tidetable.core.spi.storage.Scrubber;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +53,7 @@ public final class Scrub {
     public void beat() {
         copies.suspect(files.takeHarmed());
         copies.beat();
-        if (files.filesSetAside() > 0 && allPartitionsWhole()) files.deleteSetAside();
+        if (files.filesSetAside() > 0 && allPartitionsInSync()) files.deleteSetAside();
         if (noticed != damage.count() + damage.failures()) {
             noticed = damage.count() + damage.failures();
             noticedNanos = context.now();
@@ -61,7 +61,7 @@ public final class Scrub {
     }
 
     /** Files that cannot be read may hold any partition. */
-    private boolean allPartitionsWhole() {
+    private boolean allPartitionsInSync() {
         ClusterState state = context.state();
         return state.layout().settled()
                 && IntStream.range(0, state.partitions())

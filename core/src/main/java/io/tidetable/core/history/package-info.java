@@ -1,5 +1,2 @@
-/**
- * A partition's rows and what rebuilds them: lineage and checkpoints on disk, loading and replay, standbys, repair and
- * clean-up.
- */
+/** Lineage and checkpoints on disk: keeping them for replica sets, checking them, and removing them. */
 package io.tidetable.core.history;

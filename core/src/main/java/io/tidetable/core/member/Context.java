@@ -1,16 +1,16 @@
 package io.tidetable.core.member;
 
-import io.tidetable.core.NodeConfig;
-import io.tidetable.core.Tuning;
+import io.tidetable.core.config.NodeConfig;
+import io.tidetable.core.config.Tuning;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
-import io.tidetable.core.port.Host;
-import io.tidetable.core.port.Lane;
-import io.tidetable.core.port.Peer;
-import io.tidetable.core.port.Ports;
-import io.tidetable.core.port.Workers;
-import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.spi.Host;
+import io.tidetable.core.spi.Ports;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.cluster.TrafficClass;
+import io.tidetable.core.spi.engine.Workers;
 import java.time.Duration;
 
 /** What all roles of one incarnation share. */
@@ -35,16 +35,16 @@ public record Context(NodeConfig config, Ports ports, ClusterState state) {
         return ports.host().nanos();
     }
 
-    public void send(Peer to, Lane lane, Message message) {
-        if (!state.wasExpelled(to)) ports.links().send(to, lane, new Envelope(state.generation(), message));
+    public void send(Peer to, TrafficClass trafficClass, Message message) {
+        if (!state.wasRemoved(to)) ports.links().send(to, trafficClass, new Envelope(state.routingVersion(), message));
     }
 
     public void tellController(ToController message) {
-        send(state.controller(), Lane.PROMPT, message);
+        send(state.controller(), TrafficClass.PROMPT, message);
     }
 
-    public void hail(String address, Message message) {
-        ports.links().hail(address, new Envelope(0, message));
+    public void sendDiscovery(String address, Message message) {
+        ports.links().sendDiscovery(address, new Envelope(0, message));
     }
 
     /** Whether input is pushed back on. Updates have room beyond that. */

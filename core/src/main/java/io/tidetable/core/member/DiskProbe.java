@@ -18,7 +18,7 @@ public final class DiskProbe {
     private final Context context;
     private final Deque<Long> samples = new ArrayDeque<>();
     private long startNanos;
-    private long rounds;
+    private long checkPeriods;
     private boolean roomKnown;
     private boolean full;
     private boolean syncing;
@@ -54,7 +54,7 @@ public final class DiskProbe {
 
     private void tryRoom(Runnable then) {
         context.ports()
-                .pieces()
+                .chunks()
                 .tryRoom(worked -> context.host().execute(() -> {
                     roomKnown = true;
                     full = !worked;
@@ -67,7 +67,7 @@ public final class DiskProbe {
         syncing = true;
         long since = context.now();
         syncingSinceNanos = since;
-        context.ports().pieces().trySync(worked -> {
+        context.ports().chunks().trySync(worked -> {
             // Timed on the disk's thread, so that a busy protocol thread does not pass for a slow disk.
             long nanos = worked ? context.now() - since : Long.MAX_VALUE;
             context.host().execute(() -> synced(nanos));
@@ -81,8 +81,8 @@ public final class DiskProbe {
         long pause = context.tuning().roundNanos() - (context.now() - syncingSinceNanos);
         context.host().after(Math.max(0, pause), () -> {
             boolean doubted =
-                    full || context.state().sidelined().contains(context.self().name());
-            if (doubted && ++rounds % SAMPLES == 0) tryRoom(() -> {});
+                    full || context.state().fenced().contains(context.self().name());
+            if (doubted && ++checkPeriods % SAMPLES == 0) tryRoom(() -> {});
             else trySync();
         });
     }

@@ -1,9 +1,9 @@
 package io.tidetable.core.member;
 
-import io.tidetable.core.message.RowRoom;
+import io.tidetable.core.message.RowBudget;
 import io.tidetable.core.message.ToController;
-import io.tidetable.core.port.Links;
-import io.tidetable.core.state.Member;
+import io.tidetable.core.metadata.decision.Member;
+import io.tidetable.core.spi.Links;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -16,7 +16,7 @@ public final class Health {
     private final Context context;
     private final DiskProbe disk;
 
-    /** Those of about the last round, oldest first. */
+    /** Those of about the last check period, oldest first. */
     private final Deque<Reading> readings = new ArrayDeque<>();
 
     public Health(Context context, DiskProbe disk) {
@@ -25,10 +25,10 @@ public final class Health {
     }
 
     /** @param diskWaitNanos the longest wait of a {@link DiskWatch} */
-    public ToController.Vitals vitals(long diskWaitNanos, boolean lacksJob, RowRoom room) {
+    public ToController.Vitals vitals(long diskWaitNanos, boolean lacksJob, RowBudget room) {
         var now = new Reading(
                 context.now(), context.host().pausedNanos(), context.host().delayedNanos());
-        Reading start = roundBefore(now);
+        Reading start = checkPeriodBefore(now);
         return new ToController.Vitals(
                 now.pausedNanos - start.pausedNanos,
                 now.delayedNanos - start.delayedNanos,
@@ -40,7 +40,7 @@ public final class Health {
                 room);
     }
 
-    private Reading roundBefore(Reading now) {
+    private Reading checkPeriodBefore(Reading now) {
         readings.add(now);
         Reading start = readings.getFirst();
         while (now.nanos - readings.getFirst().nanos >= context.tuning().roundNanos()) start = readings.removeFirst();

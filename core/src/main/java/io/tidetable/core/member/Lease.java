@@ -11,18 +11,18 @@ public final class Lease {
 
     private final Context context;
     private volatile long untilNanos;
-    private long horizonNanos;
+    private long closedTimestampNanos;
     private long freshNanos;
     private long allProducers;
 
     public Lease(Context context) {
         this.context = context;
         untilNanos = context.now();
-        horizonNanos = never(context.now());
-        freshNanos = horizonNanos;
+        closedTimestampNanos = never(context.now());
+        freshNanos = closedTimestampNanos;
     }
 
-    /** A horizon that is older than any input. */
+    /** A closed timestamp that is older than any input. */
     public static long never(long now) {
         return now - TimeUnit.DAYS.toNanos(1);
     }
@@ -31,7 +31,7 @@ public final class Lease {
         untilNanos = Math.max(untilNanos, lease.untilNanos());
         allProducers = lease.allProducers();
         if (lease.epoch() > context.state().committed()) return;
-        horizonNanos = Math.max(horizonNanos, lease.horizonNanos());
+        closedTimestampNanos = Math.max(closedTimestampNanos, lease.closedTimestampNanos());
         freshNanos = Math.max(freshNanos, lease.freshNanos());
     }
 
@@ -44,8 +44,8 @@ public final class Lease {
      * P4: whether nothing can have been acknowledged that rests on a decision which this node has missed. The controller holds
      * such things back for that long. It is only the first part of a lease, since a failover has to wait it out. Any thread.
      */
-    public boolean vouches() {
-        return context.now() < vouchesUntilNanos();
+    public boolean holdsReadLease() {
+        return context.now() < readLeaseUntilNanos();
     }
 
     /** For how long this node has had no lease, or zero. Any thread. */
@@ -53,13 +53,13 @@ public final class Lease {
         return Duration.ofNanos(Math.max(0, context.now() - untilNanos));
     }
 
-    public long vouchesUntilNanos() {
-        return vouchesUntil(untilNanos);
+    public long readLeaseUntilNanos() {
+        return readLeaseUntil(untilNanos);
     }
 
-    /** When a node stops vouching, if its lease ends at that time. */
-    public static long vouchesUntil(long leaseEndNanos) {
-        return leaseEndNanos - LENGTH.toNanos() + TimeUnit.MILLISECONDS.toNanos(Limits.VOUCH_MILLIS);
+    /** When a node loses its read lease, if its lease ends at that time. */
+    public static long readLeaseUntil(long leaseEndNanos) {
+        return leaseEndNanos - LENGTH.toNanos() + TimeUnit.MILLISECONDS.toNanos(Limits.READ_LEASE_MILLIS);
     }
 
     /** Kept for the next controller, which has no other way to know whom the last one was serving. */
@@ -68,8 +68,8 @@ public final class Lease {
     }
 
     /** All input that reached the cluster before this moment is in the committed epoch. */
-    public long horizonNanos() {
-        return horizonNanos;
+    public long closedTimestampNanos() {
+        return closedTimestampNanos;
     }
 
     /** R11: the committed epoch holds all that was sent before this. Only staleness uses it, so that nothing waits for a producer. */
@@ -79,7 +79,7 @@ public final class Lease {
 
     /**
      * R11: when reads of the committed epoch turn stale. That is a twentieth of an interval early, for input that nobody
-     * could speak for while it was on its way: an update, or the batch of a sender without watermarks.
+     * could speak for while it was on its way: an update, or the batch of a sender without progress reports.
      */
     public long freshUntilNanos() {
         long interval = context.state().intervalNanos();

@@ -1,17 +1,17 @@
 package io.tidetable.core.member;
 
-import io.tidetable.core.NodeConfig;
+import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
-import io.tidetable.core.port.ClusterMark;
-import io.tidetable.core.port.Lane;
-import io.tidetable.core.port.Peer;
-import io.tidetable.core.port.SnapshotPart;
-import io.tidetable.core.state.ClusterState;
-import io.tidetable.core.state.Decision;
-import io.tidetable.core.state.Member;
-import io.tidetable.core.state.Proposal;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Member;
+import io.tidetable.core.metadata.decision.Proposal;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.cluster.TrafficClass;
+import io.tidetable.core.spi.engine.SnapshotPart;
+import io.tidetable.core.spi.storage.ClusterIdStore;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Joins the cluster and follows the control log's decisions.
  *
  * <pre>
- * joining -> member -> expelled (the incarnation ends)
+ * joining -> member -> removed (the incarnation ends)
  * joining -> barred (the node stops)
  * </pre>
  */
@@ -39,7 +39,7 @@ public final class Membership {
     private final Lease lease;
     private final Runnable changed;
     private final Set<Peer> linked = new LinkedHashSet<>();
-    private final Map<String, Long> knockedNanos = new TreeMap<>();
+    private final Map<String, Long> joinRequestedNanos = new TreeMap<>();
 
     /** By sender, since a former controller may still be sending its state when the next one begins. */
     private final Map<Peer, SnapshotPart.Joiner> arriving = new HashMap<>();
@@ -74,20 +74,20 @@ public final class Membership {
         Set<String> addresses = new LinkedHashSet<>(config.seeds());
         addresses.add(config.self().address());
         if (invite.version() > 0) addresses.add(invite.address());
-        addresses.forEach(address -> context.hail(address, join));
+        addresses.forEach(address -> context.sendDiscovery(address, join));
     }
 
     /** Points a joining node at the controller, which need not be a seed. */
     public void redirect(Peer joining) {
-        knockedNanos.put(joining.name(), context.now());
+        joinRequestedNanos.put(joining.name(), context.now());
         if (invite.version() > 0 && !context.config().seeds().contains(invite.address()))
-            context.hail(joining.address(), invite);
+            context.sendDiscovery(joining.address(), invite);
     }
 
     /** The nodes that have lately asked this one how to join. The controller may be unable to hear them. */
-    public List<String> knocking() {
-        knockedNanos.values().removeIf(nanos -> context.now() - nanos > Lease.LENGTH.toNanos());
-        return List.copyOf(knockedNanos.keySet());
+    public List<String> joining() {
+        joinRequestedNanos.values().removeIf(nanos -> context.now() - nanos > Lease.LENGTH.toNanos());
+        return List.copyOf(joinRequestedNanos.keySet());
     }
 
     public void invited(ToMember.Invite newer) {
@@ -100,7 +100,7 @@ public final class Membership {
             // A request that found the controller without the lead was dropped, and it may have taken the lead again.
             if (!from.equals(askedForState)
                     || proposal.decisions().stream().anyMatch(Decision.Takeover.class::isInstance))
-                context.ports().links().send(from, Lane.PROMPT, new Envelope(0, new ToController.WantState()));
+                context.ports().links().send(from, TrafficClass.PROMPT, new Envelope(0, new ToController.WantState()));
             askedForState = from;
         } else if (proposal.baseVersion() == state.version()) {
             state.apply(decided.unpack(state));
@@ -123,30 +123,30 @@ public final class Membership {
         invited(new ToMember.Invite(state.version(), state.controller().address()));
 
         askedForState = null;
-        arriving.keySet().removeIf(state::wasExpelled);
-        ClusterMark mark = context.ports().mark();
+        arriving.keySet().removeIf(state::wasRemoved);
+        ClusterIdStore mark = context.ports().mark();
         if (mark.cluster() != 0 && mark.cluster() != state.cluster()) {
             context.host().halt(foreignDisk(mark.cluster(), state.cluster()));
-        } else if (state.wasExpelled(context.self())) {
-            context.host().restart("expelled from the cluster");
+        } else if (state.wasRemoved(context.self())) {
+            context.host().restart("removed from the cluster");
         } else if (state.isMember(context.self())) {
             if (mark.cluster() == 0) mark.claim(state.cluster());
             if (!admitted && !enter()) return;
-            forgetExpelled();
+            forgetRemoved();
             changed.run();
         }
     }
 
     /** Returns whether this incarnation may take up its work. */
     private boolean enter() {
-        Optional<String> loss = LostCommits.shownBy(context.ports().pieces()::inventory, state);
+        Optional<String> loss = LostCommits.shownBy(context.ports().chunks()::inventory, state);
         loss.ifPresent(context.host()::halt);
         context.ports().damage().admitted();
         admitted = loss.isEmpty();
         return admitted;
     }
 
-    private void forgetExpelled() {
+    private void forgetRemoved() {
         for (Iterator<Peer> peers = linked.iterator(); peers.hasNext(); ) {
             Peer peer = peers.next();
             if (state.isMember(peer)) continue;

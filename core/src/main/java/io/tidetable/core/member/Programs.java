@@ -1,8 +1,8 @@
 package io.tidetable.core.member;
 
-import io.tidetable.core.port.Program;
-import io.tidetable.core.state.ClusterState;
-import io.tidetable.core.state.JobVersion;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.decision.JobVersion;
+import io.tidetable.core.spi.engine.Program;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.tidetable.core.message;
 
-import io.tidetable.wire.Codec;
+import io.tidetable.wire.codec.Codec;
 
-/** A message between nodes. The receiver holds it back until it has heard of the sender's generation. */
-public record Envelope(long generation, Message message) {
+/** A message between nodes. The receiver holds it back until it has heard of the sender's routing version. */
+public record Envelope(long routingVersion, Message message) {
     public static final Codec<Envelope> CODEC = Codec.of(Envelope.class);
 }

@@ -1,7 +1,7 @@
 package io.tidetable.core.message;
 
-import io.tidetable.wire.Format;
-import io.tidetable.wire.Since;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
 
 /**
  * A logged update.
@@ -31,7 +31,7 @@ public record LogEntry(
         ERASURE
     }
 
-    /** As lineage and the ledger keep an update that did not apply: with the complement of its position. */
+    /** As lineage and the idempotency table keep an update that did not apply: with the complement of its position. */
     public LogEntry unapplied() {
         return new LogEntry(partition, ~position, stamp, requestHigh, requestLow, expires, account, body, idKind);
     }

@@ -1,4 +1,4 @@
 package io.tidetable.core.message;
 
 /** What nodes say to one another, by the role that receives it. */
-public sealed interface Message permits ToController, ToMember, ToRunner, ToLog, ToKeeper, ToLoans {}
+public sealed interface Message permits ToController, ToMember, ToExecutor, ToLog, ToReplicator, ToHotRowCache {}

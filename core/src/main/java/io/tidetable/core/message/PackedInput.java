@@ -1,11 +1,11 @@
 package io.tidetable.core.message;
 
-import io.tidetable.core.state.ClusterState;
-import io.tidetable.core.state.Decision;
-import io.tidetable.core.state.Span;
-import io.tidetable.core.state.StreamId;
-import io.tidetable.core.state.StreamPosition;
-import io.tidetable.core.state.StreamTime;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.StreamPosition;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Span;
+import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.core.metadata.decision.StreamTime;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.StreamState;
 import java.nio.charset.StandardCharsets;

@@ -1,6 +1,6 @@
 package io.tidetable.core.message;
 
-import io.tidetable.core.port.Peer;
+import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.wire.PackedReader;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A manifest as it is sent to owners. The owners do not change within a generation, so most readers can go by number.
+ * A manifest as it is sent to owners. The owners do not change within a routing version, so most readers can go by number.
  *
  * <pre>
  * attempt: its reader's place among the owners + 1, or 0 and the incarnation | its number
@@ -17,12 +17,12 @@ import java.util.Map;
 final class PackedManifest {
     private PackedManifest() {}
 
-    static byte[] pack(List<ToRunner.AttemptId> manifest, List<Peer> owners) {
+    static byte[] pack(List<ToExecutor.AttemptId> manifest, List<Peer> owners) {
         Map<Long, Integer> places = new HashMap<>();
         for (int place = 0; place < owners.size(); place++)
             places.put(owners.get(place).incarnation(), place);
         Varints out = new Varints();
-        for (ToRunner.AttemptId id : manifest) {
+        for (ToExecutor.AttemptId id : manifest) {
             int place = places.getOrDefault(id.reader(), -1);
             out.add(place + 1L);
             if (place < 0) out.add(id.reader());
@@ -31,12 +31,12 @@ final class PackedManifest {
         return out.toBytes();
     }
 
-    static List<ToRunner.AttemptId> unpack(byte[] bytes, List<Peer> owners) {
-        List<ToRunner.AttemptId> manifest = new ArrayList<>();
+    static List<ToExecutor.AttemptId> unpack(byte[] bytes, List<Peer> owners) {
+        List<ToExecutor.AttemptId> manifest = new ArrayList<>();
         for (PackedReader in = new PackedReader(bytes, 0, bytes.length); in.hasMore(); ) {
             int place = (int) in.varint() - 1;
             long reader = place < 0 ? in.varint() : owners.get(place).incarnation();
-            manifest.add(new ToRunner.AttemptId(reader, in.varint()));
+            manifest.add(new ToExecutor.AttemptId(reader, in.varint()));
         }
         return manifest;
     }

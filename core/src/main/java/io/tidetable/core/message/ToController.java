@@ -1,26 +1,26 @@
 package io.tidetable.core.message;
 
-import io.tidetable.core.port.EpochRun;
-import io.tidetable.core.port.OutputDeadline;
-import io.tidetable.core.port.Peer;
-import io.tidetable.core.port.Sources;
-import io.tidetable.core.state.Decision;
-import io.tidetable.core.state.Member;
-import io.tidetable.core.state.Span;
-import io.tidetable.core.state.StreamId;
-import io.tidetable.core.state.StreamTime;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Member;
+import io.tidetable.core.metadata.decision.Span;
+import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.core.metadata.decision.StreamTime;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.engine.EpochRun;
+import io.tidetable.core.spi.engine.OutputDeadline;
+import io.tidetable.core.spi.input.Sources;
 import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Problem;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.StreamState;
-import io.tidetable.wire.Tag;
+import io.tidetable.wire.codec.Tag;
 import java.util.List;
 
 /** Messages for the controller. A node that is not the controller drops them. */
 public sealed interface ToController extends Message {
     /**
-     * Hailed by a node that has no lease.
+     * A discovery message from a node that has no lease.
      *
      * @param cluster the cluster that its disk belongs to, or 0
      * @param retiring machines that an operator retired through this node
@@ -28,9 +28,9 @@ public sealed interface ToController extends Message {
     @Tag(0x514a)
     record Join(Member member, long cluster, boolean diskFull, List<String> retiring) implements ToController {}
 
-    /** The sender has acted on all decisions up to that generation. */
+    /** The sender has acted on all decisions up to that routing version. */
     @Tag(0xd2c2)
-    record Follows(long generation) implements ToController {}
+    record Follows(long routingVersion) implements ToController {}
 
     @Tag(0x2c41)
     record WantState() implements ToController {}
@@ -38,14 +38,14 @@ public sealed interface ToController extends Message {
     /**
      * @param sentNanos the sender's clock
      * @param warm partitions that it is ready to take over
-     * @param knocking the nodes that have lately asked it how to join
+     * @param joining the nodes that have lately asked it how to join
      */
     @Tag(0x90dc)
     record Heartbeat(
             long sentNanos,
             Vitals vitals,
             List<Integer> warm,
-            List<String> knocking,
+            List<String> joining,
             List<String> retiring,
             Status.NodeLoad load,
             List<Problem> problems,
@@ -60,14 +60,14 @@ public sealed interface ToController extends Message {
      */
     record Producers(long own, long total) {}
 
-    /** A heartbeat that goes with an epoch's message. Its lease can wait for the barrier's answer to that message. */
+    /** A heartbeat that goes with an epoch's message. Its lease can wait for the epoch coordinator's answer to that message. */
     @Tag(0x3514)
     record Alongside(Heartbeat heartbeat) implements ToController {}
 
     /**
      * How much a node keeps others waiting, by its own measure.
      *
-     * @param pausedNanos for how much of the last round its process was kept from running
+     * @param pausedNanos for how much of the last check period its process was kept from running
      * @param delayedNanos the same, with the time that it waited for a core or was busy
      * @param syncNanos the quickest of its last trial syncs; 0 until there have been enough of them
      * @param diskWaitNanos for how long its disk has had writes to do, and has finished none
@@ -82,7 +82,7 @@ public sealed interface ToController extends Message {
             boolean diskFull,
             boolean lacksJob,
             List<Stall> stalls,
-            RowRoom room) {}
+            RowBudget room) {}
 
     /** Messages to that member have not got through for so long. */
     record Stall(Peer peer, long nanos) {}
@@ -127,7 +127,7 @@ public sealed interface ToController extends Message {
      *
      * @param full whether its memory is at the limit
      * @param outOfRoom whether it is so far past the limit that it takes no more updates either
-     * @param takesSlowStreams whether it has room past the limit for the streams that event time waits for
+     * @param takesSlowStreams whether it has room past the limit for the streams that the watermark waits for
      * @param holdsUpPieces whether another partial epoch could take it past its memory limit
      */
     record Memory(boolean full, boolean outOfRoom, boolean takesSlowStreams, boolean holdsUpPieces) {}
@@ -192,9 +192,9 @@ public sealed interface ToController extends Message {
     record Ran(long epoch, long waitedNanos) implements ToController {}
 
     /**
-     * The epoch has run, and its lineage is on all three of each trio.
+     * The epoch has run, and its lineage is on all three of each replica set.
      *
-     * @param crowded whether the records that wait for event time are running out of room on this node
+     * @param crowded whether the records that wait for the watermark are running out of room on this node
      * @param peakBytes the most that this node has sent or got in one round
      * @param updatesLeft whether it has left updates to a later epoch
      * @param dueLeft whether its allowance has left timers, or records in event time, to a later epoch
@@ -236,7 +236,7 @@ public sealed interface ToController extends Message {
     @Tag(0xd139)
     record Purged(long epoch) implements ToController {}
 
-    /** The sender counts as a whole copy of these, and is none. It repeats this until each has a new term. */
+    /** The sender counts as an in-sync copy of these, and is none. It repeats this until each has a new term. */
     @Tag(0x7062)
     record CopiesDamaged(List<DamagedCopy> copies) implements ToController {}
 

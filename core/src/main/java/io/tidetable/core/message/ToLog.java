@@ -1,11 +1,11 @@
 package io.tidetable.core.message;
 
-import io.tidetable.wire.Tag;
+import io.tidetable.wire.codec.Tag;
 import java.util.List;
 
-/** The update log's messages between an owner and its trios. Each carries many partitions. */
+/** The update log's messages between an owner and its replica sets. Each carries many partitions. */
 public sealed interface ToLog extends Message {
-    /** For a member of a trio. */
+    /** For a member of a replica set. */
     sealed interface ToCopy extends ToLog {}
 
     /** For an owner. */
@@ -13,11 +13,11 @@ public sealed interface ToLog extends Message {
 
     /**
      * @param newestStamp no entry has a later one
-     * @param roundNanos how soon the next append should follow, or 0 if the sender is not in rounds
+     * @param commitGroupNanos how soon the next append should follow, or 0 if the sender is not in commit groups
      * @param record the entries as the journal keeps them
      */
     @Tag(0xbb3a)
-    record Append(long newestStamp, long roundNanos, byte[] record) implements ToCopy {}
+    record Append(long newestStamp, long commitGroupNanos, byte[] record) implements ToCopy {}
 
     record Appended(long term, LogEntry entry) {}
 

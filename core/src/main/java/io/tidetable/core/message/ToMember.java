@@ -1,23 +1,23 @@
 package io.tidetable.core.message;
 
-import io.tidetable.core.port.SnapshotPart;
-import io.tidetable.core.state.ClusterState;
-import io.tidetable.core.state.Proposal;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.decision.Proposal;
+import io.tidetable.core.spi.engine.SnapshotPart;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.Tag;
+import io.tidetable.wire.codec.Tag;
 import java.util.List;
 
 /** Messages about a node's place in the cluster. */
 public sealed interface ToMember extends Message {
-    /** Hailed: where the controller was, as of that version of the state. */
+    /** A discovery message: where the controller was, as of that version of the state. */
     @Tag(0x1b29)
     record Invite(long version, String address) implements ToMember {}
 
-    /** Hailed: that incarnation is no longer a member. */
+    /** A discovery message: that incarnation is no longer a member. */
     @Tag(0xa427)
-    record Expelled(long incarnation) implements ToMember {}
+    record Removed(long incarnation) implements ToMember {}
 
-    /** Hailed: that node will never be admitted. */
+    /** A discovery message: that node will never be admitted. */
     @Tag(0x4bbe)
     record Barred(long incarnation, String reason) implements ToMember {}
 
@@ -42,12 +42,12 @@ public sealed interface ToMember extends Message {
      * Both times are on the receiver's clock, and err on the early side.
      *
      * @param untilNanos when it must stop taking writes
-     * @param horizonNanos all input that reached the cluster before this is in {@code epoch}
+     * @param closedTimestampNanos all input that reached the cluster before this is in {@code epoch}
      * @param freshNanos the same, counting the input that nodes fetch from outside
      * @param allProducers the total of {@link ToController.Producers}
      */
     @Tag(0x5e3a)
-    record Lease(long untilNanos, long epoch, long horizonNanos, long freshNanos, long allProducers)
+    record Lease(long untilNanos, long epoch, long closedTimestampNanos, long freshNanos, long allProducers)
             implements ToMember {}
 
     @Tag(0x2bde)

@@ -1,6 +1,7 @@
 package io.tidetable.core.serve;
 
-import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.read.Reads;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -19,7 +20,7 @@ final class ClusterMaps {
         return new Reply.ClusterMap(
                 id,
                 state.cluster(),
-                state.generation(),
+                state.routingVersion(),
                 state.wholeEpoch(),
                 state.intervalMillis(),
                 state.participants().stream()
@@ -28,11 +29,11 @@ final class ClusterMaps {
                         .toList(),
                 state.ownerPlaces(),
                 state.job().catalog(),
-                !reads.vouches());
+                !reads.holdsReadLease());
     }
 
     Reply epoch(Request.GetEpoch request) {
-        return request.generation() == state.generation()
+        return request.routingVersion() == state.routingVersion()
                         && request.members() == state.participants().size()
                 ? new Reply.AtEpoch(request.id(), state.wholeEpoch())
                 : new Reply.Refused(request.id(), Refusal.NOT_OWNER, "this node has another map");

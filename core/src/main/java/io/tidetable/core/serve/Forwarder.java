@@ -1,14 +1,15 @@
 package io.tidetable.core.serve;
 
-import io.tidetable.core.controller.StatusBoard;
+import io.tidetable.core.controller.admin.StatusReporter;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Membership;
 import io.tidetable.core.message.ToController;
-import io.tidetable.core.port.Caller;
-import io.tidetable.core.port.ControlLog;
-import io.tidetable.core.state.ClusterState;
-import io.tidetable.core.state.Member;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.decision.Member;
+import io.tidetable.core.read.Reads;
+import io.tidetable.core.spi.Caller;
+import io.tidetable.core.spi.cluster.ControlLog;
 import io.tidetable.wire.Problem;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -24,7 +25,7 @@ import java.util.function.Supplier;
 public final class Forwarder {
     private static final Duration STATUS_WAIT = Duration.ofMillis(700);
     private static final Duration ADMIN_WAIT = Duration.ofSeconds(30);
-    private static final int MOST_OPEN = 1024;
+    private static final int MAX_OPEN = 1024;
 
     private final Context context;
     private final ClusterState state;
@@ -45,12 +46,12 @@ public final class Forwarder {
     public void forward(Request.ForController request, Caller caller) {
         boolean status = request instanceof Request.GetStatus;
         if (caller.cluster() != 0 && state.cluster() != 0 && caller.cluster() != state.cluster()) {
-            caller.reply(FrontDoor.otherCluster(request.id(), state.cluster(), caller.cluster()));
+            caller.reply(RequestRouter.otherCluster(request.id(), state.cluster(), caller.cluster()));
         } else if (request instanceof Request.Retire retire) {
             retire(retire, caller);
         } else if (request instanceof Request.GetJob) {
             caller.reply(
-                    lease.vouches()
+                    lease.holdsReadLease()
                             ? new Reply.CurrentJob(
                                     request.id(),
                                     state.job().number(),
@@ -61,7 +62,7 @@ public final class Forwarder {
                     status
                             ? ownView(request.id())
                             : new Reply.Refused(request.id(), Refusal.UNAVAILABLE, "this node reaches no controller"));
-        } else if (open.size() >= MOST_OPEN) {
+        } else if (open.size() >= MAX_OPEN) {
             caller.reply(
                     new Reply.Refused(request.id(), Refusal.BUSY, "too many requests are waiting for the controller"));
         } else {
@@ -112,11 +113,11 @@ public final class Forwarder {
                 Problem.Code.NO_CONTROLLER.fault("node '" + context.self().name() + "' reaches no controller")));
         String control = context.ports().controlLog().problem();
         if (!control.isEmpty()) problems.add(Problem.Code.VOTERS.fault(control));
-        // Like a new controller, a node that has heard of no horizon counts from its own start.
+        // Like a new controller, a node that has heard of no closed timestamp counts from its own start.
         long lagNanos = context.now() - Math.max(lease.freshNanos(), startedNanos);
         return new Reply.StatusReport(
                 id,
-                StatusBoard.lastKnown(
+                StatusReporter.lastKnown(
                         state, context.tuning(), context.ports().controlLog().voters(), problems, lagNanos));
     }
 }

@@ -1,21 +1,22 @@
 package io.tidetable.core.serve;
 
-import io.tidetable.core.history.RequestLedger;
-import io.tidetable.core.history.RestoredKeys;
-import io.tidetable.core.keys.Fingerprints;
-import io.tidetable.core.log.Updates;
+import io.tidetable.core.idempotency.Fingerprints;
+import io.tidetable.core.idempotency.IdempotencyTable;
+import io.tidetable.core.idempotency.RestoredKeys;
 import io.tidetable.core.member.Context;
-import io.tidetable.core.port.Caller;
-import io.tidetable.core.port.Workers;
-import io.tidetable.core.state.UncountedEpochs;
-import io.tidetable.wire.FingerprintPage;
+import io.tidetable.core.metadata.UncountedEpochs;
+import io.tidetable.core.read.Reads;
+import io.tidetable.core.spi.Caller;
+import io.tidetable.core.spi.engine.Workers;
+import io.tidetable.core.wal.Updates;
 import io.tidetable.wire.Limits;
-import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.UsedKeys;
+import io.tidetable.wire.codec.MalformedException;
+import io.tidetable.wire.frame.FingerprintPage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -25,7 +26,7 @@ import java.util.Set;
 /** Hands a partition's idempotency keys to a backup, and takes them from a restore, so that a retry may cross both (R7). */
 record KeyTransfers(Context context, Reads reads, Updates updates) {
     private static final int WAIT_MILLIS = 1000;
-    private static final long MOST_MILLIS_LEFT = 1L << 46;
+    private static final long MAX_MILLIS_LEFT = 1L << 46;
 
     private record Stamped(long stamp, UsedKeys.Key key) {}
 
@@ -36,7 +37,7 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
             throw new MalformedException("a request restores 1 to " + UsedKeys.MOST + " keys, or fingerprints");
         if (page.length > 0 && (page.length > Limits.UPDATE_BYTES / 2 || !FingerprintPage.isWellFormed(page)))
             throw new MalformedException("a page of fingerprints is malformed");
-        if (used.keys().stream().anyMatch(key -> key.millisLeft() <= 0 || key.millisLeft() > MOST_MILLIS_LEFT))
+        if (used.keys().stream().anyMatch(key -> key.millisLeft() <= 0 || key.millisLeft() > MAX_MILLIS_LEFT))
             throw new MalformedException("a key has an impossible lifetime");
     }
 
@@ -49,12 +50,12 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
 
     void erased(Request.GetErasedIds request, Caller caller) {
         reads.whenAt(request.epoch(), WAIT_MILLIS, request, caller, () -> {
-            RequestLedger ledger = updates.ledger(request.partition());
+            IdempotencyTable idempotency = updates.idempotency(request.partition());
             caller.reply(
-                    ledger == null
+                    idempotency == null
                             ? reads.view().unserved(request.id(), request.partition())
                             : new Reply.ErasedIds(
-                                    request.id(), ledger.oldestErasedStamp(), ledger.erasedUntilMillis()));
+                                    request.id(), idempotency.oldestErasedStamp(), idempotency.erasedUntilMillis()));
         });
     }
 
@@ -64,15 +65,15 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
             return;
         }
         reads.whenAt(request.epoch(), WAIT_MILLIS, request, caller, () -> {
-            RequestLedger ledger = updates.ledger(request.partition());
-            if (ledger == null) {
+            IdempotencyTable idempotency = updates.idempotency(request.partition());
+            if (idempotency == null) {
                 caller.reply(reads.view().unserved(request.id(), request.partition()));
                 return;
             }
-            List<RequestLedger.Slice> slices = ledger.slices();
+            List<IdempotencyTable.Slice> slices = idempotency.slices();
             FingerprintPage fingerprints = request.position() == FingerprintPage.END
                     ? new FingerprintPage(new byte[0], FingerprintPage.END)
-                    : ledger.fingerprints().page(request.position());
+                    : idempotency.fingerprints().page(request.position());
             double beatMillis = beatMillis();
             long keyEpochs = context.tuning().keyEpochs(context.state().intervalNanos());
             long timeMillis = context.state().recent(1).getFirst().timeMillis();
@@ -93,7 +94,7 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
     /** Leaves out the ids that clients made for themselves, since such a request names its cluster, and any other refuses it. */
     private static Reply.Keys page(
             Request.ScanKeys request,
-            List<RequestLedger.Slice> slices,
+            List<IdempotencyTable.Slice> slices,
             FingerprintPage fingerprints,
             long keyEpochs,
             double beatMillis,
@@ -102,9 +103,9 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
         List<Stamped> found = new ArrayList<>();
         // The backup lacks their updates, so a restored cluster must take these keys as new.
         Set<Long> later = new HashSet<>();
-        for (RequestLedger.Slice slice : slices)
+        for (IdempotencyTable.Slice slice : slices)
             slice.forEach(entry -> {
-                RequestLedger.Answer answer = entry.answer();
+                IdempotencyTable.Answer answer = entry.answer();
                 if (answer.stamp() > request.epoch()) later.add(Fingerprints.of(entry.high(), entry.low()));
                 long life = answer.expires() - answer.stamp();
                 long epochsLeft = uncounted.left(answer.stamp(), answer.expires(), request.epoch());

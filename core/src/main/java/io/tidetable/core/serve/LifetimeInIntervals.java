@@ -1,6 +1,6 @@
 package io.tidetable.core.serve;
 
-import io.tidetable.core.port.Caller;
+import io.tidetable.core.spi.Caller;
 import io.tidetable.wire.Reply;
 
 /**

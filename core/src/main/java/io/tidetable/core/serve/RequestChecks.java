@@ -1,14 +1,15 @@
 package io.tidetable.core.serve;
 
-import io.tidetable.core.history.RestoredKeys;
-import io.tidetable.core.state.Span;
+import io.tidetable.core.idempotency.RestoredKeys;
+import io.tidetable.core.metadata.decision.Span;
+import io.tidetable.core.read.View;
 import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
-import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.codec.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 

@@ -1,5 +1,6 @@
 package io.tidetable.core.serve;
 
+import io.tidetable.core.read.View;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;

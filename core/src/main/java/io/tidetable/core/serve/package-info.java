@@ -1,2 +1,2 @@
-/** Checking clients' requests, and answering reads and scans from committed epochs. Reads run on the callers' threads. */
+/** Checks each client's request, and hands it to the part of the node that answers it. */
 package io.tidetable.core.serve;

@@ -2,10 +2,10 @@ package io.tidetable.core.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Peer;
-import io.tidetable.core.port.PieceId;
-import io.tidetable.core.port.PieceStore;
-import io.tidetable.core.state.Checkpoints;
+import io.tidetable.core.metadata.Checkpoints;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.storage.ChunkId;
+import io.tidetable.core.spi.storage.ChunkStore;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -17,12 +17,12 @@ class HistoryTest {
 
     private static History.Copy lineage(long from, long to) {
         return new History.Copy(
-                new PieceStore.Held(new PieceId(0, 1, PieceId.Kind.LINEAGE, from, to, 0, true), 100), SELF);
+                new ChunkStore.Held(new ChunkId(0, 1, ChunkId.Kind.LINEAGE, from, to, 0, true), 100), SELF);
     }
 
     private static History.Copy part(long term, long from, long to, int part, boolean last, Peer holder) {
         return new History.Copy(
-                new PieceStore.Held(new PieceId(0, term, PieceId.Kind.CHECKPOINT, from, to, part, last), 100), holder);
+                new ChunkStore.Held(new ChunkId(0, term, ChunkId.Kind.CHECKPOINT, from, to, part, last), 100), holder);
     }
 
     private static Optional<List<History.Copy>> chain(Checkpoints recorded, long head, History.Copy... copies) {

@@ -2,17 +2,17 @@ package io.tidetable.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Allowance;
-import io.tidetable.core.port.EpochRun;
-import io.tidetable.core.port.Peer;
-import io.tidetable.core.port.TimeNews;
-import io.tidetable.core.state.ClusterState;
-import io.tidetable.core.state.CommittedEpoch;
-import io.tidetable.core.state.Decision;
-import io.tidetable.core.state.Proposal;
-import io.tidetable.core.state.Span;
-import io.tidetable.core.state.StreamId;
-import io.tidetable.core.state.StreamTime;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.decision.CommittedEpoch;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Proposal;
+import io.tidetable.core.metadata.decision.Span;
+import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.core.metadata.decision.StreamTime;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.engine.EpochRun;
+import io.tidetable.core.spi.engine.ShuffleBudget;
+import io.tidetable.core.spi.engine.TimeNews;
 import io.tidetable.wire.StreamState;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -57,14 +57,14 @@ class PackingTest {
     @Test
     void aManifestNamesReadersThatOwnNothingToo() {
         List<Peer> owners = List.of(new Peer("a", 5, "a"), new Peer("b", -6, "b"));
-        var open = new ToRunner.Open(
+        var open = new ToExecutor.Open(
                 3,
                 new CommittedEpoch(4, 5),
-                List.of(new ToRunner.AttemptId(-6, 0), new ToRunner.AttemptId(Long.MIN_VALUE, 1L << 40)),
+                List.of(new ToExecutor.AttemptId(-6, 0), new ToExecutor.AttemptId(Long.MIN_VALUE, 1L << 40)),
                 new TimeNews(List.of(EpochRun.StreamHash.of(1, "s")), List.of(), true, 4),
-                new Allowance(Allowance.Work.DUE, 7, 8, 9),
-                new ToRunner.Portion(10, true));
+                new ShuffleBudget(ShuffleBudget.Work.DUE, 7, 8, 9),
+                new ToExecutor.Portion(10, true));
 
-        assertThat(ToRunner.Opening.of(open, owners).unpack(owners)).isEqualTo(open);
+        assertThat(ToExecutor.Opening.of(open, owners).unpack(owners)).isEqualTo(open);
     }
 }

@@ -14,9 +14,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * Small partitions share huge pages this way. Tables ask for a block about once in a few hundred rows, so a lock will do.
  */
 public final class BlockPool {
-    public static final int LEAST_BYTES = 256;
+    public static final int MIN_BYTES = 256;
 
-    private static final int LEAST_POPULATED_BYTES = 16 << 10;
+    private static final int MIN_POPULATED_BYTES = 16 << 10;
     private static final int SLAB_BYTES = 64 << 20;
 
     /** Free blocks by the logarithm of their size. The lowest address goes first, which lets high ones merge. */
@@ -43,12 +43,12 @@ public final class BlockPool {
     /** Free blocks that are too small to give back to the system. The process still holds them, but rows can use them. */
     public synchronized long spareBytes() {
         long spare = 0;
-        for (int size = LEAST_BYTES; size < HUGE_PAGE_BYTES; size *= 2)
+        for (int size = MIN_BYTES; size < HUGE_PAGE_BYTES; size *= 2)
             spare += (long) size * freeOf(size).size();
         return spare;
     }
 
-    /** A block of any content, aligned to {@link #LEAST_BYTES}. */
+    /** A block of any content, aligned to {@link #MIN_BYTES}. */
     public synchronized long allocate(int bytes) {
         int size = bytes;
         while (size <= SLAB_BYTES && freeOf(size).isEmpty()) size *= 2;
@@ -61,7 +61,7 @@ public final class BlockPool {
 
     /** Faults in a block that is about to be filled, during a recovery. One call costs less than the page faults that it saves. */
     public void populate(long block, int bytes) {
-        if (recovering && bytes >= LEAST_POPULATED_BYTES) Libc.advise(block, bytes, Libc.POPULATE);
+        if (recovering && bytes >= MIN_POPULATED_BYTES) Libc.advise(block, bytes, Libc.POPULATE);
     }
 
     public synchronized void free(long block, int bytes) {
@@ -90,7 +90,7 @@ public final class BlockPool {
     }
 
     private NavigableSet<Long> freeOf(int size) {
-        int order = Integer.numberOfTrailingZeros(size / LEAST_BYTES);
+        int order = Integer.numberOfTrailingZeros(size / MIN_BYTES);
         while (freeBlocks.size() <= order) freeBlocks.add(new TreeSet<>());
         return freeBlocks.get(order);
     }

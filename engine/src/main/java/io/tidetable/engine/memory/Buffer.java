@@ -59,12 +59,12 @@ public final class Buffer {
     }
 
     public void addVarint(long value) {
-        end = Varints.put(reserve(Varints.MOST_BYTES), value);
+        end = Varints.put(reserve(Varints.MAX_BYTES), value);
     }
 
     /** The same, for a value that nearly always takes one byte. */
     public void addSmall(long value) {
-        end = Varints.putSmall(reserve(Varints.MOST_BYTES), value);
+        end = Varints.putSmall(reserve(Varints.MAX_BYTES), value);
     }
 
     /** Adds the bytes behind their length. */

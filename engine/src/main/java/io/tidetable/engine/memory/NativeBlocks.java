@@ -1,6 +1,6 @@
 package io.tidetable.engine.memory;
 
-import io.tidetable.core.port.OffHeap;
+import io.tidetable.core.spi.engine.OffHeap;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -6,7 +6,7 @@ import java.util.List;
 
 /** Hands out off-heap bytes that stay where they are until {@link #clear}, as long as it is reachable. */
 public final class Space {
-    private static final int LEAST_BYTES = 256;
+    private static final int MIN_BYTES = 256;
 
     private final List<MemorySegment> chunks = new ArrayList<>();
     private long earlierBytes;
@@ -61,7 +61,7 @@ public final class Space {
     }
 
     private void grow(int count) {
-        long bytes = Math.max(2 * (limit - start), (long) count + LEAST_BYTES);
+        long bytes = Math.max(2 * (limit - start), (long) count + MIN_BYTES);
         MemorySegment chunk = Memory.allocate(bytes);
         long address = chunk.address();
         chunks.add(chunk);

@@ -1,10 +1,10 @@
 package io.tidetable.engine.memory;
 
-import io.tidetable.wire.MalformedException;
+import io.tidetable.wire.codec.MalformedException;
 
 /** The varints of {@link Packed}, off the heap and a word at a time, since a loop's end would be mispredicted. */
 public final class Varints {
-    public static final int MOST_BYTES = 10;
+    public static final int MAX_BYTES = 10;
 
     private static final long DIGITS = 0x7f7f7f7f7f7f7f7fL;
 
@@ -66,7 +66,7 @@ public final class Varints {
 
     private static long afterLong(long at) {
         if (Memory.getByte(at + Long.BYTES) >= 0) return at + Long.BYTES + 1;
-        if (Memory.getByte(at + Long.BYTES + 1) >= 0) return at + MOST_BYTES;
+        if (Memory.getByte(at + Long.BYTES + 1) >= 0) return at + MAX_BYTES;
         throw new MalformedException("a number is cut short or too long");
     }
 

@@ -2,7 +2,7 @@ package io.tidetable.engine.tuple;
 
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.MalformedException;
+import io.tidetable.wire.codec.MalformedException;
 import java.lang.invoke.MethodHandles;
 
 /** The turns of the loop that holds an event to its declaration. Its cursor is the first slot at fault, or {@link #NONE}. */

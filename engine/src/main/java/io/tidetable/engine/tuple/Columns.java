@@ -19,7 +19,7 @@ import io.tidetable.wire.Packed;
  */
 public final class Columns {
     /** A wider value could span nine bytes, so it takes a whole word. */
-    private static final int MOST_BITS = Long.SIZE - Byte.SIZE;
+    private static final int MAX_BITS = Long.SIZE - Byte.SIZE;
 
     private static final long LENGTH = 0xffffffffL;
 
@@ -59,7 +59,7 @@ public final class Columns {
         out.addVarint(Packed.zigzag(least));
         if (count == 1) return least;
         int width = Long.SIZE - Long.numberOfLeadingZeros(most - least);
-        if (width > MOST_BITS) width = Long.SIZE;
+        if (width > MAX_BITS) width = Long.SIZE;
         out.addSmall(width);
         long to = out.reserve((count + 1) * Long.BYTES);
         if (width == Long.SIZE) {

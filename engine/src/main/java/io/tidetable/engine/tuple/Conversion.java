@@ -3,7 +3,7 @@ package io.tidetable.engine.tuple;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
-import io.tidetable.wire.MalformedException;
+import io.tidetable.wire.codec.MalformedException;
 import java.util.List;
 import java.util.stream.IntStream;
 

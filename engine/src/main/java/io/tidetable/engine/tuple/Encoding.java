@@ -2,8 +2,8 @@ package io.tidetable.engine.tuple;
 
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Varints;
-import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Packed;
+import io.tidetable.wire.codec.MalformedException;
 import java.lang.invoke.MethodHandles;
 
 /** The turns of the loops that write slots out: in {@link Packed} form, or as other slots with their runs behind them. */

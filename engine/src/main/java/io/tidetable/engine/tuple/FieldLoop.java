@@ -21,7 +21,7 @@ import java.util.stream.LongStream;
  */
 public abstract class FieldLoop {
     /** The compiler stops inlining in a method that grows much longer. */
-    private static final int MOST_TURNS = 16;
+    private static final int MAX_TURNS = 16;
 
     private static final int CACHED_LOOPS = 1024;
 
@@ -41,7 +41,7 @@ public abstract class FieldLoop {
     /** @param owner the class that has the turns' methods */
     public static synchronized FieldLoop of(MethodHandles.Lookup owner, List<Turn> turns) {
         int count = turns.size();
-        if (count > MOST_TURNS)
+        if (count > MAX_TURNS)
             return new Halves(of(owner, turns.subList(0, count / 2)), of(owner, turns.subList(count / 2, count)));
         FieldLoop loop =
                 CACHE.computeIfAbsent(new Key(owner.lookupClass(), List.copyOf(turns)), _ -> generate(owner, turns));

@@ -41,7 +41,7 @@ public final class Shape {
         slots = new int[fields.size() + 1];
         for (int i = 0; i < fields.size(); i++) slots[i + 1] = slots[i] + (isRun(type(i)) ? 2 : 1) * Long.BYTES;
         mostPackedBytes = fields.stream()
-                .mapToInt(field -> Varints.MOST_BYTES + mostRunBytes(field))
+                .mapToInt(field -> Varints.MAX_BYTES + mostRunBytes(field))
                 .sum();
     }
 

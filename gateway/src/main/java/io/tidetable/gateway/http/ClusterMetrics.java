@@ -90,7 +90,7 @@ final class ClusterMetrics {
                         .orElse(0));
         seconds(
                 "recovery_estimate",
-                "The time for its heirs to replay the node with the most debt",
+                "The time for its followers to replay the node with the most debt",
                 status.partitions().recoveryMillis());
         addPhases(status);
         addCounters(status.counters());
@@ -128,16 +128,19 @@ final class ClusterMetrics {
         counter("updates", "Point updates committed", counters.updates());
         counter("dead_letters", "Records that could not be processed", counters.deadLetters());
         counter("discarded_attempts", "Read attempts that lost to another", counters.discardedAttempts());
-        counter("shadows_started", "Partitions that heirs took over from a sidelined owner", counters.shadowsStarted());
+        counter(
+                "shadows_started",
+                "Partitions that followers took over from a fenced owner",
+                counters.shadowsStarted());
         counter("shadow_takeovers", "The same as shadows_started", counters.shadowTakeovers());
         counter("partitions_moved", "Partitions moved on purpose", counters.partitionsMoved());
-        counter("nodes_set_aside", "Nodes sidelined by the controller", counters.nodesSetAside());
+        counter("nodes_set_aside", "Nodes fenced by the controller", counters.nodesSetAside());
     }
 
     private void addNode(Status.NodeStatus node) {
         Status.NodeLoad load = node.load();
         gauge("owned_partitions", "Partitions that this node owns", node.owned());
-        gauge("inherited_partitions", "Partitions that this node is heir to", node.inherited());
+        gauge("inherited_partitions", "Partitions that this node is follower of", node.inherited());
         gauge("rows", "Rows on this node", (double) load.rows());
         gauge("row_memory_bytes", "Memory for this node's rows", (double) load.memoryBytes());
         gauge("disk_bytes", "Disk space that this node uses", (double) load.diskBytes());

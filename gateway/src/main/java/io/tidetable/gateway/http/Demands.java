@@ -3,7 +3,7 @@ package io.tidetable.gateway.http;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
-import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.request.Failure;
 import java.util.List;
 
 /** Refuses a request that asks for something which no call does, since carrying on without it would be a wrong answer. */

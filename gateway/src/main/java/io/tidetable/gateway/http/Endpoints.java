@@ -2,8 +2,8 @@ package io.tidetable.gateway.http;
 
 import io.tidetable.client.Operator;
 import io.tidetable.client.Tidetable;
-import io.tidetable.gateway.serve.Clients;
-import io.tidetable.gateway.serve.Stages;
+import io.tidetable.gateway.pipeline.Clients;
+import io.tidetable.gateway.request.Stages;
 import java.util.concurrent.CompletableFuture;
 
 /** Hands each request to the code for its route. */

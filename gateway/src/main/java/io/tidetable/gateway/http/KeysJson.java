@@ -1,8 +1,8 @@
 package io.tidetable.gateway.http;
 
 import io.tidetable.client.RowKey;
-import io.tidetable.gateway.serve.Failure;
-import io.tidetable.gateway.serve.GatewayLimits;
+import io.tidetable.gateway.limits.GatewayLimits;
+import io.tidetable.gateway.request.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.core.JacksonException;
@@ -12,13 +12,13 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Reads {@code {"keys": [{"table": …, "key": …}]}}, where "key_base64" may stand for "key". It stops at the first token that does not belong. */
 final class KeysJson {
-    private static final int LEAST_BYTES_PER_KEY = "{'table':'t','key':'k'},".length();
+    private static final int MIN_BYTES_PER_KEY = "{'table':'t','key':'k'},".length();
 
     private KeysJson() {}
 
     /** A read is admitted before it is parsed. */
     static int mostKeysIn(long bodyBytes) {
-        return Math.clamp(bodyBytes / LEAST_BYTES_PER_KEY, 1, GatewayLimits.KEYS_PER_READ);
+        return Math.clamp(bodyBytes / MIN_BYTES_PER_KEY, 1, GatewayLimits.KEYS_PER_READ);
     }
 
     /** @throws Failure or {@link RefusedException}, naming what is wrong */

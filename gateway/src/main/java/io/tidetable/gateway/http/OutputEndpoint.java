@@ -8,8 +8,8 @@ import io.tidetable.client.Row;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.OutputJson;
-import io.tidetable.gateway.serve.Failure;
-import io.tidetable.gateway.serve.HeavyWork;
+import io.tidetable.gateway.limits.HeavyWork;
+import io.tidetable.gateway.request.Failure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,8 +23,8 @@ final class OutputEndpoint {
     static final Pattern PATH = Pattern.compile("/v1/outputs/([^/]+)");
 
     private static final int DEFAULT_RECORDS = 1000;
-    private static final int MOST_RECORDS = 10_000;
-    private static final int LONGEST_WAIT_SECONDS = 30;
+    private static final int MAX_RECORDS = 10_000;
+    private static final int MAX_WAIT_SECONDS = 30;
 
     private OutputEndpoint() {}
 
@@ -35,9 +35,9 @@ final class OutputEndpoint {
             throw Failure.Kind.INVALID.because("an output takes ?from=oldest|now|EPOCH or ?cursor=C, but not both");
         long limit = query.number("limit", DEFAULT_RECORDS);
         long wait = query.number("wait", 0);
-        if (limit < 1 || limit > MOST_RECORDS) throw Failure.Kind.INVALID.because("limit is 1 to " + MOST_RECORDS);
-        if (wait > LONGEST_WAIT_SECONDS)
-            throw Failure.Kind.INVALID.because("wait is at most " + LONGEST_WAIT_SECONDS + " seconds");
+        if (limit < 1 || limit > MAX_RECORDS) throw Failure.Kind.INVALID.because("limit is 1 to " + MAX_RECORDS);
+        if (wait > MAX_WAIT_SECONDS)
+            throw Failure.Kind.INVALID.because("wait is at most " + MAX_WAIT_SECONDS + " seconds");
         return new Route.ReadOutput(
                 output, from.orElse("oldest"), cursor.map(OutputCursor::parse), (int) limit, Duration.ofSeconds(wait));
     }

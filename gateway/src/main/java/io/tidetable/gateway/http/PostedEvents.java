@@ -7,7 +7,7 @@ import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.EventJson;
 import io.tidetable.client.json.Lines;
-import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.request.Failure;
 import io.tidetable.wire.Limits;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

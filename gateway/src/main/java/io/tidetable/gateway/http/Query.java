@@ -1,7 +1,7 @@
 package io.tidetable.gateway.http;
 
-import io.tidetable.gateway.serve.Failure;
-import io.tidetable.gateway.serve.Listings;
+import io.tidetable.gateway.limits.Listings;
+import io.tidetable.gateway.request.Failure;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

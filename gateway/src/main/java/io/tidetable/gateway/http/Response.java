@@ -6,7 +6,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.json.JsonText;
-import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.request.Failure;
 import java.util.function.Consumer;
 
 /** The status and body of an answer. */

@@ -2,9 +2,9 @@ package io.tidetable.gateway.http;
 
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.RowKey;
-import io.tidetable.gateway.access.Right;
-import io.tidetable.gateway.serve.GatewayLimits;
-import io.tidetable.gateway.serve.Operation;
+import io.tidetable.gateway.limits.GatewayLimits;
+import io.tidetable.gateway.request.Operation;
+import io.tidetable.net.auth.Right;
 import java.time.Duration;
 import java.util.Optional;
 

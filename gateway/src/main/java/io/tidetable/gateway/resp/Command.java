@@ -1,9 +1,9 @@
 package io.tidetable.gateway.resp;
 
 import io.tidetable.client.RowKey;
-import io.tidetable.gateway.serve.Failure;
-import io.tidetable.gateway.serve.GatewayLimits;
-import io.tidetable.gateway.serve.Upload;
+import io.tidetable.gateway.limits.GatewayLimits;
+import io.tidetable.gateway.limits.Upload;
+import io.tidetable.gateway.request.Failure;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;

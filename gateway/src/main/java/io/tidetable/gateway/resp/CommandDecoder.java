@@ -4,10 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.tidetable.gateway.serve.Budget;
-import io.tidetable.gateway.serve.Failure;
-import io.tidetable.gateway.serve.GatewayLimits;
-import io.tidetable.gateway.serve.Upload;
+import io.tidetable.gateway.limits.Budget;
+import io.tidetable.gateway.limits.GatewayLimits;
+import io.tidetable.gateway.limits.Upload;
+import io.tidetable.gateway.request.Failure;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +23,7 @@ final class CommandDecoder extends ByteToMessageDecoder {
     /** @param last whether the next command's start cannot be found, so that all further bytes are ignored */
     record Refused(Failure failure, boolean last) {}
 
-    private static final int MOST_ARGUMENTS = 4096;
+    private static final int MAX_ARGUMENTS = 4096;
     private static final int LINE_BYTES = 4096;
     private static final int LENGTH_DIGITS = 10;
 
@@ -90,8 +90,8 @@ final class CommandDecoder extends ByteToMessageDecoder {
             long count = readLength(in, '*');
             if (count == 0) return;
             partial = new Partial(count, new Upload(channel, uploads));
-            if (count > MOST_ARGUMENTS)
-                partial.refuse(Failure.Kind.TOO_LARGE, "a command takes at most " + MOST_ARGUMENTS + " arguments", out);
+            if (count > MAX_ARGUMENTS)
+                partial.refuse(Failure.Kind.TOO_LARGE, "a command takes at most " + MAX_ARGUMENTS + " arguments", out);
             return;
         }
         String line = in.readString(in.bytesBefore((byte) '\n') + 1, StandardCharsets.ISO_8859_1)

@@ -2,11 +2,11 @@ package io.tidetable.gateway.resp;
 
 import io.netty.channel.Channel;
 import io.tidetable.client.RowKey;
-import io.tidetable.gateway.access.Accounts;
-import io.tidetable.gateway.access.Right;
-import io.tidetable.gateway.serve.Failure;
-import io.tidetable.gateway.serve.GatewayLimits;
-import io.tidetable.gateway.serve.Login;
+import io.tidetable.gateway.limits.GatewayLimits;
+import io.tidetable.gateway.pipeline.Login;
+import io.tidetable.gateway.request.Failure;
+import io.tidetable.net.auth.Accounts;
+import io.tidetable.net.auth.Right;
 import java.util.List;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;

@@ -1,8 +1,8 @@
 package io.tidetable.gateway.resp;
 
-import io.tidetable.gateway.serve.Failure;
-import io.tidetable.gateway.serve.Footprint;
-import io.tidetable.gateway.serve.Login;
+import io.tidetable.gateway.pipeline.Login;
+import io.tidetable.gateway.request.Failure;
+import io.tidetable.gateway.request.Footprint;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 

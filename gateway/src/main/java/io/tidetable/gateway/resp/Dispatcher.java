@@ -4,12 +4,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.tidetable.client.RefusedException;
-import io.tidetable.gateway.serve.Answer;
-import io.tidetable.gateway.serve.Call;
-import io.tidetable.gateway.serve.Failure;
-import io.tidetable.gateway.serve.Footprint;
-import io.tidetable.gateway.serve.HeavyWork;
-import io.tidetable.gateway.serve.Operation;
+import io.tidetable.gateway.limits.HeavyWork;
+import io.tidetable.gateway.request.Answer;
+import io.tidetable.gateway.request.Call;
+import io.tidetable.gateway.request.Failure;
+import io.tidetable.gateway.request.Footprint;
+import io.tidetable.gateway.request.Operation;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

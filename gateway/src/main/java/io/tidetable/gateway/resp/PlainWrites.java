@@ -1,6 +1,6 @@
 package io.tidetable.gateway.resp;
 
-import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.request.Failure;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;

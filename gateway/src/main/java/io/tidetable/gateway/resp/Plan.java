@@ -1,8 +1,8 @@
 package io.tidetable.gateway.resp;
 
-import io.tidetable.gateway.serve.Answer;
-import io.tidetable.gateway.serve.Footprint;
-import io.tidetable.gateway.serve.Operation;
+import io.tidetable.gateway.request.Answer;
+import io.tidetable.gateway.request.Footprint;
+import io.tidetable.gateway.request.Operation;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 

@@ -1,14 +1,14 @@
 package io.tidetable.gateway.resp;
 
 import io.tidetable.client.MultiReadResult;
-import io.tidetable.gateway.access.Right;
+import io.tidetable.gateway.limits.HeavyWork;
+import io.tidetable.gateway.request.Answer;
+import io.tidetable.gateway.request.Failure;
+import io.tidetable.gateway.request.Footprint;
+import io.tidetable.gateway.request.Operation;
+import io.tidetable.gateway.request.Stages;
 import io.tidetable.gateway.resp.SharedSessions.Open;
-import io.tidetable.gateway.serve.Answer;
-import io.tidetable.gateway.serve.Failure;
-import io.tidetable.gateway.serve.Footprint;
-import io.tidetable.gateway.serve.HeavyWork;
-import io.tidetable.gateway.serve.Operation;
-import io.tidetable.gateway.serve.Stages;
+import io.tidetable.net.auth.Right;
 import java.util.concurrent.CompletableFuture;
 
 /** The commands that read rows, and TT.SESSION. */

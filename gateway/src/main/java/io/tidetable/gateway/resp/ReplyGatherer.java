@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Puts the replies between two flushes into one buffer. A buffer of its own would cost a reply more than its formatting does. */
 final class ReplyGatherer extends ChannelOutboundHandlerAdapter {
     /** What is gathered does not count as unread, so it must stay small. */
-    private static final int MOST_BYTES = 16 << 10;
+    private static final int MAX_BYTES = 16 << 10;
 
     private @Nullable ByteBuf gathered;
     private int likelyBytes;
@@ -23,7 +23,7 @@ final class ReplyGatherer extends ChannelOutboundHandlerAdapter {
         }
         if (gathered == null) gathered = context.alloc().ioBuffer(Math.max(likelyBytes, reply.sizeBytes()));
         reply.copyTo(gathered);
-        if (gathered.readableBytes() >= MOST_BYTES) passOn(context);
+        if (gathered.readableBytes() >= MAX_BYTES) passOn(context);
     }
 
     @Override
@@ -42,7 +42,7 @@ final class ReplyGatherer extends ChannelOutboundHandlerAdapter {
         ByteBuf bytes = gathered;
         if (bytes == null) return;
         gathered = null;
-        likelyBytes = Math.min(2 * bytes.readableBytes(), MOST_BYTES);
+        likelyBytes = Math.min(2 * bytes.readableBytes(), MAX_BYTES);
         var _ = context.write(bytes, context.voidPromise());
     }
 }

@@ -2,12 +2,12 @@ package io.tidetable.gateway.resp;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
-import io.tidetable.gateway.access.Accounts;
-import io.tidetable.gateway.serve.Budget;
-import io.tidetable.gateway.serve.Clients;
-import io.tidetable.gateway.serve.Failure;
-import io.tidetable.gateway.serve.HeavyWork;
-import io.tidetable.gateway.serve.Protocol;
+import io.tidetable.gateway.limits.Budget;
+import io.tidetable.gateway.limits.HeavyWork;
+import io.tidetable.gateway.pipeline.Clients;
+import io.tidetable.gateway.pipeline.Protocol;
+import io.tidetable.gateway.request.Failure;
+import io.tidetable.net.auth.Accounts;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 

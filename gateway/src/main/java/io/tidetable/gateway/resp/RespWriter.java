@@ -5,8 +5,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.tidetable.client.Row;
 import io.tidetable.client.Values;
 import io.tidetable.client.json.JsonText;
-import io.tidetable.gateway.serve.Answer;
-import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.request.Answer;
+import io.tidetable.gateway.request.Failure;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Packed;
@@ -22,9 +22,9 @@ final class RespWriter implements Answer {
     private static final int LINE_CHARACTERS = 4000;
 
     /** "$9" and the end of its line. */
-    private static final int SHORTEST_HEAD_BYTES = 4;
+    private static final int MIN_HEAD_BYTES = 4;
 
-    private static final int MOST_HEAD_BYTES = 13;
+    private static final int MAX_HEAD_BYTES = 13;
     private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
 
     private final boolean resp3;
@@ -146,8 +146,8 @@ final class RespWriter implements Answer {
 
     /** Makes room for a bulk string whose length is not yet known, and says where its text is to be written. */
     private int beginBulk(int mostBytes) {
-        reserve(MOST_HEAD_BYTES + mostBytes);
-        return size + SHORTEST_HEAD_BYTES;
+        reserve(MAX_HEAD_BYTES + mostBytes);
+        return size + MIN_HEAD_BYTES;
     }
 
     private RespWriter endBulk(int start, int end) {

@@ -5,7 +5,7 @@ import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
-import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.request.Failure;
 import io.tidetable.wire.Catalog;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,15 +1,15 @@
 package io.tidetable.gateway.resp;
 
-import io.tidetable.gateway.serve.Failure;
-import io.tidetable.gateway.serve.Footprint;
-import io.tidetable.gateway.serve.GatewayLimits;
+import io.tidetable.gateway.limits.GatewayLimits;
+import io.tidetable.gateway.request.Failure;
+import io.tidetable.gateway.request.Footprint;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The commands between MULTI and EXEC. Only reads are taken, and one command that is refused aborts them all. */
 final class Transaction {
     /** Queued commands are outside the node's budget for large requests, so they must stay small. */
-    private static final int MOST_BYTES = 128 << 10;
+    private static final int MAX_BYTES = 128 << 10;
 
     private static final int BYTES_PER_WORD = 16;
 
@@ -28,8 +28,8 @@ final class Transaction {
         keys += query.keys().size();
         GatewayLimits.checkKeyCount(keys);
         for (byte[] word : command.arguments()) bytes += BYTES_PER_WORD + word.length;
-        if (bytes > MOST_BYTES)
-            throw Failure.Kind.TOO_LARGE.because("a transaction's commands take at most " + MOST_BYTES + " bytes");
+        if (bytes > MAX_BYTES)
+            throw Failure.Kind.TOO_LARGE.because("a transaction's commands take at most " + MAX_BYTES + " bytes");
         queries.add(query);
     }
 

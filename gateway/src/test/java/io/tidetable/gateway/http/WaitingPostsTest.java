@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tidetable.gateway.TestGateway;
-import io.tidetable.gateway.serve.GatewayLimits;
+import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.tidetable.kafka.upgrade;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
-import io.tidetable.kafka.StreamStates;
+import io.tidetable.kafka.common.StreamStates;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;

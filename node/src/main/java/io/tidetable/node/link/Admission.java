@@ -5,16 +5,16 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DecoderException;
+import io.tidetable.net.transport.Address;
+import io.tidetable.net.transport.SparseLog;
 import io.tidetable.node.link.Handshake.Answer;
 import io.tidetable.node.link.Handshake.Hello;
-import io.tidetable.node.link.Handshake.Knock;
+import io.tidetable.node.link.Handshake.Opening;
 import io.tidetable.node.link.Handshake.Welcome;
-import io.tidetable.node.net.Address;
-import io.tidetable.node.net.SparseLog;
 import io.tidetable.wire.Release;
 import java.util.Optional;
 
-/** The listener's side of the {@link Handshake}. It moves the connection to the event loop of its peer and lane. */
+/** The listener's side of the {@link Handshake}. It moves the connection to the event loop of its peer and traffic class. */
 public final class Admission {
     /** The first four bytes of a node's connection. */
     public static final int MAGIC = Handshake.MAGIC;
@@ -42,28 +42,28 @@ public final class Admission {
     public static ChannelHandler handler(
             Channel channel, PeerTrust trust, Optional<TcpLinks> links, Runnable admitted) {
         Admission admission = new Admission(channel, trust);
-        admission.exchange.expect(Handshake.KNOCK, knock -> admission.answer(knock, links, admitted));
+        admission.exchange.expect(Handshake.OPENING, opening -> admission.answer(opening, links, admitted));
         return admission.exchange;
     }
 
-    private void answer(Knock knock, Optional<TcpLinks> running, Runnable admitted) {
+    private void answer(Opening opening, Optional<TcpLinks> running, Runnable admitted) {
         long incarnation = running.map(links -> links.self().incarnation()).orElse(Handshake.ANYONE);
         Answer answer = new Answer(Release.PEER_PROTOCOL, trust.tls().isPresent(), incarnation, Handshake.nonce());
-        Optional<String> mismatch = Handshake.mismatch(knock, answer);
+        Optional<String> mismatch = Handshake.mismatch(opening, answer);
         mismatch.ifPresent(this::warn);
-        if (mismatch.isPresent() || !Handshake.reached(knock, answer)) {
+        if (mismatch.isPresent() || !Handshake.reached(opening, answer)) {
             var _ = exchange.send(Handshake.ANSWER, answer).addListener(ChannelFutureListener.CLOSE);
             return;
         }
         TcpLinks links = running.orElseThrow();
-        moveTo(links.loop(knock.from(), knock.lane()), () -> {
+        moveTo(links.loop(opening.from(), opening.trafficClass()), () -> {
             // Asked again after the proof, but a refusal here spares both ends the TLS handshake.
-            if (knock.to() != Handshake.ANYONE && links.prefersOwnDial(knock.from(), knock.lane())) {
+            if (opening.to() != Handshake.ANYONE && links.prefersOwnDial(opening.from(), opening.trafficClass())) {
                 var _ = channel.close();
             }
             if (!channel.isOpen()) return;
             LinkSockets.configure(channel);
-            exchange.expect(Handshake.HELLO, hello -> welcome(links, knock, answer, hello, admitted));
+            exchange.expect(Handshake.HELLO, hello -> welcome(links, opening, answer, hello, admitted));
             var _ = exchange.send(Handshake.ANSWER, answer);
             trust.tls()
                     .ifPresent(
@@ -71,24 +71,24 @@ public final class Admission {
         });
     }
 
-    private void welcome(TcpLinks links, Knock knock, Answer answer, Hello hello, Runnable admitted) {
+    private void welcome(TcpLinks links, Opening opening, Answer answer, Hello hello, Runnable admitted) {
         Address self = Address.parse(links.self().address());
-        if (hello.from().incarnation() != knock.from()
-                || !trust.secret().accepts(Handshake.statement(true, knock, answer, self), hello.proof())) {
+        if (hello.from().incarnation() != opening.from()
+                || !trust.secret().accepts(Handshake.statement(true, opening, answer, self), hello.proof())) {
             warn("it did not prove the cluster's secret");
             var _ = exchange.send(Handshake.WELCOME, new Welcome(0, new byte[0]))
                     .addListener(ChannelFutureListener.CLOSE);
             return;
         }
         admitted.run();
-        Link link = knock.to() == Handshake.ANYONE
-                ? links.hailed(hello.from(), knock.lane())
-                : links.link(hello.from(), knock.lane());
+        Link link = opening.to() == Handshake.ANYONE
+                ? links.discovered(hello.from(), opening.trafficClass())
+                : links.link(hello.from(), opening.trafficClass());
         if (link.prefersOwnDial()) {
             var _ = channel.close();
             return;
         }
-        byte[] proof = trust.secret().prove(Handshake.statement(false, knock, answer, self));
+        byte[] proof = trust.secret().prove(Handshake.statement(false, opening, answer, self));
         var _ = exchange.send(Handshake.WELCOME, new Welcome(link.received(), proof));
         link.connected(channel, hello.received());
         channel.pipeline().remove(exchange);

@@ -2,7 +2,7 @@ package io.tidetable.node.link;
 
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Whether a peer's process seems to have ended. Its lanes share it, from any thread. */
+/** Whether a peer's process seems to have ended. All links to it share it, from any thread. */
 final class Death {
     private final AtomicBoolean noted = new AtomicBoolean();
     private final Runnable announce;

@@ -10,15 +10,15 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.unix.Errors;
 import io.netty.handler.codec.DecoderException;
 import io.netty.util.concurrent.Future;
-import io.tidetable.core.port.Lane;
-import io.tidetable.core.port.Peer;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.cluster.TrafficClass;
+import io.tidetable.net.transport.Address;
+import io.tidetable.net.transport.SparseLog;
+import io.tidetable.net.transport.Transport;
 import io.tidetable.node.link.Handshake.Answer;
 import io.tidetable.node.link.Handshake.Hello;
-import io.tidetable.node.link.Handshake.Knock;
+import io.tidetable.node.link.Handshake.Opening;
 import io.tidetable.node.link.Handshake.Welcome;
-import io.tidetable.node.net.Address;
-import io.tidetable.node.net.SparseLog;
-import io.tidetable.node.net.Transport;
 import io.tidetable.wire.Release;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
@@ -32,7 +32,7 @@ final class Dial {
         /** How many of the other node's bytes have arrived. */
         long received();
 
-        /** @param received where in the lane's bytes to go on */
+        /** @param received where in the link's bytes to go on */
         void connected(Channel channel, long received);
 
         /** @param gone whether the address refused the connection, or answered as another incarnation */
@@ -40,7 +40,7 @@ final class Dial {
     }
 
     /** Whom to reach, and as whom. */
-    record Route(Peer self, PeerTrust trust, Address address, long incarnation, Lane lane) {}
+    record Route(Peer self, PeerTrust trust, Address address, long incarnation, TrafficClass trafficClass) {}
 
     private static final SparseLog LOG = new SparseLog(Dial.class);
     private static final int CONNECT_MILLIS = 1_000;
@@ -48,7 +48,7 @@ final class Dial {
     private final EventLoop loop;
     private final Route route;
     private final Listener listener;
-    private final Knock knock;
+    private final Opening opening;
     private final Future<?> deadline;
     private @Nullable Channel channel;
     private boolean over;
@@ -57,10 +57,10 @@ final class Dial {
         this.loop = loop;
         this.route = route;
         this.listener = listener;
-        knock = new Knock(
+        opening = new Opening(
                 Release.PEER_PROTOCOL,
                 route.trust.tls().isPresent(),
-                route.lane,
+                route.trafficClass,
                 route.self.incarnation(),
                 route.incarnation,
                 Handshake.nonce());
@@ -105,12 +105,12 @@ final class Dial {
         }
         channel = connecting.channel();
         var _ = connecting.addListener(_ -> {
-            if (connecting.isSuccess()) knock(connecting.channel());
+            if (connecting.isSuccess()) opening(connecting.channel());
             else fail(isRefusal(connecting.cause()));
         });
     }
 
-    private void knock(Channel connection) {
+    private void opening(Channel connection) {
         LinkSockets.configure(connection);
         Exchange exchange = new Exchange(connection, cause -> {
             if (cause instanceof DecoderException) reject(String.valueOf(cause.getMessage()));
@@ -119,23 +119,23 @@ final class Dial {
         var _ = connection.closeFuture().addListener(_ -> fail(false));
         exchange.expect(Handshake.ANSWER, answer -> greet(connection, exchange, answer));
         var _ = connection.write(connection.alloc().ioBuffer().writeInt(Handshake.MAGIC));
-        var _ = exchange.send(Handshake.KNOCK, knock);
+        var _ = exchange.send(Handshake.OPENING, opening);
     }
 
     private void greet(Channel connection, Exchange exchange, Answer answer) {
-        Handshake.mismatch(knock, answer).ifPresent(this::reject);
-        if (!Handshake.reached(knock, answer)) fail(true);
+        Handshake.mismatch(opening, answer).ifPresent(this::reject);
+        if (!Handshake.reached(opening, answer)) fail(true);
         if (over) return;
         route.trust
                 .tls()
                 .ifPresent(tls -> connection.pipeline().addFirst(tls.client().newHandler(connection.alloc())));
         exchange.expect(Handshake.WELCOME, welcome -> finish(connection, exchange, answer, welcome));
-        byte[] proof = route.trust.secret().prove(Handshake.statement(true, knock, answer, route.address));
+        byte[] proof = route.trust.secret().prove(Handshake.statement(true, opening, answer, route.address));
         var _ = exchange.send(Handshake.HELLO, new Hello(route.self, listener.received(), proof));
     }
 
     private void finish(Channel connection, Exchange exchange, Answer answer, Welcome welcome) {
-        if (!route.trust.secret().accepts(Handshake.statement(false, knock, answer, route.address), welcome.proof()))
+        if (!route.trust.secret().accepts(Handshake.statement(false, opening, answer, route.address), welcome.proof()))
             reject("the two nodes do not share a cluster secret, or it advertises another port");
         if (over) return;
         over = true;

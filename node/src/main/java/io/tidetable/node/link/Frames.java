@@ -2,13 +2,13 @@ package io.tidetable.node.link;
 
 import io.netty.buffer.ByteBuf;
 import io.tidetable.core.message.Envelope;
-import io.tidetable.wire.MalformedException;
+import io.tidetable.wire.codec.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A lane's bytes are messages, each behind a four-byte length. */
+/** A link's bytes are messages, each behind a four-byte length. */
 final class Frames {
     static final int MAX_BYTES = 512 << 20;
     private static final int BATCH_BYTES = 128 << 10;

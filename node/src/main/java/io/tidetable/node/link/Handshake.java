@@ -1,10 +1,10 @@
 package io.tidetable.node.link;
 
-import io.tidetable.core.port.Lane;
-import io.tidetable.core.port.Peer;
-import io.tidetable.node.net.Address;
-import io.tidetable.wire.Codec;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.cluster.TrafficClass;
+import io.tidetable.net.transport.Address;
 import io.tidetable.wire.Release;
+import io.tidetable.wire.codec.Codec;
 import java.security.SecureRandom;
 import java.util.Optional;
 
@@ -13,7 +13,7 @@ import java.util.Optional;
  *
  * <pre>
  * dialler                     listener
- * MAGIC, Knock        -->
+ * MAGIC, Opening      -->
  *                     <--     Answer
  *          TLS, if it is on
  * Hello               -->
@@ -26,19 +26,19 @@ import java.util.Optional;
  */
 final class Handshake {
     static final int MAGIC = 0x54545031;
-    /** In place of the listener's incarnation, for a hail. */
+    /** In place of the listener's incarnation, for a discovery message. */
     static final long ANYONE = 0;
 
     static final long TIMEOUT_MILLIS = 5_000;
 
-    static final Codec<Knock> KNOCK = Codec.of(Knock.class);
+    static final Codec<Opening> OPENING = Codec.of(Opening.class);
     static final Codec<Answer> ANSWER = Codec.of(Answer.class);
     static final Codec<Hello> HELLO = Codec.of(Hello.class);
     static final Codec<Welcome> WELCOME = Codec.of(Welcome.class);
     private static final Codec<Statement> STATEMENT = Codec.of(Statement.class);
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    record Knock(int wireVersion, boolean tls, Lane lane, long from, long to, byte[] nonce) {}
+    record Opening(int wireVersion, boolean tls, TrafficClass trafficClass, long from, long to, byte[] nonce) {}
 
     /** @param incarnation the listener's, or {@link #ANYONE} while it is between two */
     record Answer(int wireVersion, boolean tls, long incarnation, byte[] nonce) {}
@@ -49,25 +49,25 @@ final class Handshake {
     /** @param received where in its bytes the dialler is to go on */
     record Welcome(long received, byte[] proof) {}
 
-    /** The port keeps whoever took over a dead node's address from passing a hail's proof on to a live node. */
-    private record Statement(boolean byDialler, Knock knock, Answer answer, int port) {}
+    /** The port keeps whoever took over a dead node's address from passing a discovery message's proof on to a live node. */
+    private record Statement(boolean byDialler, Opening opening, Answer answer, int port) {}
 
     private Handshake() {}
 
     /** What one side proves with the cluster's secret. */
-    static byte[] statement(boolean byDialler, Knock knock, Answer answer, Address listener) {
-        return STATEMENT.encode(new Statement(byDialler, knock, answer, listener.port()));
+    static byte[] statement(boolean byDialler, Opening opening, Answer answer, Address listener) {
+        return STATEMENT.encode(new Statement(byDialler, opening, answer, listener.port()));
     }
 
     /** Why the two cannot talk, whichever incarnations they are. */
-    static Optional<String> mismatch(Knock knock, Answer answer) {
-        for (int protocol : new int[] {knock.wireVersion, answer.wireVersion})
+    static Optional<String> mismatch(Opening opening, Answer answer) {
+        for (int protocol : new int[] {opening.wireVersion, answer.wireVersion})
             if (protocol != Release.PEER_PROTOCOL) return Optional.of(Release.mismatch(protocol));
-        return knock.tls == answer.tls ? Optional.empty() : Optional.of("only one of the two nodes uses TLS");
+        return opening.tls == answer.tls ? Optional.empty() : Optional.of("only one of the two nodes uses TLS");
     }
 
-    static boolean reached(Knock knock, Answer answer) {
-        return answer.incarnation != ANYONE && (knock.to == ANYONE || knock.to == answer.incarnation);
+    static boolean reached(Opening opening, Answer answer) {
+        return answer.incarnation != ANYONE && (opening.to == ANYONE || opening.to == answer.incarnation);
     }
 
     static byte[] nonce() {

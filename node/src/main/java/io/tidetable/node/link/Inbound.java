@@ -4,15 +4,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidetable.core.message.Envelope;
-import io.tidetable.core.port.Host;
-import io.tidetable.core.port.Peer;
+import io.tidetable.core.spi.Host;
+import io.tidetable.core.spi.cluster.Peer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 
 /**
- * The receiver's end of a lane's bytes. They are counted across connections, so a message that one connection began is
+ * The receiver's end of a link's bytes. They are counted across connections, so a message that one connection began is
  * finished by the next, and bytes that come twice are skipped. It lives on one event loop.
  */
 final class Inbound {

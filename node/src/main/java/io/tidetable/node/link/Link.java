@@ -4,10 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.tidetable.core.message.Envelope;
-import io.tidetable.core.port.Host;
-import io.tidetable.core.port.Lane;
-import io.tidetable.core.port.Peer;
-import io.tidetable.node.net.Transport;
+import io.tidetable.core.spi.Host;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.cluster.TrafficClass;
+import io.tidetable.net.transport.Transport;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -15,7 +15,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lane between this node and one peer, in both directions, over one connection that either may dial. A connection that
+ * The link of one traffic class between this node and one peer, in both directions, over one connection that either may dial. A connection that
  * falls silent is kept while another is dialled beside it, and whichever answers first goes on. Only {@link #send},
  * {@link #keepOpen} and the getters may be called off its loop.
  */
@@ -47,7 +47,7 @@ final class Link implements Redialler.Owner, Segments.Listener {
 
     private long untoldMillis;
 
-    /** @param death shared by the peer's lanes */
+    /** @param death shared by all links to the peer */
     Link(EventLoop loop, Dial.Route route, Peer peer, Host host, BiConsumer<Peer, Envelope> receiver, Death death) {
         this.loop = loop;
         this.route = route;
@@ -129,10 +129,11 @@ final class Link implements Redialler.Owner, Segments.Listener {
         death.note();
     }
 
-    /** An idle lane stays connected: the prompt one to notice a death, and the epochs' so that a failover needs no handshakes. */
+    /** An idle link stays connected: the prompt one to notice a death, and the epochs' so that a failover needs no handshakes. */
     @Override
     public boolean wantsConnection() {
-        return !closed && (outbound.isWaiting() || (opened && route.lane() != Lane.BULK && !death.noted()));
+        return !closed
+                && (outbound.isWaiting() || (opened && route.trafficClass() != TrafficClass.BULK && !death.noted()));
     }
 
     @Override

@@ -2,14 +2,14 @@ package io.tidetable.node.link;
 
 import io.netty.channel.Channel;
 import io.tidetable.core.message.Envelope;
-import io.tidetable.node.net.Transport;
+import io.tidetable.net.transport.Transport;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** What a lane has still to get across, and for how long it has tried. Only {@link #add} and {@link #stalledNanos} may be called off its loop. */
+/** What a link has still to get across, and for how long it has tried. Only {@link #add} and {@link #stalledNanos} may be called off its loop. */
 final class Outbound {
     /** The protocol gives up on a stalled peer long before this many messages wait. */
     private static final int MAX_QUEUED = 1 << 20;

@@ -12,7 +12,7 @@ import java.nio.channels.ClosedChannelException;
  * other way. One that must go alone is a segment with no bytes.
  *
  * <pre>
- * how many of the peer's bytes have arrived: 8 | position of these bytes in the lane: 8 | their length: 4 | the bytes
+ * how many of the peer's bytes have arrived: 8 | position of these bytes in the link: 8 | their length: 4 | the bytes
  * </pre>
  */
 final class Segments extends ChannelInboundHandlerAdapter {

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sender's end of a lane's bytes, which are numbered from 0 across all connections. A batch holds whole messages,
+ * The sender's end of a link's bytes, which are numbered from 0 across all connections. A batch holds whole messages,
  * and is kept until all of it is acknowledged, so the receiver may go back to the start of an unfinished message.
  */
 final class SendWindow {

@@ -3,12 +3,12 @@ package io.tidetable.node.link;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.tidetable.core.message.Envelope;
-import io.tidetable.core.port.Host;
-import io.tidetable.core.port.Lane;
-import io.tidetable.core.port.Links;
-import io.tidetable.core.port.Peer;
-import io.tidetable.node.net.Address;
-import io.tidetable.node.net.Transport;
+import io.tidetable.core.spi.Host;
+import io.tidetable.core.spi.Links;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.cluster.TrafficClass;
+import io.tidetable.net.transport.Address;
+import io.tidetable.net.transport.Transport;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,15 +17,15 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * One incarnation's links. Each peer and lane has one connection, opened on first use. The prompt lane runs on
+ * One incarnation's links. Each peer and traffic class has one connection, opened on first use. The prompt traffic class runs on
  * the protocol thread itself; the others are encoded and decoded on loops of their own.
  */
 public final class TcpLinks implements Links, AutoCloseable {
-    /** @param bulk the number of threads for the lanes other than the prompt one */
+    /** @param bulk the number of threads for the traffic classes other than the prompt one */
     public record Threads(Host host, EventLoop protocol, int bulk) {}
 
     private static final class Target {
-        final Map<Lane, Link> lanes = new ConcurrentHashMap<>();
+        final Map<TrafficClass, Link> trafficClasses = new ConcurrentHashMap<>();
         final Death death;
         volatile boolean forgotten;
 
@@ -41,7 +41,7 @@ public final class TcpLinks implements Links, AutoCloseable {
     private final BiConsumer<Peer, Envelope> receiver;
     private final EventLoopGroup bulk;
     private final List<EventLoop> bulkLoops;
-    private final Map<String, HailLine> hails = new ConcurrentHashMap<>();
+    private final Map<String, DiscoveryLine> discoveryLines = new ConcurrentHashMap<>();
     /** Never removed: an entry is small, and without it a peer that dials again would be heard twice. */
     private final Map<Long, Target> targets = new ConcurrentHashMap<>();
 
@@ -59,25 +59,25 @@ public final class TcpLinks implements Links, AutoCloseable {
     }
 
     @Override
-    public void send(Peer to, Lane lane, Envelope message) {
+    public void send(Peer to, TrafficClass trafficClass, Envelope message) {
         Target target = target(to);
         if (target.forgotten) return;
         if (to.incarnation() == self.incarnation()) host.execute(() -> receiver.accept(self, message));
-        else link(target, to, lane).send(message);
+        else link(target, to, trafficClass).send(message);
     }
 
     @Override
     public void flush() {
         for (Target target : targets.values()) {
-            Link link = target.lanes.get(Lane.PROMPT);
+            Link link = target.trafficClasses.get(TrafficClass.PROMPT);
             if (link != null) link.pumpIfDue();
         }
     }
 
     @Override
-    public void hail(String address, Envelope message) {
+    public void sendDiscovery(String address, Envelope message) {
         if (address.equals(self.address())) host.execute(() -> receiver.accept(self, message));
-        else hails.computeIfAbsent(address, this::hailLine).send(message);
+        else discoveryLines.computeIfAbsent(address, this::discoveryLine).send(message);
     }
 
     @Override
@@ -85,26 +85,27 @@ public final class TcpLinks implements Links, AutoCloseable {
         Target target = targets.get(peer.incarnation());
         if (target == null || target.forgotten) return 0;
         long longest = 0;
-        for (Link lane : target.lanes.values()) longest = Math.max(longest, lane.stalledNanos());
+        for (Link trafficClass : target.trafficClasses.values())
+            longest = Math.max(longest, trafficClass.stalledNanos());
         return longest;
     }
 
     @Override
     public void prepare(Peer peer) {
-        keepOpen(peer, Lane.PROMPT);
-        keepOpen(peer, Lane.EPOCH);
+        keepOpen(peer, TrafficClass.PROMPT);
+        keepOpen(peer, TrafficClass.EPOCH);
     }
 
     @Override
     public boolean gone(Peer peer) {
-        keepOpen(peer, Lane.PROMPT);
+        keepOpen(peer, TrafficClass.PROMPT);
         Target target = target(peer);
         return !target.forgotten && target.death.noted();
     }
 
-    private void keepOpen(Peer peer, Lane lane) {
+    private void keepOpen(Peer peer, TrafficClass trafficClass) {
         if (peer.incarnation() != self.incarnation() && !target(peer).forgotten)
-            link(peer, lane).keepOpen();
+            link(peer, trafficClass).keepOpen();
     }
 
     @Override
@@ -117,17 +118,18 @@ public final class TcpLinks implements Links, AutoCloseable {
         Target target = target(peer);
         if (target.forgotten) return;
         target.forgotten = true;
-        for (Link lane : target.lanes.values()) Transport.submit(lane.loop(), lane::close);
+        for (Link trafficClass : target.trafficClasses.values())
+            Transport.submit(trafficClass.loop(), trafficClass::close);
     }
 
     /** Call it before the protocol thread's loop is stopped, which has buffers to free too. */
     @Override
     public void close() {
         for (Target target : targets.values()) {
-            for (Link lane : target.lanes.values())
-                Transport.submit(lane.loop(), () -> {
-                    lane.close();
-                    lane.dropUnfinished();
+            for (Link trafficClass : target.trafficClasses.values())
+                Transport.submit(trafficClass.loop(), () -> {
+                    trafficClass.close();
+                    trafficClass.dropUnfinished();
                 });
         }
         Transport.stop(bulk);
@@ -137,29 +139,29 @@ public final class TcpLinks implements Links, AutoCloseable {
         return self;
     }
 
-    EventLoop loop(long incarnation, Lane lane) {
-        if (lane == Lane.PROMPT) return protocol;
-        return bulkLoops.get(Math.floorMod(incarnation + lane.ordinal(), bulkLoops.size()));
+    EventLoop loop(long incarnation, TrafficClass trafficClass) {
+        if (trafficClass == TrafficClass.PROMPT) return protocol;
+        return bulkLoops.get(Math.floorMod(incarnation + trafficClass.ordinal(), bulkLoops.size()));
     }
 
-    /** On the lane's loop. It makes no link, since the dialler has proved nothing yet. */
-    boolean prefersOwnDial(long incarnation, Lane lane) {
+    /** On the link's loop. It makes no link, since the dialler has proved nothing yet. */
+    boolean prefersOwnDial(long incarnation, TrafficClass trafficClass) {
         Target target = targets.get(incarnation);
-        Link link = target == null ? null : target.lanes.get(lane);
+        Link link = target == null ? null : target.trafficClasses.get(trafficClass);
         return link != null && link.prefersOwnDial();
     }
 
-    Link link(Peer peer, Lane lane) {
-        return link(target(peer), peer, lane);
+    Link link(Peer peer, TrafficClass trafficClass) {
+        return link(target(peer), peer, trafficClass);
     }
 
-    /** The receiving end of one connection of hails, whose bytes are counted by themselves. */
-    Link hailed(Peer from, Lane lane) {
-        return newLink(from, lane, new Death(() -> {}));
+    /** The receiving end of one connection of discovery messages, whose bytes are counted by themselves. */
+    Link discovered(Peer from, TrafficClass trafficClass) {
+        return newLink(from, trafficClass, new Death(() -> {}));
     }
 
-    private HailLine hailLine(String address) {
-        return new HailLine(bulkLoops.getFirst(), route(address, Handshake.ANYONE, Lane.EPOCH));
+    private DiscoveryLine discoveryLine(String address) {
+        return new DiscoveryLine(bulkLoops.getFirst(), route(address, Handshake.ANYONE, TrafficClass.EPOCH));
     }
 
     private Target target(Peer peer) {
@@ -169,17 +171,19 @@ public final class TcpLinks implements Links, AutoCloseable {
         return targets.computeIfAbsent(peer.incarnation(), _ -> new Target(death));
     }
 
-    private Link link(Target target, Peer peer, Lane lane) {
-        Link known = target.lanes.get(lane);
-        return known != null ? known : target.lanes.computeIfAbsent(lane, _ -> newLink(peer, lane, target.death));
+    private Link link(Target target, Peer peer, TrafficClass trafficClass) {
+        Link known = target.trafficClasses.get(trafficClass);
+        return known != null
+                ? known
+                : target.trafficClasses.computeIfAbsent(trafficClass, _ -> newLink(peer, trafficClass, target.death));
     }
 
-    private Link newLink(Peer peer, Lane lane, Death death) {
-        Dial.Route route = route(peer.address(), peer.incarnation(), lane);
-        return new Link(loop(peer.incarnation(), lane), route, peer, host, receiver, death);
+    private Link newLink(Peer peer, TrafficClass trafficClass, Death death) {
+        Dial.Route route = route(peer.address(), peer.incarnation(), trafficClass);
+        return new Link(loop(peer.incarnation(), trafficClass), route, peer, host, receiver, death);
     }
 
-    private Dial.Route route(String address, long incarnation, Lane lane) {
-        return new Dial.Route(self, trust, Address.parse(address), incarnation, lane);
+    private Dial.Route route(String address, long incarnation, TrafficClass trafficClass) {
+        return new Dial.Route(self, trust, Address.parse(address), incarnation, trafficClass);
     }
 }

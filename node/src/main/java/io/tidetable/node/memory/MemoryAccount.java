@@ -3,7 +3,7 @@ package io.tidetable.node.memory;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.engine.OffHeapEngine;
-import io.tidetable.node.net.SparseLog;
+import io.tidetable.net.transport.SparseLog;
 import io.tidetable.node.threads.MemoryGauge;
 import java.time.Duration;
 import java.util.Optional;

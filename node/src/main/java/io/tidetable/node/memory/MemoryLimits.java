@@ -7,7 +7,7 @@ package io.tidetable.node.memory;
  * @param rowBytes for rows alone, which matters only if it is reached first
  */
 public record MemoryLimits(long processBytes, long rowBytes) {
-    public static final long LEAST_PROCESS_BYTES = 1L << 30;
+    public static final long MIN_PROCESS_BYTES = 1L << 30;
 
     /** From this limit on, the heap's part holds all queues at their usual sizes. */
     private static final long ROOMY_PROCESS_BYTES = 3L << 30;
@@ -21,12 +21,12 @@ public record MemoryLimits(long processBytes, long rowBytes) {
     private static final double LIVE_SHARE_OF_HEAP = 0.7;
 
     /** Past this, the work of an epoch may no longer fit. */
-    private static final double MOST_LIVE_SHARE_OF_HEAP = 0.85;
+    private static final double MAX_LIVE_SHARE_OF_HEAP = 0.85;
 
     /**
      * What a process uses at one moment, in bytes.
      *
-     * @param liveHeap what outlasts collections: request ids, streams, and input and pieces that wait
+     * @param liveHeap what outlasts collections: request ids, streams, and input and chunks that wait
      * @param offHeap all that is resident outside the heap and not free for rows. It includes the rows.
      */
     public record Use(long rows, long offHeap, long heap, long liveHeap, long mostHeap) {
@@ -41,9 +41,9 @@ public record MemoryLimits(long processBytes, long rowBytes) {
     }
 
     public MemoryLimits {
-        if (processBytes < LEAST_PROCESS_BYTES)
+        if (processBytes < MIN_PROCESS_BYTES)
             throw new IllegalArgumentException("memory-limit covers the whole process, so it must be "
-                    + (LEAST_PROCESS_BYTES >> 30) + "GiB at least; row-memory-limit is for the rows alone");
+                    + (MIN_PROCESS_BYTES >> 30) + "GiB at least; row-memory-limit is for the rows alone");
         if (rowBytes <= 0) throw new IllegalArgumentException("row-memory-limit must be above 0");
     }
 
@@ -68,7 +68,7 @@ public record MemoryLimits(long processBytes, long rowBytes) {
     }
 
     static boolean heapExhausted(Use use) {
-        return use.liveHeap >= MOST_LIVE_SHARE_OF_HEAP * use.mostHeap;
+        return use.liveHeap >= MAX_LIVE_SHARE_OF_HEAP * use.mostHeap;
     }
 
     long countedBytes(Use use) {

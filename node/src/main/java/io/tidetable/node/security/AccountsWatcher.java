@@ -1,7 +1,7 @@
 package io.tidetable.node.security;
 
-import io.tidetable.core.port.DamageLog;
-import io.tidetable.gateway.access.Accounts;
+import io.tidetable.core.spi.storage.DamageLog;
+import io.tidetable.net.auth.Accounts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;

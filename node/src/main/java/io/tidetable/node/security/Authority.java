@@ -1,7 +1,7 @@
 package io.tidetable.node.security;
 
 import io.netty.util.NetUtil;
-import io.tidetable.storage.Durably;
+import io.tidetable.storage.io.Durably;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

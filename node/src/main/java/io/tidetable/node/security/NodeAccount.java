@@ -1,9 +1,9 @@
 package io.tidetable.node.security;
 
 import io.tidetable.client.ClientOptions;
-import io.tidetable.gateway.access.Account;
-import io.tidetable.gateway.access.Accounts;
-import io.tidetable.node.net.Address;
+import io.tidetable.net.auth.Account;
+import io.tidetable.net.auth.Accounts;
+import io.tidetable.net.transport.Address;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.tidetable.node.security;
 
-import io.tidetable.storage.Durably;
+import io.tidetable.storage.io.Durably;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
 package io.tidetable.node.security;
 
-import io.tidetable.control.ControlConfig;
-import io.tidetable.gateway.access.AccountsFile;
-import io.tidetable.gateway.access.Right;
-import io.tidetable.storage.Durably;
+import io.tidetable.consensus.ControlConfig;
+import io.tidetable.net.auth.AccountsFile;
+import io.tidetable.net.auth.Right;
+import io.tidetable.storage.io.Durably;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.tidetable.node.threads;
 
-import io.tidetable.core.port.Host;
+import io.tidetable.core.spi.Host;
 
 /** What the protocol is told of the process's memory; see {@link Host}. Any thread. */
 @FunctionalInterface

@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 /** Sums the time for which one thread's process or machine stood still, judged by how late a regular timer was. Use it on that thread. */
 final class Pauses {
     /** Timers are this late on any busy machine. */
-    private static final long LEAST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final LongSupplier runnableNanos;
     private long runnableBefore;
@@ -26,8 +26,8 @@ final class Pauses {
         long before = runnableBefore;
         runnableBefore = runnableNanos.getAsLong();
         long pausedNanos = lateNanos - (runnableBefore - before);
-        if (pausedNanos >= LEAST_NANOS) sumNanos += pausedNanos;
-        if (lateNanos >= LEAST_NANOS) delayedNanos += lateNanos;
+        if (pausedNanos >= MIN_NANOS) sumNanos += pausedNanos;
+        if (lateNanos >= MIN_NANOS) delayedNanos += lateNanos;
     }
 
     /** With the lateness that was no pause. */

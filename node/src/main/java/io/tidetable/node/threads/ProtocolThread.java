@@ -3,8 +3,8 @@ package io.tidetable.node.threads;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.AbstractEventExecutor;
-import io.tidetable.core.port.Host;
-import io.tidetable.node.net.Transport;
+import io.tidetable.core.spi.Host;
+import io.tidetable.net.transport.Transport;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -14,7 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
-/** An incarnation's protocol thread. It is an event loop, so the prompt lane's messages need no hand-over. */
+/** An incarnation's protocol thread. It is an event loop, so the prompt traffic class's messages need no hand-over. */
 public final class ProtocolThread implements Host, AutoCloseable {
     /** @param forGood whether the process must stop, and not start another incarnation */
     public record Ending(String reason, boolean forGood, Optional<Throwable> cause) {}

@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
 final class Starvation {
     private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
     /** Workers that share their cores with a few others of their kind still get more than this. */
-    private static final int LEAST_SHARE_INVERSE = 8;
+    private static final int MIN_SHARE_INVERSE = 8;
 
     /** Fewer starved samples in a row are a burst of compiling, which costs requests less than the relief would. */
     private static final int LASTING_SAMPLES = 4;
@@ -21,7 +21,7 @@ final class Starvation {
     private static final long RELIEF_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** Below this, a core that yielding workers can have is rare. */
-    private static final double LEAST_HEADROOM = 0.2;
+    private static final double MIN_HEADROOM = 0.2;
 
     private final LongSupplier clock;
     private final boolean idleClass;
@@ -50,7 +50,7 @@ final class Starvation {
         long sampled = elapsedNanos.getAndSet(0);
         // Nice workers on cores that are not crowded wait only for one another. Normal ones would too, and reads with
         // them.
-        if (processorNanos.getAndSet(0) * LEAST_SHARE_INVERSE >= sampled) starvedNanos.set(0);
+        if (processorNanos.getAndSet(0) * MIN_SHARE_INVERSE >= sampled) starvedNanos.set(0);
         else if (isCrowded()) relieve();
         else if (idleClass && starvedNanos.addAndGet(sampled) >= LASTING_SAMPLES * SAMPLE_NANOS)
             starvedEndNanos = Math.ceilDiv(clock.getAsLong() + 1, RELIEF_NANOS) * RELIEF_NANOS;
@@ -78,7 +78,7 @@ final class Starvation {
         long now = clock.getAsLong();
         long sampled = sampledNanos.get();
         if (now - sampled >= SAMPLE_NANOS && sampledNanos.compareAndSet(sampled, now))
-            crowded = headroom.getAsDouble() < LEAST_HEADROOM;
+            crowded = headroom.getAsDouble() < MIN_HEADROOM;
         return crowded;
     }
 }

@@ -1,6 +1,6 @@
 package io.tidetable.node.threads;
 
-import io.tidetable.core.port.Workers;
+import io.tidetable.core.spi.engine.Workers;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;

@@ -28,7 +28,7 @@ public enum WorkerPriority {
     private static final int SCHED_IDLE = 5;
     private static final int NICE = 10;
 
-    /** For the threads that read a recovery's pieces. They are many and all wake at once, and nothing relieves them. */
+    /** For the threads that read a recovery's chunks. They are many and all wake at once, and nothing relieves them. */
     public WorkerPriority forReaders() {
         return this == IDLE ? LOW : this;
     }

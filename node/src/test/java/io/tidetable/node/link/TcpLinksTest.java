@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tidetable.core.message.Envelope;
-import io.tidetable.core.message.ToRunner.Shuffle;
-import io.tidetable.core.port.Lane;
-import io.tidetable.core.port.Peer;
+import io.tidetable.core.message.ToExecutor.Shuffle;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.node.Station;
 import io.tidetable.node.security.ClusterSecret;
 import io.tidetable.node.security.SecretsFolder;
@@ -52,12 +52,13 @@ class TcpLinksTest {
         SplittableRandom lives = new SplittableRandom(1);
         // Some die within the handshake, and the large messages outlast any of them.
         proxy.breakAfter(() -> lives.nextLong(1L << lives.nextInt(6, 22)) + 1);
-        int perLane = 400;
-        for (int i = 0; i < perLane; i++)
-            for (Lane lane : Lane.values()) sender.links.send(receiver.self, lane, message(lane, i, size(i)));
+        int perTrafficClass = 400;
+        for (int i = 0; i < perTrafficClass; i++)
+            for (TrafficClass trafficClass : TrafficClass.values())
+                sender.links.send(receiver.self, trafficClass, message(trafficClass, i, size(i)));
 
-        int[] next = new int[Lane.values().length];
-        for (int i = 0; i < perLane * next.length; i++) {
+        int[] next = new int[TrafficClass.values().length];
+        for (int i = 0; i < perTrafficClass * next.length; i++) {
             Station.Received got = receiver.received.take();
             Shuffle shuffle = (Shuffle) got.envelope().message();
             int number = next[shuffle.round()]++;
@@ -83,7 +84,9 @@ class TcpLinksTest {
         }
         for (int i = 0; i < 400; i++)
             for (int end = 0; end < 2; end++)
-                ends.get(end).links.send(ends.get(1 - end).self, Lane.EPOCH, message(Lane.EPOCH, i, size(i)));
+                ends.get(end)
+                        .links
+                        .send(ends.get(1 - end).self, TrafficClass.EPOCH, message(TrafficClass.EPOCH, i, size(i)));
 
         for (int end = 0; end < 2; end++) {
             for (int i = 0; i < 400; i++)
@@ -99,8 +102,9 @@ class TcpLinksTest {
         Station answerer = station(new Station.Setup());
         FaultyProxy toAsker = inFrontOf(asker);
         for (int i = 0; i < 20; i++) {
-            asker.links.send(answerer.self, Lane.PROMPT, message(Lane.PROMPT, i, 10));
-            answerer.links.send(answerer.received.take().from(), Lane.PROMPT, message(Lane.PROMPT, i, 10));
+            asker.links.send(answerer.self, TrafficClass.PROMPT, message(TrafficClass.PROMPT, i, 10));
+            answerer.links.send(
+                    answerer.received.take().from(), TrafficClass.PROMPT, message(TrafficClass.PROMPT, i, 10));
             assertThat(take(asker).epoch()).isEqualTo(i);
         }
         assertThat(toAsker.connections()).isZero();
@@ -110,16 +114,16 @@ class TcpLinksTest {
     void aFlushSendsPromptMessagesWhileTheProtocolThreadIsStillBusyAndNoneTwice() throws Exception {
         Station sender = station(new Station.Setup());
         Station receiver = station(new Station.Setup());
-        sender.links.send(receiver.self, Lane.PROMPT, message(Lane.PROMPT, 0, 10));
+        sender.links.send(receiver.self, TrafficClass.PROMPT, message(TrafficClass.PROMPT, 0, 10));
         assertThat(take(receiver).epoch()).isEqualTo(0);
 
         var release = new CompletableFuture<Void>();
         opened.push(() -> release.complete(null));
         sender.host.execute(() -> {
-            sender.links.send(receiver.self, Lane.PROMPT, message(Lane.PROMPT, 1, 10));
+            sender.links.send(receiver.self, TrafficClass.PROMPT, message(TrafficClass.PROMPT, 1, 10));
             sender.links.flush();
             release.join();
-            sender.links.send(receiver.self, Lane.PROMPT, message(Lane.PROMPT, 2, 10));
+            sender.links.send(receiver.self, TrafficClass.PROMPT, message(TrafficClass.PROMPT, 2, 10));
         });
         assertThat(take(receiver).epoch()).isEqualTo(1);
         release.complete(null);
@@ -127,14 +131,14 @@ class TcpLinksTest {
     }
 
     @Test
-    void preparingAPeerConnectsBothLanesOfAnEpoch() throws Exception {
+    void preparingAPeerConnectsBothTrafficClassesOfAnEpoch() throws Exception {
         Station sender = station(new Station.Setup());
         Station receiver = station(new Station.Setup());
         FaultyProxy proxy = inFrontOf(receiver);
         sender.links.prepare(receiver.self);
         await().until(() -> proxy.connections() >= 2);
 
-        sender.links.send(receiver.self, Lane.EPOCH, message(Lane.EPOCH, 7, 10));
+        sender.links.send(receiver.self, TrafficClass.EPOCH, message(TrafficClass.EPOCH, 7, 10));
         assertThat(take(receiver).epoch()).isEqualTo(7);
     }
 
@@ -142,8 +146,8 @@ class TcpLinksTest {
     void carriesAMessageOf256Megabytes() throws Exception {
         Station sender = station(new Station.Setup());
         Station receiver = station(new Station.Setup());
-        Envelope sent = message(Lane.BULK, 1, 256 << 20);
-        sender.links.send(receiver.self, Lane.BULK, sent);
+        Envelope sent = message(TrafficClass.BULK, 1, 256 << 20);
+        sender.links.send(receiver.self, TrafficClass.BULK, sent);
         assertThat(Arrays.equals(take(receiver).records(), ((Shuffle) sent.message()).records()))
                 .isTrue();
     }
@@ -153,11 +157,11 @@ class TcpLinksTest {
         Station sender = station(new Station.Setup());
         Station receiver = station(new Station.Setup());
         FaultyProxy proxy = inFrontOf(receiver);
-        sender.links.send(receiver.self, Lane.PROMPT, message(Lane.PROMPT, 0, 10));
+        sender.links.send(receiver.self, TrafficClass.PROMPT, message(TrafficClass.PROMPT, 0, 10));
         assertThat(take(receiver).epoch()).isEqualTo(0);
 
         proxy.silence();
-        sender.links.send(receiver.self, Lane.PROMPT, message(Lane.PROMPT, 1, 10));
+        sender.links.send(receiver.self, TrafficClass.PROMPT, message(TrafficClass.PROMPT, 1, 10));
         await().until(() -> sender.links.stalledNanos(receiver.self) > TimeUnit.SECONDS.toNanos(1));
         assertThat(sender.links.gone(receiver.self)).isFalse();
         proxy.heal();
@@ -173,12 +177,12 @@ class TcpLinksTest {
         Station sender = station(new Station.Setup());
         Station receiver = station(new Station.Setup());
         FaultyProxy proxy = inFrontOf(receiver);
-        sender.links.send(receiver.self, Lane.PROMPT, message(Lane.PROMPT, 0, 10));
+        sender.links.send(receiver.self, TrafficClass.PROMPT, message(TrafficClass.PROMPT, 0, 10));
         take(receiver);
         int before = proxy.connections();
 
         proxy.silence();
-        sender.links.send(receiver.self, Lane.PROMPT, message(Lane.PROMPT, 1, 10));
+        sender.links.send(receiver.self, TrafficClass.PROMPT, message(TrafficClass.PROMPT, 1, 10));
         await().until(() -> proxy.connections() > before);
 
         assertThat(sender.links.stalledNanos(receiver.self)).isGreaterThanOrEqualTo(TimeUnit.SECONDS.toNanos(2));
@@ -190,7 +194,8 @@ class TcpLinksTest {
         Station receiver = station(new Station.Setup());
         CompletableFuture<Void> busy = new CompletableFuture<>();
         receiver.host.execute(busy::join);
-        for (int i = 0; i < 80; i++) sender.links.send(receiver.self, Lane.EPOCH, message(Lane.EPOCH, i, 1 << 20));
+        for (int i = 0; i < 80; i++)
+            sender.links.send(receiver.self, TrafficClass.EPOCH, message(TrafficClass.EPOCH, i, 1 << 20));
         await().until(() -> sender.links.stalledNanos(receiver.self) > TimeUnit.SECONDS.toNanos(1));
         busy.complete(null);
         for (int i = 0; i < 80; i++) assertThat(take(receiver).epoch()).isEqualTo(i);
@@ -201,19 +206,19 @@ class TcpLinksTest {
         Station sender = station(new Station.Setup());
         Station receiver = station(new Station.Setup());
         Peer old = receiver.self;
-        sender.links.send(old, Lane.PROMPT, message(Lane.PROMPT, 0, 10));
+        sender.links.send(old, TrafficClass.PROMPT, message(TrafficClass.PROMPT, 0, 10));
         take(receiver);
         receiver.restart(receiver.port());
         await().until(() -> sender.links.gone(old));
 
-        sender.links.send(old, Lane.PROMPT, message(Lane.PROMPT, 1, 10));
+        sender.links.send(old, TrafficClass.PROMPT, message(TrafficClass.PROMPT, 1, 10));
         await().until(() -> sender.links.stalledNanos(old) > 0);
-        sender.links.send(receiver.self, Lane.PROMPT, message(Lane.PROMPT, 2, 10));
+        sender.links.send(receiver.self, TrafficClass.PROMPT, message(TrafficClass.PROMPT, 2, 10));
         assertThat(take(receiver).epoch()).isEqualTo(2);
         assertThat(sender.links.gone(receiver.self)).isFalse();
 
         sender.links.forget(old);
-        sender.links.send(old, Lane.PROMPT, message(Lane.PROMPT, 3, 10));
+        sender.links.send(old, TrafficClass.PROMPT, message(TrafficClass.PROMPT, 3, 10));
         assertThat(sender.links.stalledNanos(old)).isZero();
     }
 
@@ -223,7 +228,7 @@ class TcpLinksTest {
         Peer peer;
         try (Station watched = new Station(new Station.Setup())) {
             peer = watched.self;
-            watcher.links.send(peer, Lane.PROMPT, message(Lane.PROMPT, 0, 10));
+            watcher.links.send(peer, TrafficClass.PROMPT, message(TrafficClass.PROMPT, 0, 10));
             take(watched);
             assertThat(watcher.links.gone(peer)).isFalse();
         }
@@ -231,22 +236,22 @@ class TcpLinksTest {
     }
 
     @Test
-    void hailsReachWhoeverListensAndShareAConnection() throws Exception {
+    void discoveryMessagesReachWhoeverListensAndShareAConnection() throws Exception {
         Station sender = station(new Station.Setup());
         Station receiver = station(new Station.Setup());
         FaultyProxy proxy = inFrontOf(receiver);
         for (int i = 0; i < 20; i++) {
-            sender.links.hail(receiver.self.address(), message(Lane.PROMPT, i, 10));
+            sender.links.sendDiscovery(receiver.self.address(), message(TrafficClass.PROMPT, i, 10));
             assertThat(take(receiver).epoch()).isEqualTo(i);
         }
         assertThat(proxy.connections()).isLessThan(10);
 
         receiver.restart(proxy.port());
         await().until(() -> {
-            sender.links.hail(receiver.self.address(), message(Lane.PROMPT, 0, 10));
+            sender.links.sendDiscovery(receiver.self.address(), message(TrafficClass.PROMPT, 0, 10));
             return !receiver.received.isEmpty();
         });
-        sender.links.hail(sender.self.address(), message(Lane.PROMPT, 7, 10));
+        sender.links.sendDiscovery(sender.self.address(), message(TrafficClass.PROMPT, 7, 10));
         assertThat(take(sender).epoch()).isEqualTo(7);
     }
 
@@ -262,11 +267,11 @@ class TcpLinksTest {
         Station stranger = station(foreign);
         Station receiver = station(own);
         FaultyProxy proxy = inFrontOf(receiver);
-        stranger.links.send(receiver.self, Lane.PROMPT, message(Lane.PROMPT, 0, 10));
-        stranger.links.hail(receiver.self.address(), message(Lane.PROMPT, 0, 10));
+        stranger.links.send(receiver.self, TrafficClass.PROMPT, message(TrafficClass.PROMPT, 0, 10));
+        stranger.links.sendDiscovery(receiver.self.address(), message(TrafficClass.PROMPT, 0, 10));
         await().until(() -> proxy.connections() > 6);
 
-        station(own).links.send(receiver.self, Lane.PROMPT, message(Lane.PROMPT, 1, 10));
+        station(own).links.send(receiver.self, TrafficClass.PROMPT, message(TrafficClass.PROMPT, 1, 10));
         assertThat(take(receiver).epoch()).isEqualTo(1);
     }
 
@@ -299,8 +304,8 @@ class TcpLinksTest {
         return number % 200 == 100 ? 9 << 20 : number * 7919 % 20_000;
     }
 
-    private static Envelope message(Lane lane, int number, int size) {
-        return new Envelope(0, new Shuffle(number, lane.ordinal(), payload(number, size)));
+    private static Envelope message(TrafficClass trafficClass, int number, int size) {
+        return new Envelope(0, new Shuffle(number, trafficClass.ordinal(), payload(number, size)));
     }
 
     private static byte[] payload(int seed, int size) {

@@ -3,11 +3,11 @@ package io.tidetable.node.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.tidetable.core.port.DamageLog;
-import io.tidetable.gateway.access.Account;
-import io.tidetable.gateway.access.Accounts;
-import io.tidetable.gateway.access.AccountsFile;
-import io.tidetable.gateway.access.Right;
+import io.tidetable.core.spi.storage.DamageLog;
+import io.tidetable.net.auth.Account;
+import io.tidetable.net.auth.Accounts;
+import io.tidetable.net.auth.AccountsFile;
+import io.tidetable.net.auth.Right;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;

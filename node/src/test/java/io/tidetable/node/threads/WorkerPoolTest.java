@@ -2,7 +2,7 @@ package io.tidetable.node.threads;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Workers.Urgency;
+import io.tidetable.core.spi.engine.Workers.Urgency;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package io.tidetable.simulator.check;
 
-import io.tidetable.core.state.ClusterState;
-import io.tidetable.core.state.StoredBatch;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.decision.StoredBatch;
 import io.tidetable.simulator.job.Write;
 import io.tidetable.simulator.world.Watcher;
 import java.util.HashMap;

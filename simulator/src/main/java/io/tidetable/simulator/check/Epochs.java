@@ -2,11 +2,11 @@ package io.tidetable.simulator.check;
 
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
-import io.tidetable.core.message.ToRunner;
-import io.tidetable.core.state.ClusterState;
-import io.tidetable.core.state.Decision;
-import io.tidetable.core.state.Proposal;
-import io.tidetable.core.state.StoredBatch;
+import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Proposal;
+import io.tidetable.core.metadata.decision.StoredBatch;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
 import io.tidetable.simulator.world.World;
@@ -21,7 +21,7 @@ import java.util.TreeSet;
 /** The truth about epochs, taken from the control log itself and from the first message that opened each. */
 public final class Epochs implements Watcher {
     /** The name under which a run counts them. */
-    public static final String PASSED_OVER = "records that pass a node over";
+    public static final String FENCED = "records that fence a node";
 
     private final World world;
     private final ClusterState state = new ClusterState();
@@ -51,7 +51,7 @@ public final class Epochs implements Watcher {
             world.trace.count("overflows", 1);
             anyTooLarge = true;
         }
-        if (!(message instanceof ToRunner.Opening open)) return;
+        if (!(message instanceof ToExecutor.Opening open)) return;
         openedAt.putIfAbsent(open.epoch().epoch(), world.now());
         long timersMillis = open.time().timersMillis();
         if (timersMillis > open.epoch().timeMillis()) throw new Violation("OnTime", "timers run ahead of batch time");
@@ -66,8 +66,8 @@ public final class Epochs implements Watcher {
     public void committed(byte[] controlRecord) {
         Proposal proposal = Proposal.CODEC.decode(controlRecord);
         if (!state.apply(proposal)) return;
-        if (proposal.decisions().stream().anyMatch(Decision.PassOver.class::isInstance))
-            world.trace.count(PASSED_OVER, 1);
+        if (proposal.decisions().stream().anyMatch(Decision.FenceKeepingHistory.class::isInstance))
+            world.trace.count(FENCED, 1);
         proposal.decisions().forEach(this::note);
         if (state.arrears().any()) {
             if (!anyTooLarge)

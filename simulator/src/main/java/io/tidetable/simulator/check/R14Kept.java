@@ -1,9 +1,9 @@
 package io.tidetable.simulator.check;
 
-import io.tidetable.core.port.PieceId;
-import io.tidetable.core.port.PieceStore;
-import io.tidetable.core.state.ClusterState;
-import io.tidetable.core.state.StandIn;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.TemporaryReplica;
+import io.tidetable.core.spi.storage.ChunkId;
+import io.tidetable.core.spi.storage.ChunkStore;
 import io.tidetable.simulator.time.Timeline;
 import io.tidetable.simulator.world.Incarnation;
 import io.tidetable.simulator.world.Server;
@@ -14,7 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** While stand-ins spare a partition its repair, its history would outlive the loss of any two disks. */
+/** While temporary replicas spare a partition its repair, its history would outlive the loss of any two disks. */
 public final class R14Kept implements Invariant {
     private final World world;
     private final ClusterState state;
@@ -27,11 +27,15 @@ public final class R14Kept implements Invariant {
 
     private void check() {
         for (int partition = 0; partition < state.partitions(); partition++) {
-            List<StandIn> standIns = state.standIns(partition);
-            if (standIns.isEmpty() || !state.settled(partition) || state.needsRepair(partition) || !allDisksShow())
-                continue;
-            world.trace.count("looks at the copies of a node that is passed over", 1);
-            require(outlivesAnyTwo(partition), () -> "some history is on fewer than three disks, with " + standIns);
+            List<TemporaryReplica> temporaryReplicas = state.temporaryReplicas(partition);
+            if (temporaryReplicas.isEmpty()
+                    || !state.settled(partition)
+                    || state.needsRepair(partition)
+                    || !allDisksShow()) continue;
+            world.trace.count("looks at the copies of a node that is fenced", 1);
+            require(
+                    outlivesAnyTwo(partition),
+                    () -> "some history is on fewer than three disks, with " + temporaryReplicas);
         }
     }
 
@@ -44,15 +48,15 @@ public final class R14Kept implements Invariant {
     }
 
     private boolean outlivesAnyTwo(int partition) {
-        List<List<PieceStore.Held>> disks = new ArrayList<>();
+        List<List<ChunkStore.Held>> disks = new ArrayList<>();
         for (Server server : world.servers) {
             Incarnation incarnation = server.incarnation();
-            if (incarnation != null) disks.add(incarnation.pieces().inventory(partition));
+            if (incarnation != null) disks.add(incarnation.chunks().inventory(partition));
         }
         disks.removeIf(List::isEmpty);
         for (int first = 0; first < disks.size(); first++) {
             for (int second = 0; second <= first; second++) {
-                List<PieceId> left = new ArrayList<>();
+                List<ChunkId> left = new ArrayList<>();
                 for (int disk = 0; disk < disks.size(); disk++)
                     if (disk != first && disk != second) disks.get(disk).forEach(held -> left.add(held.id()));
                 if (!reaches(left, state.head(partition))) return false;
@@ -61,13 +65,13 @@ public final class R14Kept implements Invariant {
         return !disks.isEmpty() || state.head(partition) == 0;
     }
 
-    private static boolean reaches(List<PieceId> pieces, long head) {
-        List<PieceId> inOrder = new ArrayList<>(pieces);
-        inOrder.sort(Comparator.comparingLong(PieceId::to));
+    private static boolean reaches(List<ChunkId> chunks, long head) {
+        List<ChunkId> inOrder = new ArrayList<>(chunks);
+        inOrder.sort(Comparator.comparingLong(ChunkId::to));
         Set<Long> reached = new HashSet<>(Set.of(0L));
-        for (PieceId piece : inOrder)
-            if (piece.last() && reached.contains(piece.from()) && Settled.hasAllParts(inOrder, piece))
-                reached.add(piece.to());
+        for (ChunkId chunk : inOrder)
+            if (chunk.last() && reached.contains(chunk.from()) && Settled.hasAllParts(inOrder, chunk))
+                reached.add(chunk.to());
         return reached.contains(head);
     }
 }

@@ -1,9 +1,9 @@
 package io.tidetable.simulator.check;
 
-import io.tidetable.core.port.PieceId;
-import io.tidetable.core.port.PieceStore;
-import io.tidetable.core.state.ClusterState;
-import io.tidetable.engine.job.EventClock;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.spi.storage.ChunkId;
+import io.tidetable.core.spi.storage.ChunkStore;
+import io.tidetable.engine.plan.SourceWatermark;
 import io.tidetable.simulator.disk.Mount;
 import io.tidetable.simulator.job.Alarms;
 import io.tidetable.simulator.job.TimedRows;
@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** What a healed and idle cluster must come to: three whole copies of everything, and nothing else on its disks. */
+/** What a healed and idle cluster must come to: three in-sync copies of everything, and nothing else on its disks. */
 public final class Settled {
     private Settled() {}
 
@@ -43,11 +43,11 @@ public final class Settled {
                                 || problem.startsWith("note: the event time"));
     }
 
-    /** The partition that an event clock writes in every epoch while it awaits input, if it does, with its present head. */
+    /** The partition that a watermark writes in every epoch while it awaits input, if it does, with its present head. */
     public static Map<Integer, Long> ticking(TimedRows scanned, ClusterState state) {
         if (!scanned.clockAwaitsInput) return Map.of();
         int partition =
-                Partitioning.of(Alarms.CLOCK, EventClock.KEY.getBytes(StandardCharsets.UTF_8), state.partitions());
+                Partitioning.of(Alarms.CLOCK, SourceWatermark.KEY.getBytes(StandardCharsets.UTF_8), state.partitions());
         return Map.of(partition, state.head(partition));
     }
 
@@ -61,49 +61,49 @@ public final class Settled {
             if (incarnation == null) continue;
             long liveBytes = 0;
             for (int partition = 0; partition < state.partitions(); partition++) {
-                List<PieceStore.Held> held = incarnation.pieces().inventory(partition);
-                List<PieceId> ids = held.stream().map(PieceStore.Held::id).toList();
+                List<ChunkStore.Held> held = incarnation.chunks().inventory(partition);
+                List<ChunkId> ids = held.stream().map(ChunkStore.Held::id).toList();
                 long head = ticking.containsKey(partition)
                         ? Math.max(ticking.get(partition), newestCheckpoint(ids))
                         : state.head(partition);
                 String amiss = amiss(state, partition, head, server, ids);
                 if (!amiss.isEmpty()) return server + " " + amiss + " of partition " + partition + ": " + Show.of(held);
                 liveBytes += held.stream()
-                        .mapToLong(piece -> piece.bytes() + 2L * world.setup.blockBytes() + 128)
+                        .mapToLong(chunk -> chunk.bytes() + 2L * world.setup.blockBytes() + 128)
                         .sum();
             }
             if (server.drive().bytes() > allowance(world.setup) + 3 * liveBytes)
-                return server + " keeps " + server.drive().bytes() + " bytes of files for " + liveBytes + " of pieces";
+                return server + " keeps " + server.drive().bytes() + " bytes of files for " + liveBytes + " of chunks";
         }
         return "";
     }
 
-    /** The journal's files and the piece files that are open or spare, each of which may have overshot its limit. */
+    /** The journal's files and the chunk files that are open or spare, each of which may have overshot its limit. */
     private static long allowance(Setup setup) {
         return 4L * setup.sizes().journalBytes() + 8L * setup.sizes().fileBytes() + (1 << 17);
     }
 
-    private static long newestCheckpoint(List<PieceId> held) {
+    private static long newestCheckpoint(List<ChunkId> held) {
         return held.stream()
-                .filter(id -> id.kind() == PieceId.Kind.CHECKPOINT)
-                .mapToLong(PieceId::to)
+                .filter(id -> id.kind() == ChunkId.Kind.CHECKPOINT)
+                .mapToLong(ChunkId::to)
                 .max()
                 .orElse(0);
     }
 
-    private static String amiss(ClusterState state, int partition, long head, Server server, List<PieceId> held) {
+    private static String amiss(ClusterState state, int partition, long head, Server server, List<ChunkId> held) {
         if (!state.placement(partition).assigned().names().contains(server.name))
-            return held.isEmpty() ? "" : "is outside the trio, but keeps pieces";
-        List<PieceId> checkpoints =
-                held.stream().filter(id -> id.kind() == PieceId.Kind.CHECKPOINT).toList();
+            return held.isEmpty() ? "" : "is outside the replica set, but keeps chunks";
+        List<ChunkId> checkpoints =
+                held.stream().filter(id -> id.kind() == ChunkId.Kind.CHECKPOINT).toList();
         if (!reaches(checkpoints, 0, head)) return "has no checkpoints up to epoch " + head;
         long base = state.checkpoints(partition).base();
         boolean covered =
-                held.stream().anyMatch(id -> id.kind() == PieceId.Kind.LINEAGE ? id.to() <= head : id.to() < base);
+                held.stream().anyMatch(id -> id.kind() == ChunkId.Kind.LINEAGE ? id.to() <= head : id.to() < base);
         return covered ? "keeps what a checkpoint covers" : "";
     }
 
-    private static boolean reaches(List<PieceId> held, long from, long head) {
+    private static boolean reaches(List<ChunkId> held, long from, long head) {
         return from == head
                 || held.stream()
                         .filter(last ->
@@ -111,10 +111,10 @@ public final class Settled {
                         .anyMatch(last -> reaches(held, last.to(), head));
     }
 
-    static boolean hasAllParts(List<PieceId> held, PieceId last) {
+    static boolean hasAllParts(List<ChunkId> held, ChunkId last) {
         return IntStream.range(0, last.part())
                 .mapToObj(part ->
-                        new PieceId(last.partition(), last.term(), last.kind(), last.from(), last.to(), part, false))
+                        new ChunkId(last.partition(), last.term(), last.kind(), last.from(), last.to(), part, false))
                 .allMatch(held::contains);
     }
 }

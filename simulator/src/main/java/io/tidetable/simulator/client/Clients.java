@@ -1,6 +1,6 @@
 package io.tidetable.simulator.client;
 
-import io.tidetable.core.port.Lookups;
+import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.simulator.check.Invariant;
 import io.tidetable.simulator.job.History;
 import io.tidetable.simulator.job.Ledger;

@@ -4,8 +4,8 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 
 import io.netty.buffer.Unpooled;
-import io.tidetable.core.port.Caller;
-import io.tidetable.core.port.Lookups;
+import io.tidetable.core.spi.Caller;
+import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.simulator.check.Invariant;
 import io.tidetable.simulator.check.Violation;
 import io.tidetable.simulator.job.Ledger;
@@ -87,7 +87,7 @@ final class Connections {
 
     void fetchStandbys() {
         call(clients.anyServer(), Request.GetStandbys::new, answer -> {
-            if (answer.reply instanceof Reply.Standbys fresh && fresh.generation() >= standbys.generation())
+            if (answer.reply instanceof Reply.Standbys fresh && fresh.routingVersion() >= standbys.routingVersion())
                 standbys = fresh;
         });
     }

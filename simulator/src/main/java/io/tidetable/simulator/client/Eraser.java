@@ -2,7 +2,7 @@ package io.tidetable.simulator.client;
 
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
-import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.simulator.check.Violation;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.Write;

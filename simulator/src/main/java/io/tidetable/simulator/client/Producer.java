@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 
 /** Writes one stream. It pipelines batches to one node, and after any failure resends with other boundaries, often elsewhere. */
 final class Producer {
-    private static final int MOST_UNCOMMITTED = 40;
+    private static final int MAX_UNCOMMITTED = 40;
 
     private final Clients clients;
     private final Dice dice;
@@ -51,7 +51,7 @@ final class Producer {
         if (!clients.active() && committed == events.size()) return;
         clients.later(paceNanos, this::start);
         if (connections.map() == null) return;
-        if (clients.active() && events.size() - committed < MOST_UNCOMMITTED) {
+        if (clients.active() && events.size() - committed < MAX_UNCOMMITTED) {
             for (int count = dice.between(1, 4); count > 0; count--) make();
         }
         while (sent < events.size()) {

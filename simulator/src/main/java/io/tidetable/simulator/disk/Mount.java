@@ -1,6 +1,6 @@
 package io.tidetable.simulator.disk;
 
-import io.tidetable.storage.Disk;
+import io.tidetable.storage.io.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;

@@ -1,13 +1,13 @@
 package io.tidetable.simulator.fault;
 
-import io.tidetable.core.port.DamageLog;
+import io.tidetable.core.spi.storage.DamageLog;
 import io.tidetable.simulator.check.Violation;
 import io.tidetable.simulator.disk.Drive;
 import io.tidetable.simulator.time.Timeline;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.World;
 import io.tidetable.storage.Storage;
-import io.tidetable.storage.Threads;
+import io.tidetable.storage.io.Threads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 
 /** Faults that take back what a disk had synced. */
 final class DiskFaults {
-    private static final int FEWEST_MACHINES = 4;
+    private static final int MIN_MACHINES = 4;
 
     private final World world;
     private final Losses losses;
@@ -116,7 +116,7 @@ final class DiskFaults {
 
     /** A machine that is only paused gets retired as well, and then comes back. */
     private Runnable loseForGood(Server victim) {
-        if (world.servers.size() - losses.gone().size() <= FEWEST_MACHINES || !losses.claim(victim))
+        if (world.servers.size() - losses.gone().size() <= MIN_MACHINES || !losses.claim(victim))
             return Fault.NOTHING_TO_UNDO;
         losses.giveUp(victim);
         if (world.dice.chance(0.7)) {
@@ -136,7 +136,7 @@ final class DiskFaults {
         Threads threads = new Threads(now, now, now, now, now, now, now, _ -> {});
         try (Storage storage =
                 Storage.open(foreign.mount(), world.setup.sizes(), threads, new DamageLog(), world.dice.anyLong())) {
-            storage.mark().claim(world.dice.anyLong());
+            storage.clusterIdFile().claim(world.dice.anyLong());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

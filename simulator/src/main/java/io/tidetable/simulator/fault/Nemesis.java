@@ -5,8 +5,8 @@ import static io.tidetable.simulator.time.Timeline.SECOND;
 
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToMember;
-import io.tidetable.core.state.ClusterState;
-import io.tidetable.core.state.Decision;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.simulator.client.Clients;
 import io.tidetable.simulator.client.Operator;
 import io.tidetable.simulator.time.Dice;

@@ -2,7 +2,7 @@ package io.tidetable.simulator.fault;
 
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
-import io.tidetable.core.port.Lane;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.World;
 import java.util.ArrayList;
@@ -50,8 +50,8 @@ final class NetworkFaults {
     }
 
     private Runnable congest(Server victim, long forNanos) {
-        int lane = world.dice.between(0, Lane.values().length - 1);
-        return Fault.toggle(on -> victim.handicaps.laneDelayNanos[lane] = on ? forNanos / 2 : 0);
+        int trafficClass = world.dice.between(0, TrafficClass.values().length - 1);
+        return Fault.toggle(on -> victim.handicaps.trafficClassDelayNanos[trafficClass] = on ? forNanos / 2 : 0);
     }
 
     private List<Server> sideOf(Server victim) {

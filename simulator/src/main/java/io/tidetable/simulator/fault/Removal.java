@@ -2,7 +2,7 @@ package io.tidetable.simulator.fault;
 
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
-import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.simulator.client.Operator;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.World;
@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /**
  * An operator drains a node, and empties its disk as soon as status calls it drained. That is none of the two losses that
- * the promises allow, so one other disk is lost as the node leaves its last trio, and another with the removal.
+ * the promises allow, so one other disk is lost as the node leaves its last replica set, and another with the removal.
  */
 final class Removal {
     private final World world;
@@ -52,10 +52,10 @@ final class Removal {
         if (state.cluster() == 0 || state.placed(node.name)) return;
         if (!unplaced) loseAnother();
         unplaced = true;
-        long generation = state.generation();
+        long routingVersion = state.routingVersion();
         operator.status(status -> {
             // With too few other nodes left, a new term may have put it to use again since it was asked.
-            if (!over && generation == state.generation() && drained(status)) remove();
+            if (!over && routingVersion == state.routingVersion() && drained(status)) remove();
         });
     }
 
@@ -76,13 +76,13 @@ final class Removal {
         world.timeline.after(world.dice.spread(100 * MILLI, 3000 * MILLI), revive);
     }
 
-    /** It aims at the last whole copies of a partition that is moving, if there is one. */
+    /** It aims at the last in-sync copies of a partition that is moving, if there is one. */
     private void loseAnother() {
         List<Server> holders = IntStream.range(0, state.partitions())
                 .mapToObj(state::placement)
                 .filter(placement -> !placement.complete())
-                .map(placement -> othersThatRun(placement.whole().stream().map(world::serverAt)))
-                .filter(whole -> !whole.isEmpty())
+                .map(placement -> othersThatRun(placement.inSync().stream().map(world::serverAt)))
+                .filter(inSync -> !inSync.isEmpty())
                 .min(Comparator.comparingInt(List::size))
                 .orElseGet(() -> othersThatRun(world.servers.stream()));
         if (!holders.isEmpty()) undoSoon(disks.wipeIfAllowed(world.dice.pick(holders)));

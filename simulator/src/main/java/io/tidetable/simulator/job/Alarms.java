@@ -28,7 +28,7 @@ public final class Alarms {
     /** Fields of diaries. The timer comes first here too, and in the table of held records. */
     public static final int ENTRIES = 1, LATEST = 2, OUT_OF_TURN = 3;
 
-    private static final int LONGEST_ALARM_MILLIS = 2500;
+    private static final int MAX_ALARM_MILLIS = 2500;
     private static final int SILENCE_MILLIS = 150;
 
     private Alarms() {}
@@ -40,7 +40,7 @@ public final class Alarms {
         moves.keyBy(id).fold("set_alarm", alarms, (_, row, context) -> {
             // Twice, so that some are brought forward and some put off.
             for (int i = 0; i < 2; i++)
-                row.setTimer(due, context.timeMillis() + context.random().nextInt(LONGEST_ALARM_MILLIS));
+                row.setTimer(due, context.timeMillis() + context.random().nextInt(MAX_ALARM_MILLIS));
             row.set(setFor, row.timer(due));
         });
         Table rings = job.table("rings");

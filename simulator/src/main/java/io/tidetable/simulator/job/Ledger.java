@@ -2,6 +2,7 @@ package io.tidetable.simulator.job;
 
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.codec.Varint;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -34,7 +35,7 @@ public final class Ledger {
 
     public static final long THROWS = 1;
 
-    private static final int MOST_FIELDS = 4;
+    private static final int MAX_FIELDS = 4;
 
     /** A row's address. */
     public record Key(int table, String name) {
@@ -51,7 +52,7 @@ public final class Ledger {
     private Ledger() {}
 
     public static byte[] varint(long value) {
-        byte[] bytes = new byte[Packed.varintSize(value)];
+        byte[] bytes = new byte[Varint.varintSize(value)];
         Packed.putVarint(bytes, 0, value);
         return bytes;
     }
@@ -71,7 +72,7 @@ public final class Ledger {
     }
 
     public static long[] blankRow() {
-        return new long[MOST_FIELDS];
+        return new long[MAX_FIELDS];
     }
 
     public static long[] row(byte[] bytes, int from, int end) {

@@ -1,6 +1,6 @@
 package io.tidetable.simulator.job;
 
-import io.tidetable.engine.job.EventClock;
+import io.tidetable.engine.plan.SourceWatermark;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import java.nio.ByteBuffer;
@@ -48,7 +48,7 @@ public final class TimedRows {
         if (in.hasMore()) in.varint();
         int length = in.hasMore() ? in.length() : 0;
         ByteBuffer streams = ByteBuffer.wrap(bytes, in.skip(length), length);
-        clockAwaitsInput = length > 0 && streams.getLong() == EventClock.OUTAGE_STREAM;
+        clockAwaitsInput = length > 0 && streams.getLong() == SourceWatermark.OUTAGE_STREAM;
     }
 
     private void takeHeld(byte[] bytes, PackedReader in) {

@@ -1,6 +1,6 @@
 package io.tidetable.simulator.time;
 
-import io.tidetable.core.port.Peer;
+import io.tidetable.core.spi.cluster.Peer;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -10,22 +10,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Messages as one short line each. */
 public final class Show {
-    private static final int MOST_ITEMS = 16;
-    private static final int MOST_BYTES = 12;
+    private static final int MAX_ITEMS = 16;
+    private static final int MAX_BYTES = 12;
 
     private Show() {}
 
     public static String of(@Nullable Object value) {
         return switch (value) {
             case byte[] bytes ->
-                bytes.length > MOST_BYTES
+                bytes.length > MAX_BYTES
                         ? bytes.length + "B"
                         : "x" + HexFormat.of().formatHex(bytes);
             case List<?> list ->
                 list.stream()
-                        .limit(MOST_ITEMS)
+                        .limit(MAX_ITEMS)
                         .map(Show::of)
-                        .collect(Collectors.joining(" ", "[", list.size() > MOST_ITEMS ? " ...]" : "]"));
+                        .collect(Collectors.joining(" ", "[", list.size() > MAX_ITEMS ? " ...]" : "]"));
             case Peer peer -> peer.toString();
             case Record record ->
                 Arrays.stream(record.getClass().getRecordComponents())

@@ -1,43 +1,43 @@
 package io.tidetable.simulator.world;
 
 import io.tidetable.core.message.Envelope;
-import io.tidetable.core.port.Lane;
-import io.tidetable.core.port.Peer;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** One lane from one incarnation to another: in order and exactly once while both live, but as late as faults make it. */
+/** The messages of one traffic class from one incarnation to another: in order and exactly once while both live, but as late as faults make it. */
 final class Channel {
     private record Flying(Envelope envelope, long dueAt) {}
 
     private final PeerLinks sender;
     private final Server target;
     private final Peer to;
-    private final Lane lane;
+    private final TrafficClass trafficClass;
     private final World world;
     private final Deque<Flying> flying = new ArrayDeque<>(2);
     private boolean pumping;
     private boolean unacknowledged;
     private long progressAt;
 
-    Channel(PeerLinks sender, Peer to, Lane lane) {
+    Channel(PeerLinks sender, Peer to, TrafficClass trafficClass) {
         this.sender = sender;
         this.world = sender.server.world;
         this.target = world.serverAt(to.address());
         this.to = to;
-        this.lane = lane;
+        this.trafficClass = trafficClass;
     }
 
     void send(Envelope envelope) {
-        world.network.charge(sender.server, target, lane, envelope, () -> launch(envelope));
+        world.network.charge(sender.server, target, trafficClass, envelope, () -> launch(envelope));
     }
 
     private void launch(Envelope envelope) {
         if (!unacknowledged) progressAt = world.now();
         unacknowledged = true;
-        long latency = target.equals(sender.server) ? 0 : world.network.latency(lane);
-        latency += sender.server.handicaps.laneDelayNanos[lane.ordinal()];
-        latency += world.network.delayNanos(sender.server, target, lane);
+        long latency = target.equals(sender.server) ? 0 : world.network.latency(trafficClass);
+        latency += sender.server.handicaps.trafficClassDelayNanos[trafficClass.ordinal()];
+        latency += world.network.delayNanos(sender.server, target, trafficClass);
         flying.add(new Flying(world.network.launch(sender.server, target, envelope), world.now() + latency));
         if (!pumping) pumpAfter(latency);
     }

@@ -3,7 +3,7 @@ package io.tidetable.simulator.world;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
 import io.tidetable.core.Node;
-import io.tidetable.core.port.ControlLog;
+import io.tidetable.core.spi.cluster.ControlLog;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class ControlGroup {
     private static final long TICK_NANOS = 100 * MILLI;
 
-    final Seats seats;
+    final Voters voters;
     private final World world;
     private final Deque<byte[]> proposals = new ArrayDeque<>();
     private ControlLog.Machine machine = Node.newMachine();
@@ -30,7 +30,7 @@ public final class ControlGroup {
 
     ControlGroup(World world) {
         this.world = world;
-        this.seats = new Seats(world);
+        this.voters = new Voters(world);
         world.timeline.every(TICK_NANOS, this::tick);
     }
 
@@ -39,7 +39,7 @@ public final class ControlGroup {
     }
 
     public List<Server> voters() {
-        return seats.voters();
+        return voters.voters();
     }
 
     /** Taking one also moves the log to a machine restored from it, so that whatever a snapshot leaves out is missed. */
@@ -56,7 +56,7 @@ public final class ControlGroup {
 
     /** The leader gives up on its open proposals and leads on. Each may still commit, after newer ones too. */
     public void confuse() {
-        if (leader == null || !seats.hasQuorum(leader)) return;
+        if (leader == null || !voters.hasQuorum(leader)) return;
         strand();
         leader.lead(snapshot());
     }
@@ -91,10 +91,10 @@ public final class ControlGroup {
     }
 
     private void tick() {
-        if (leader != null && seats.hasQuorum(leader)) {
+        if (leader != null && voters.hasQuorum(leader)) {
             electionAt = world.now() + world.dice.between(300, 600) * MILLI;
             leader.confirm();
-            seats.tend(leader.server);
+            voters.tend(leader.server);
             scheduleCommit();
         } else if (world.now() >= electionAt) {
             if (leader != null) depose();
@@ -103,8 +103,8 @@ public final class ControlGroup {
     }
 
     private void elect() {
-        seats.reformIfLost();
-        List<ControlMember> electable = seats.electable();
+        voters.reformIfLost();
+        List<ControlMember> electable = voters.electable();
         if (electable.isEmpty()) return;
         leader = world.dice.pick(electable);
         world.trace.note(leader.server + " leads");
@@ -117,7 +117,7 @@ public final class ControlGroup {
         commitDue = true;
         world.timeline.after(world.dice.around(world.setup.delays().controlNanos()), () -> {
             commitDue = false;
-            if (leader == null || !seats.hasQuorum(leader) || world.now() < stalledUntil) return;
+            if (leader == null || !voters.hasQuorum(leader) || world.now() < stalledUntil) return;
             while (!proposals.isEmpty()) {
                 byte[] record = proposals.remove();
                 apply(record);

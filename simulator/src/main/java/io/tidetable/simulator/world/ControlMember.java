@@ -1,7 +1,7 @@
 package io.tidetable.simulator.world;
 
-import io.tidetable.core.port.ControlLog;
-import io.tidetable.core.port.VoterCandidates;
+import io.tidetable.core.spi.cluster.ControlLog;
+import io.tidetable.core.spi.cluster.VoterCandidates;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
@@ -63,17 +63,17 @@ final class ControlMember implements ControlLog {
 
     @Override
     public void candidates(VoterCandidates nodes) {
-        if (group().leads(this)) group().seats.nominate(nodes);
+        if (group().leads(this)) group().voters.nominate(nodes);
     }
 
     @Override
     public List<String> voters() {
-        return group().seats.names();
+        return group().voters.names();
     }
 
     @Override
     public void retire(String node, Runnable saved) {
-        group().seats.retire(server.world.serverAt(node));
+        group().voters.retire(server.world.serverAt(node));
         server.retiredNames.add(node);
         saved.run();
     }
@@ -85,7 +85,7 @@ final class ControlMember implements ControlLog {
 
     @Override
     public String problem() {
-        return group().seats.problem();
+        return group().voters.problem();
     }
 
     boolean alive() {
@@ -106,7 +106,7 @@ final class ControlMember implements ControlLog {
 
     /** Call only while it is the true leader. */
     void confirm() {
-        if (group().seats.hasQuorum(this)) latest.confirmedAt = server.world.now();
+        if (group().voters.hasQuorum(this)) latest.confirmedAt = server.world.now();
     }
 
     void follow() {

@@ -1,16 +1,16 @@
 package io.tidetable.simulator.world;
 
 import io.tidetable.core.Node;
-import io.tidetable.core.NodeConfig;
+import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.message.Envelope;
-import io.tidetable.core.port.ControlLog;
-import io.tidetable.core.port.Peer;
-import io.tidetable.core.port.PieceStore;
-import io.tidetable.core.port.Ports;
+import io.tidetable.core.spi.Ports;
+import io.tidetable.core.spi.cluster.ControlLog;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.storage.ChunkStore;
 import io.tidetable.simulator.disk.Mount;
 import io.tidetable.simulator.time.Show;
 import io.tidetable.storage.Storage;
-import io.tidetable.storage.Threads;
+import io.tidetable.storage.io.Threads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
@@ -45,8 +45,8 @@ public final class Incarnation {
                         new PeerLinks(server, peer, protocol),
                         controlLog,
                         storage.journal(),
-                        storage.pieces(),
-                        storage.mark(),
+                        storage.chunks(),
+                        storage.clusterIdFile(),
                         storage.scrubber(),
                         server.damage,
                         engine,
@@ -67,8 +67,8 @@ public final class Incarnation {
         return engine.memoryBytes();
     }
 
-    public PieceStore pieces() {
-        return storage.pieces();
+    public ChunkStore chunks() {
+        return storage.chunks();
     }
 
     public void holdUp(long nanos) {
@@ -79,7 +79,7 @@ public final class Incarnation {
         protocol.execute(() -> {
             server.world.trace.note(
                     from.incarnation() ^ envelope.message().getClass().getName().hashCode(),
-                    () -> from + " > " + peer + " g" + envelope.generation() + " " + Show.of(envelope.message()));
+                    () -> from + " > " + peer + " g" + envelope.routingVersion() + " " + Show.of(envelope.message()));
             node.receive(from, envelope);
         });
     }

@@ -2,7 +2,7 @@ package io.tidetable.simulator.world;
 
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
-import io.tidetable.core.port.Stopwatch;
+import io.tidetable.core.spi.Stopwatch;
 import java.util.Optional;
 
 /** Runs for as long as its machine has power. */

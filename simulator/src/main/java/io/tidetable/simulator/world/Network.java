@@ -1,7 +1,7 @@
 package io.tidetable.simulator.world;
 
 import io.tidetable.core.message.Envelope;
-import io.tidetable.core.port.Lane;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.time.Timeline;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Which machine's packets reach which. */
 public final class Network {
-    private record Path(Server from, Server to, Lane lane) {}
+    private record Path(Server from, Server to, TrafficClass trafficClass) {}
 
     private final World world;
     private final int[][] cuts;
@@ -49,12 +49,12 @@ public final class Network {
     }
 
     /** From now on, the messages of that one connection take so much longer. */
-    public void delay(Server from, Server to, Lane lane, long nanos) {
-        delayNanos.put(new Path(from, to, lane), nanos);
+    public void delay(Server from, Server to, TrafficClass trafficClass, long nanos) {
+        delayNanos.put(new Path(from, to, trafficClass), nanos);
     }
 
-    long delayNanos(Server from, Server to, Lane lane) {
-        return delayNanos.isEmpty() ? 0 : delayNanos.getOrDefault(new Path(from, to, lane), 0L);
+    long delayNanos(Server from, Server to, TrafficClass trafficClass) {
+        return delayNanos.isEmpty() ? 0 : delayNanos.getOrDefault(new Path(from, to, trafficClass), 0L);
     }
 
     /** Whether something is cut, and nothing has been mended since then. */
@@ -62,7 +62,7 @@ public final class Network {
         return cutCount > 0 && mendedAt < nanos;
     }
 
-    /** How often a message, and so all behind it in its lane, waits for retransmissions. */
+    /** How often a message, and so all behind it in its traffic class, waits for retransmissions. */
     public void setHiccupRate(double hiccupRate) {
         this.hiccupRate = hiccupRate;
     }
@@ -75,15 +75,15 @@ public final class Network {
     }
 
     /** Runs the rest of a message's way, at once if packets are free. */
-    void charge(Server from, Server to, Lane lane, Envelope envelope, Runnable then) {
+    void charge(Server from, Server to, TrafficClass trafficClass, Envelope envelope, Runnable then) {
         if (wire == null || from.equals(to)) then.run();
-        else wire.carry(from, to, lane, Envelope.CODEC.size(envelope), then);
+        else wire.carry(from, to, trafficClass, Envelope.CODEC.size(envelope), then);
     }
 
-    long latency(Lane lane) {
+    long latency(TrafficClass trafficClass) {
         if (hiccupRate > 0 && world.dice.chance(hiccupRate))
             return world.dice.spread(20 * Timeline.MILLI, 600 * Timeline.MILLI);
-        return world.dice.around(world.setup.delays().networkNanos() << lane.ordinal());
+        return world.dice.around(world.setup.delays().networkNanos() << trafficClass.ordinal());
     }
 
     /** What the receiver gets. */

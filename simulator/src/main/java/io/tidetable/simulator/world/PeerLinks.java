@@ -1,9 +1,9 @@
 package io.tidetable.simulator.world;
 
 import io.tidetable.core.message.Envelope;
-import io.tidetable.core.port.Lane;
-import io.tidetable.core.port.Links;
-import io.tidetable.core.port.Peer;
+import io.tidetable.core.spi.Links;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.time.Timeline;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 
 /** One incarnation's {@link Links}. */
 final class PeerLinks implements Links {
-    private static final int LANES = Lane.values().length;
+    private static final int TRAFFIC_CLASSES = TrafficClass.values().length;
 
     final Server server;
     final Peer self;
@@ -31,22 +31,23 @@ final class PeerLinks implements Links {
     }
 
     @Override
-    public void send(Peer to, Lane lane, Envelope message) {
+    public void send(Peer to, TrafficClass trafficClass, Envelope message) {
         if (ended() || forgotten.contains(to)) return;
-        Channel[] lanes = channels.computeIfAbsent(to, _ -> new Channel[LANES]);
-        if (lanes[lane.ordinal()] == null) lanes[lane.ordinal()] = new Channel(this, to, lane);
-        lanes[lane.ordinal()].send(message);
+        Channel[] trafficClasses = channels.computeIfAbsent(to, _ -> new Channel[TRAFFIC_CLASSES]);
+        if (trafficClasses[trafficClass.ordinal()] == null)
+            trafficClasses[trafficClass.ordinal()] = new Channel(this, to, trafficClass);
+        trafficClasses[trafficClass.ordinal()].send(message);
     }
 
     @Override
-    public void hail(String address, Envelope message) {
+    public void sendDiscovery(String address, Envelope message) {
         if (ended()) return;
         Server target = world.serverAt(address);
         Envelope sent = world.network.launch(server, target, message);
         int copies = world.dice.chance(0.9) ? 1 : 2 * world.dice.between(0, 1);
         for (int copy = 0; copy < copies; copy++) {
             long detour = world.dice.chance(0.03) ? world.dice.spread(Timeline.MILLI, 4 * Timeline.SECOND) : 0;
-            world.timeline.after(world.network.latency(Lane.PROMPT) + detour, () -> {
+            world.timeline.after(world.network.latency(TrafficClass.PROMPT) + detour, () -> {
                 Incarnation receiver = target.incarnation();
                 if (receiver != null && world.network.open(server, target)) receiver.deliver(self, sent);
             });
@@ -55,10 +56,11 @@ final class PeerLinks implements Links {
 
     @Override
     public long stalledNanos(Peer peer) {
-        Channel[] lanes = channels.get(peer);
+        Channel[] trafficClasses = channels.get(peer);
         long longest = 0;
-        if (lanes != null) {
-            for (Channel channel : lanes) if (channel != null) longest = Math.max(longest, channel.stalledNanos());
+        if (trafficClasses != null) {
+            for (Channel channel : trafficClasses)
+                if (channel != null) longest = Math.max(longest, channel.stalledNanos());
         }
         return longest;
     }
@@ -87,8 +89,8 @@ final class PeerLinks implements Links {
     @Override
     public void forget(Peer peer) {
         forgotten.add(peer);
-        Channel[] lanes = channels.remove(peer);
-        if (lanes != null) for (Channel channel : lanes) if (channel != null) channel.abandon();
+        Channel[] trafficClasses = channels.remove(peer);
+        if (trafficClasses != null) for (Channel channel : trafficClasses) if (channel != null) channel.abandon();
     }
 
     boolean ended() {

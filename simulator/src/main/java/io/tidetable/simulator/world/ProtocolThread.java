@@ -3,7 +3,7 @@ package io.tidetable.simulator.world;
 import static io.tidetable.simulator.time.Timeline.MICRO;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
-import io.tidetable.core.port.Host;
+import io.tidetable.core.spi.Host;
 import io.tidetable.simulator.disk.Mount;
 import java.util.ArrayDeque;
 import java.util.Deque;

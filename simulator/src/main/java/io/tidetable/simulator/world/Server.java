@@ -2,10 +2,10 @@ package io.tidetable.simulator.world;
 
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
-import io.tidetable.core.port.DamageLog;
-import io.tidetable.core.port.Lane;
-import io.tidetable.core.port.Peer;
-import io.tidetable.core.port.Sources;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.cluster.TrafficClass;
+import io.tidetable.core.spi.input.Sources;
+import io.tidetable.core.spi.storage.DamageLog;
 import io.tidetable.simulator.disk.Drive;
 import io.tidetable.simulator.disk.Mount;
 import java.util.ArrayList;
@@ -78,8 +78,8 @@ public final class Server {
 
         /** What its host reports as its longest recent stall. */
         public long stalledNanos;
-        /** Added to all that it sends in one lane, so that the other lanes overtake it. */
-        public final long[] laneDelayNanos = new long[Lane.values().length];
+        /** Added to all that it sends in one traffic class, so that the other traffic classes overtake it. */
+        public final long[] trafficClassDelayNanos = new long[TrafficClass.values().length];
         /** Others are told that it is gone, though it is not. */
         public boolean slandered;
 

@@ -3,9 +3,9 @@ package io.tidetable.simulator.world;
 import static io.tidetable.simulator.time.Timeline.MICRO;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
-import io.tidetable.core.Tuning;
+import io.tidetable.core.config.Tuning;
 import io.tidetable.simulator.time.Dice;
-import io.tidetable.storage.Sizes;
+import io.tidetable.storage.io.Sizes;
 import java.time.Duration;
 import java.util.List;
 

@@ -2,7 +2,7 @@ package io.tidetable.simulator.world;
 
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
-import io.tidetable.core.port.Workers;
+import io.tidetable.core.spi.engine.Workers;
 import io.tidetable.simulator.disk.Mount;
 import java.util.LinkedHashSet;
 import java.util.Set;

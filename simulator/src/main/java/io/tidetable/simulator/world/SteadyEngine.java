@@ -1,25 +1,24 @@
 package io.tidetable.simulator.world;
 
 import io.tidetable.api.Job;
-import io.tidetable.core.port.Allowance;
-import io.tidetable.core.port.Engine;
-import io.tidetable.core.port.EpochRun;
-import io.tidetable.core.port.Lookups;
-import io.tidetable.core.port.OffHeap;
-import io.tidetable.core.port.OutputClock;
-import io.tidetable.core.port.Program;
-import io.tidetable.core.port.Routing;
-import io.tidetable.core.port.Rows;
-import io.tidetable.core.port.TimeNews;
-import io.tidetable.core.port.Workers;
+import io.tidetable.core.spi.engine.Engine;
+import io.tidetable.core.spi.engine.EpochRun;
+import io.tidetable.core.spi.engine.Lookups;
+import io.tidetable.core.spi.engine.OffHeap;
+import io.tidetable.core.spi.engine.OutputClock;
+import io.tidetable.core.spi.engine.Program;
+import io.tidetable.core.spi.engine.Routing;
+import io.tidetable.core.spi.engine.Rows;
+import io.tidetable.core.spi.engine.ShuffleBudget;
+import io.tidetable.core.spi.engine.TimeNews;
+import io.tidetable.core.spi.engine.Workers;
 import io.tidetable.engine.OffHeapEngine;
-import io.tidetable.simulator.Outcome;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.KeyField;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.erasure.KeyField;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -113,7 +112,7 @@ final class SteadyEngine implements Engine {
         }
 
         @Override
-        public Routed route(Input input, Routing routing, Room room) {
+        public Routed route(Input input, Routing routing, Budget room) {
             return real.route(input, routing, room);
         }
 
@@ -123,7 +122,7 @@ final class SteadyEngine implements Engine {
         }
 
         @Override
-        public List<byte[]> route(Piece piece, Rows rows, long epoch, long timeMillis, Routing routing, Room room) {
+        public List<byte[]> route(Piece piece, Rows rows, long epoch, long timeMillis, Routing routing, Budget room) {
             return real.route(piece, rows, epoch, timeMillis, routing, room);
         }
 
@@ -180,8 +179,8 @@ final class SteadyEngine implements Engine {
         }
 
         @Override
-        public void limit(Allowance allowance) {
-            real.limit(allowance);
+        public void limit(ShuffleBudget shuffleBudget) {
+            real.limit(shuffleBudget);
         }
 
         @Override

@@ -1,6 +1,6 @@
 package io.tidetable.simulator.world;
 
-import io.tidetable.core.port.Lane;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.time.Timeline;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -8,9 +8,9 @@ import java.util.Map;
 
 /**
  * Turns messages into packets, as the real links and TCP do, and makes each machine work through its packets one at a
- * time. What a node sends to one lane of one peer at one moment shares packets. TCP acknowledges
+ * time. What a node sends to one traffic class of one peer at one moment shares packets. TCP acknowledges
  * every second packet at once. It does the same for a write's last packet on a connection that is mostly idle, but on the
- * prompt lane waits a little for an answer to ride on.
+ * prompt traffic class waits a little for an answer to ride on.
  */
 public final class Wire {
     /** The processor time that the sender and the receiver each spend. */
@@ -22,9 +22,9 @@ public final class Wire {
 
     private static final long TCP_ACK_NANOS = 40 * Timeline.MILLI;
 
-    private record Direction(int from, int to, Lane lane) {
+    private record Direction(int from, int to, TrafficClass trafficClass) {
         Direction back() {
-            return new Direction(to, from, lane);
+            return new Direction(to, from, trafficClass);
         }
     }
 
@@ -62,8 +62,8 @@ public final class Wire {
     }
 
     /** @param arrived runs once both machines have done their work, in the order of the calls for one direction */
-    void carry(Server from, Server to, Lane lane, int bytes, Runnable arrived) {
-        Direction forth = new Direction(from.index, to.index, lane);
+    void carry(Server from, Server to, TrafficClass trafficClass, int bytes, Runnable arrived) {
+        Direction forth = new Direction(from.index, to.index, trafficClass);
         write(forth, bytes, () -> {
             acknowledgeLater(forth.back());
             arrived.run();
@@ -93,7 +93,7 @@ public final class Wire {
     private void acknowledgeInTcp(Direction back, long data) {
         Flow flow = flow(back);
         flow.unanswered += data;
-        if (back.lane != Lane.PROMPT || flow.unanswered > 1) {
+        if (back.trafficClass != TrafficClass.PROMPT || flow.unanswered > 1) {
             sendTcpAcks(back);
             return;
         }

@@ -1,0 +1,2 @@
+/** Loads through the HTTP and Redis ports. */
+package io.tidetable.bench.gateway;

@@ -1,0 +1,2 @@
+/** Draws the events, reads and updates of a run from its seed. */
+package io.tidetable.bench.load;

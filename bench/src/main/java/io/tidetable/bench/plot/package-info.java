@@ -1,0 +1,2 @@
+/** Draws a run's figures as SVG. */
+package io.tidetable.bench.plot;

@@ -1,0 +1,143 @@
+package io.tidetable.cli.admin;
+
+import io.tidetable.tools.text.Printable;
+import io.tidetable.wire.Status;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
+
+/** The cluster's status for a person: what is wrong comes first. */
+public final class StatusText {
+    private final List<String> lines = new ArrayList<>();
+
+    private StatusText() {}
+
+    public static String of(Status status) {
+        StatusText text = new StatusText();
+        if (status.nodes().isEmpty()) {
+            text.add("This node has not joined a cluster, and is NOT SERVING");
+            text.problems(status);
+        } else {
+            text.summary(status);
+            text.nodes(status);
+            text.hotKeys(status.hotKeys());
+        }
+        return text.lines.stream().map(Printable::printable).collect(Collectors.joining("\n"));
+    }
+
+    private void summary(Status status) {
+        add(
+                "Cluster %s is %s",
+                status.cluster(),
+                status.healthy() ? "healthy" : status.serving() ? "serving, but NOT HEALTHY" : "NOT FULLY SERVING");
+        problems(status);
+        add(
+                "Epoch       %d, lag %,d ms (interval %d ms), job version %d",
+                status.epoch(), status.lagMillis(), status.intervalMillis(), status.jobVersion());
+        add("Release     %s", status.release());
+        add(
+                "Controller  %s",
+                status.controller().isEmpty()
+                        ? "none reachable; this is one node's last knowledge"
+                        : status.controller());
+        if (!status.barrier().isEmpty()) add("Barrier     waiting for %s", String.join(", ", status.barrier()));
+        Status.Partitions partitions = status.partitions();
+        add(
+                "Partitions  %d: %d recovering, %d short of copies, %d moving",
+                partitions.total(), partitions.recovering(), partitions.shortOfCopies(), partitions.moving());
+        add("Recovery    losing a node would take about %.1f s of replay", partitions.recoveryMillis() / 1000.0);
+        if (!status.controller().isEmpty()) add("Retries     %s", knownKeys(status.keysKnownSinceMillis()));
+        status.recentEpochs().stream()
+                .max(Comparator.comparingLong(Status.EpochTiming::epoch))
+                .ifPresent(last -> add(
+                        "Last epoch  %,d events, %,d updates; gather %d ms, run %d ms, commit %d ms",
+                        last.events(), last.updates(), last.gatherMillis(), last.runMillis(), last.commitMillis()));
+        Status.Counters totals = status.counters();
+        add(
+                "Totals      %,d events, %,d updates, %,d dead letters, %,d aborted epochs (under this controller)",
+                totals.events(), totals.updates(), totals.deadLetters(), totals.abortedEpochs());
+        add(
+                "Stragglers  %,d attempts discarded, %,d takeovers, %,d partitions moved, %,d nodes set aside",
+                totals.discardedAttempts(), totals.shadowTakeovers(), totals.partitionsMoved(), totals.nodesSetAside());
+    }
+
+    private static String knownKeys(long sinceMillis) {
+        return sinceMillis == 0
+                ? "no idempotency key has been forgotten"
+                : "idempotency keys are known since "
+                        + Instant.ofEpochMilli(sinceMillis).truncatedTo(ChronoUnit.SECONDS);
+    }
+
+    private void problems(Status status) {
+        status.problems().forEach(problem -> add("  ! %s", problem));
+    }
+
+    private void nodes(Status status) {
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(List.of(
+                "NODE",
+                "ADDRESS",
+                "STATE",
+                "VOTER",
+                "OWNS",
+                "FOLLOWER OF",
+                "ROWS",
+                "MEMORY",
+                "DISK",
+                "BACKLOG",
+                "REPLAY DEBT"));
+        for (Status.NodeStatus node : status.nodes()) {
+            Status.NodeLoad load = node.load();
+            rows.add(List.of(
+                    node.id(),
+                    node.address(),
+                    node.state(),
+                    node.voter() ? "yes" : "no",
+                    Integer.toString(node.owned()),
+                    Integer.toString(node.inherited()),
+                    Long.toString(load.rows()),
+                    mebibytes(load.memoryBytes()),
+                    mebibytes(load.diskBytes()),
+                    mebibytes(load.backlogBytes()),
+                    load.replayDebtMillis() + " ms"));
+        }
+        table(rows);
+    }
+
+    private void hotKeys(List<Status.HotKey> keys) {
+        if (keys.isEmpty()) return;
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(List.of("HOT KEY", "TABLE", "RECORDS", "SHARE"));
+        for (Status.HotKey key : keys)
+            rows.add(
+                    List.of(key.key(), key.table(), Long.toString(key.records()), Math.round(100 * key.share()) + "%"));
+        table(rows);
+    }
+
+    private void table(List<List<String>> rows) {
+        String format = IntStream.range(0, rows.getFirst().size())
+                .mapToObj(column -> "%-"
+                        + rows.stream()
+                                .mapToInt(row -> row.get(column).length())
+                                .max()
+                                .orElseThrow() + "s")
+                .collect(Collectors.joining("  "));
+        lines.add("");
+        rows.forEach(row -> lines.add(format.formatted(row.toArray()).stripTrailing()));
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod") // its annotation would be a dependency for this one use
+    private void add(String format, Object... values) {
+        lines.add(String.format(Locale.ROOT, format, values));
+    }
+
+    private static String mebibytes(long bytes) {
+        return String.format(Locale.ROOT, "%.1f MiB", bytes / (double) FileUtils.ONE_MB);
+    }
+}

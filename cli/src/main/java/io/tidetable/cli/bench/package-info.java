@@ -1,0 +1,2 @@
+/** The commands that put a cluster under load. */
+package io.tidetable.cli.bench;

@@ -1,0 +1,2 @@
+/** The commands that read and write data. */
+package io.tidetable.cli.data;

@@ -1,0 +1,2 @@
+/** The commands that start nodes and clusters. */
+package io.tidetable.cli.node;

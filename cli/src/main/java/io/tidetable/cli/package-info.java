@@ -1,0 +1,2 @@
+/** The tidetable command. */
+package io.tidetable.cli;

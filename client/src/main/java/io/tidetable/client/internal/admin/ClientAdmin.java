@@ -1,0 +1,135 @@
+package io.tidetable.client.internal.admin;
+
+import io.tidetable.client.Admin;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.internal.net.Dispatcher;
+import io.tidetable.client.internal.net.NodeCall;
+import io.tidetable.client.internal.produce.SendCall;
+import io.tidetable.client.internal.produce.StreamBatch;
+import io.tidetable.wire.BatchOptions;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Deployment;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.UsedKeys;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+
+/** Admin calls, which any node passes on to the controller. */
+public final class ClientAdmin implements Admin {
+    /** Every node loads a jar before the switch, which takes longer than other calls. */
+    private static final Duration DEPLOY_TIMEOUT = Duration.ofMinutes(1);
+
+    private static final int MAX_TICKETS = 3;
+
+    private final Tidetable client;
+    private final Dispatcher dispatcher;
+
+    public ClientAdmin(Tidetable client, Dispatcher dispatcher) {
+        this.client = client;
+        this.dispatcher = dispatcher;
+    }
+
+    @Override
+    public void deploy(Deployment deployment) {
+        int jarBytes = deployment.job().jar().length;
+        if (jarBytes > Limits.JAR_BYTES)
+            throw RefusedException.invalid("a job's jar takes at most " + Limits.JAR_BYTES + " bytes, not " + jarBytes);
+        change(id -> new Request.Deploy(id, deployment), DEPLOY_TIMEOUT);
+    }
+
+    @Override
+    public void restoreJob(JobSpec job, Catalog catalog) {
+        change(id -> new Request.RestoreJob(id, job, catalog), DEPLOY_TIMEOUT);
+    }
+
+    @Override
+    public Reply.CurrentJob job() {
+        var call = new NodeCall<>(dispatcher, Reply.CurrentJob.class, Request.GetJob::new);
+        return dispatcher.await(() ->
+                dispatcher.submit(call.taking(dispatcher.options().timeout().dividedBy(2))));
+    }
+
+    @Override
+    public void drain(String node, boolean draining) {
+        change(id -> new Request.Drain(id, node, draining), dispatcher.options().timeout());
+    }
+
+    @Override
+    public CompletableFuture<Reply.Committed> restoreStream(Reply.StreamChecksums stream) {
+        Reply.StreamOffset at = stream.position();
+        var skip = new StreamBatch(
+                at.source(), at.stream(), 0, at.nextOffset(), 0, new byte[0], at.state(), BatchOptions.PLAIN);
+        return dispatcher.submit(new SendCall(dispatcher, skip) {
+            @Override
+            public Request request(long id) {
+                return new Request.RestoreStream(
+                        id, dispatcher.view().topology().cluster(), stream);
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<Reply.Keys> usedKeys(int partition, long after, long epoch, long position) {
+        return askOwner(partition, Reply.Keys.class, id -> new Request.ScanKeys(id, partition, after, epoch, position));
+    }
+
+    @Override
+    public CompletableFuture<?> restoreKeys(UsedKeys used) {
+        return askOwner(used.partition(), Reply.Judged.class, id -> new Request.RestoreKeys(id, used));
+    }
+
+    private <T extends Reply> CompletableFuture<T> askOwner(
+            int partition, Class<T> answer, LongFunction<Request> request) {
+        return dispatcher.submit(new NodeCall<>(dispatcher, answer, request)
+                .toOwnerOf(partition)
+                .taking(dispatcher.options().timeout().dividedBy(2)));
+    }
+
+    @Override
+    public void retire(String node) {
+        // A retirement needs no controller, and is the same however often and late it arrives.
+        send(id -> new Request.Retire(id, node), dispatcher.options().timeout());
+    }
+
+    @Override
+    public void advanceErasures() {
+        new Eraser(client, dispatcher).advanceAll();
+    }
+
+    @Override
+    public void acceptReplay() {
+        change(Request.AcceptReplay::new, dispatcher.options().timeout());
+    }
+
+    @Override
+    public void acceptClock() {
+        change(Request.AcceptClock::new, dispatcher.options().timeout());
+    }
+
+    /** All tries share one ticket, so one that a link delivers late does nothing. */
+    private void change(LongFunction<Request.Admin> request, Duration timeout) {
+        for (int tickets = 1; ; tickets++) {
+            Reply.Ticket ticket = dispatcher.await(() -> dispatcher.submit(
+                    new NodeCall<>(dispatcher, Reply.Ticket.class, Request.GetTicket::new), timeout, false));
+            try {
+                send(id -> new Request.Ticketed(request.apply(id), ticket.takeover(), ticket.number()), timeout);
+                return;
+            } catch (RefusedException e) {
+                // Had any try been in doubt, this would be an unknown outcome, and no refusal.
+                if (e.reason() != Refusal.EPOCH_GONE || tickets == MAX_TICKETS) throw e;
+            }
+        }
+    }
+
+    private void send(LongFunction<Request> request, Duration timeout) {
+        var call =
+                new NodeCall<>(dispatcher, Reply.Done.class, request).writing().taking(timeout.dividedBy(2));
+        dispatcher.await(() -> dispatcher.submit(call, timeout, false));
+    }
+}

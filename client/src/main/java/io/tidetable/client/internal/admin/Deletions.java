@@ -1,0 +1,215 @@
+package io.tidetable.client.internal.admin;
+
+import io.tidetable.client.Futures;
+import io.tidetable.client.ResendStream;
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Saved;
+import io.tidetable.client.Session;
+import io.tidetable.client.Snapshot;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.Update;
+import io.tidetable.client.internal.net.Dispatcher;
+import io.tidetable.client.internal.net.NodeCall;
+import io.tidetable.client.internal.update.UpdateCall;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.erasure.KeyField;
+import io.tidetable.wire.erasure.KeyHolder;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The reads and deletes of an erasure, in one session. */
+final class Deletions {
+    private static final int CALLS_AT_ONCE = 500;
+
+    /** As in {@link io.tidetable.client.Erasure}. */
+    record Done(int rows, int letters, List<String> keptIn, List<String> keptLetters, List<KeyHolder> holders) {}
+
+    private record Found(Traces traces, List<KeyHolder> records) {}
+
+    private final Tidetable client;
+    private final Dispatcher dispatcher;
+    private final Session session;
+
+    Deletions(Tidetable client, Dispatcher dispatcher) {
+        this.dispatcher = dispatcher;
+        this.client = client;
+        session = client.session();
+    }
+
+    /**
+     * Deletes the rows, the records that wait for them and their dead letters, until the job makes none of them again.
+     *
+     * @param search finds the records that still hold the keys. It runs before the last look at the rows, so a waiting record
+     *     is either found, or has been folded and its row is seen.
+     */
+    Done erase(List<RowKey> named, List<KeyField> keyFields, Function<Snapshot, List<KeyHolder>> search) {
+        Set<RowKey> rows = new LinkedHashSet<>(heldFor(named));
+        rows.addAll(named);
+        session.sync();
+        int existed = existing(List.copyOf(rows)).size();
+        // A delete is a change, from which the job may make another of the rows again, or a dead letter. So may a
+        // timer or a waiting record. Changes cannot lead in a circle, so each pass settles one more table.
+        int passesLeft = client.map().catalog().tables().size();
+        int letters = 0;
+        Traces traces = Traces.NONE;
+        List<KeyHolder> records;
+        ResendStream whenLettersWent = null;
+        while (true) {
+            boolean deletesLetters = !traces.ownLetters().isEmpty();
+            delete(traces.ownLetters());
+            letters += traces.ownLetters().size();
+            forEach(List.copyOf(rows), row -> dispatcher.submit(new ErasingDelete(dispatcher, row)));
+            session.sync();
+            Found found = client.withSnapshot(
+                    snapshot -> new Found(Traces.find(snapshot, rows, keyFields), search.apply(snapshot)));
+            traces = found.traces();
+            records = found.records();
+            if (whenLettersWent == null || deletesLetters) whenLettersWent = traces.resends();
+            // A resend that has read a letter before it went would still apply it.
+            if (traces.resends().isOpenSince(whenLettersWent)) traces.resends().toggle(client);
+            else if (passesLeft-- == 0
+                    || (traces.ownLetters().isEmpty()
+                            && existing(List.copyOf(rows)).isEmpty())) break;
+        }
+        Set<String> keptIn = new LinkedHashSet<>();
+        existing(inEveryTable(rows)).forEach(row -> keptIn.add(row.table()));
+        keptIn.addAll(traces.tables());
+        List<KeyHolder> holders =
+                Stream.concat(records.stream(), requestIdsOf(named).stream()).toList();
+        return new Done(existed, letters, List.copyOf(keptIn), traces.namedLetters(), holders);
+    }
+
+    /** What the partitions of these rows hold of the request ids of erased rows; none if they hold none. */
+    private Optional<KeyHolder> requestIdsOf(List<RowKey> rows) {
+        long epoch = session.sync();
+        int partitions = client.map().owners().size();
+        return erasedIds(
+                        rows.stream()
+                                .mapToInt(row -> Partitioning.of(
+                                        client.table(row.table()).number(), row.key(), partitions))
+                                .distinct(),
+                        epoch)
+                .filter(ids -> ids.oldestStamp() <= epoch)
+                .map(Reply.ErasedIds::untilMillis)
+                .max(Long::compare)
+                .map(until -> new KeyHolder.RequestIds(epoch, until));
+    }
+
+    /** The stamp of the oldest request id that any partition holds of an erased row, or the largest long. */
+    long oldestErasedId() {
+        return erasedIds(IntStream.range(0, client.map().owners().size()), session.sync())
+                .mapToLong(Reply.ErasedIds::oldestStamp)
+                .min()
+                .orElseThrow();
+    }
+
+    private Stream<Reply.ErasedIds> erasedIds(IntStream partitions, long epoch) {
+        return forEach(
+                partitions.boxed().toList(),
+                partition -> dispatcher.submit(new NodeCall<>(
+                                dispatcher, Reply.ErasedIds.class, id -> new Request.GetErasedIds(id, partition, epoch))
+                        .toOwnerOf(partition)))
+                .stream();
+    }
+
+    boolean exists(RowKey row) {
+        return !existing(List.of(row)).isEmpty();
+    }
+
+    /**
+     * Changes every partition, and returns an epoch that has those changes. A purge keeps the base of a partition that
+     * nothing has changed, and expiry is no change. So that base could keep an expired row or request id for ever.
+     */
+    long touchAll() {
+        return touch(client.map().owners().size());
+    }
+
+    /** As {@link #touchAll}, if any table's rows expire. */
+    long touchExpiring() {
+        return client.map().catalog().rowsMayExpire() ? touchAll() : session.sync();
+    }
+
+    /** Has a new epoch commit, which an idle cluster would not do. */
+    long nextEpoch() {
+        return touch(1);
+    }
+
+    /** A delete is a change, even of a dead letter that does not exist. */
+    private long touch(int partitions) {
+        delete(IntStream.range(0, partitions)
+                .mapToObj(partition -> RowKey.of(Catalog.DEAD_LETTERS, partition + "-erasure"))
+                .toList());
+        return session.sync();
+    }
+
+    /** The keys of an output's rows are numbers of its own. */
+    private List<RowKey> inEveryTable(Set<RowKey> rows) {
+        return client.map().catalog().tables().stream()
+                .filter(table -> !Outputs.isLog(table.name()))
+                .flatMap(table -> rows.stream().map(row -> new RowKey(table.name(), row.key())))
+                .distinct()
+                .toList();
+    }
+
+    /** The records that wait to be folded into those rows. */
+    private List<RowKey> heldFor(List<RowKey> rows) {
+        return client.map().catalog().tables().stream()
+                .flatMap(table -> rows.stream()
+                        .filter(row -> table.name().startsWith(row.table() + Catalog.HELD_INFIX))
+                        .map(row -> new RowKey(table.name(), row.key())))
+                .toList();
+    }
+
+    private List<RowKey> existing(List<RowKey> rows) {
+        List<Boolean> exist = forEach(rows, row -> session.getAsync(row).thenApply(read -> read.row() != null));
+        List<RowKey> found = new ArrayList<>();
+        for (int i = 0; i < rows.size(); i++) if (exist.get(i)) found.add(rows.get(i));
+        return found;
+    }
+
+    private void delete(List<RowKey> rows) {
+        forEach(rows, row -> session.updateAsync(Update.of(row).delete()));
+    }
+
+    private static <A, T> List<T> forEach(List<A> items, Function<A, CompletableFuture<T>> call) {
+        List<T> results = new ArrayList<>();
+        for (int from = 0; from < items.size(); from += CALLS_AT_ONCE) {
+            List<CompletableFuture<T>> calls =
+                    items.subList(from, Math.min(from + CALLS_AT_ONCE, items.size())).stream()
+                            .map(call)
+                            .toList();
+            calls.forEach(answer -> results.add(Futures.await(answer)));
+        }
+        return results;
+    }
+
+    /** It belongs to no session, since a sync follows it. */
+    private static final class ErasingDelete extends UpdateCall {
+        ErasingDelete(Dispatcher dispatcher, RowKey row) {
+            super(dispatcher, Update.of(row).delete());
+        }
+
+        @Override
+        public boolean erases() {
+            return true;
+        }
+
+        @Override
+        public void onSaved(RowUpdate body, Saved saved) {}
+
+        @Override
+        public void onJudged(long epoch) {}
+    }
+}

@@ -1,0 +1,107 @@
+package io.tidetable.client.internal.admin;
+
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Snapshot;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.erasure.KeyHolder;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Searches a snapshot for the waiting records and the outputs' records that name the keys of some erased rows. */
+final class KeyHolders {
+    private static final int SCAN_THREADS = 4;
+    private static final int HELD_HEADER_BYTES = Long.BYTES + Integer.BYTES;
+
+    private final Snapshot snapshot;
+    private final Catalog catalog;
+    private final KeyMentions mentions;
+
+    KeyHolders(Snapshot snapshot, Collection<RowKey> rows) {
+        this.snapshot = snapshot;
+        catalog = snapshot.catalog();
+        mentions = new KeyMentions(rows.stream().map(RowKey::key).toList());
+    }
+
+    static List<String> heldTables(Catalog catalog) {
+        return catalog.tables().stream()
+                .map(Catalog.Table::name)
+                .filter(name -> name.contains(Catalog.HELD_INFIX) && !Catalog.isReplaced(name))
+                .toList();
+    }
+
+    /** By table, the event time of the newest waiting record that names a key, among those up to that time. */
+    Map<String, Long> waitingRecords(long throughMillis) {
+        Map<String, Long> newest = new ConcurrentSkipListMap<>();
+        for (String table : heldTables(catalog)) {
+            List<Catalog.Field> fields =
+                    fieldsOf(Catalog.RETRY_PREFIX + table.substring(table.lastIndexOf(Catalog.HELD_INFIX) + 1));
+            snapshot.scan(
+                    table,
+                    SCAN_THREADS,
+                    page -> page.forEach((key, row) -> {
+                        // Each entry is a time, a length and the record. A negative length points to a further row.
+                        for (var in = ByteBuffer.wrap(row.getBytes("records")); in.remaining() >= HELD_HEADER_BYTES; ) {
+                            long time = in.getLong();
+                            int length = in.getInt();
+                            byte[] record = new byte[Math.max(0, Math.min(length, in.remaining()))];
+                            in.get(record);
+                            if (length > 0 && time <= throughMillis && mentions.inRecord(fields, record))
+                                newest.merge(table, time, Math::max);
+                        }
+                    }));
+        }
+        return newest;
+    }
+
+    List<KeyHolder> outputRecords() {
+        List<KeyHolder> found = new ArrayList<>();
+        for (String output : Outputs.names(catalog)) {
+            String table = Outputs.PREFIX + output;
+            List<Catalog.Field> fields = fieldsOf(table);
+            var newestEpoch = new AtomicLong();
+            // A shard's chunks go in order, so its last one that names a key stands for all.
+            Map<String, Long> lastByShard = new ConcurrentSkipListMap<>();
+            snapshot.scan(
+                    table,
+                    SCAN_THREADS,
+                    page -> page.forEach((key, row) -> {
+                        String name = new String(key, StandardCharsets.US_ASCII);
+                        int number = name.indexOf('/') + 1;
+                        Outputs.Chunk chunk = Outputs.Chunk.of(row.packed());
+                        if (number == 0 || !inBatch(fields, chunk.records())) return;
+                        if (name.contains(":"))
+                            lastByShard.merge(
+                                    name.substring(0, number), Long.valueOf(name.substring(number)), Math::max);
+                        else newestEpoch.accumulateAndGet(chunk.epoch(), Math::max);
+                    }));
+            List<String> inherited = new ArrayList<>();
+            lastByShard.forEach((shard, number) -> inherited.add(shard + number));
+            if (newestEpoch.get() > 0 || !inherited.isEmpty())
+                found.add(new KeyHolder.OutputRecords(table, newestEpoch.get(), inherited));
+        }
+        return found;
+    }
+
+    private boolean inBatch(List<Catalog.Field> fields, byte[] batch) {
+        for (var in = new PackedReader(batch, 0, batch.length); in.hasMore(); ) {
+            int from = in.skip(in.length());
+            if (mentions.inRecord(fields, Arrays.copyOfRange(batch, from, in.position()))) return true;
+        }
+        return false;
+    }
+
+    /** None if the source is unknown. Its records are then searched as plain bytes. */
+    private List<Catalog.Field> fieldsOf(String source) {
+        int number = catalog.sourceIndex(source);
+        return number < 0 ? List.of() : catalog.sources().get(number).fields();
+    }
+}

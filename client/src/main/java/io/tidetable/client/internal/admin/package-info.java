@@ -1,0 +1,2 @@
+/** Operators' calls, and erasures. */
+package io.tidetable.client.internal.admin;

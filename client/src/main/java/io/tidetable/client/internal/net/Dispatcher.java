@@ -1,0 +1,180 @@
+package io.tidetable.client.internal.net;
+
+import io.netty.channel.EventLoop;
+import io.tidetable.client.ClientOptions;
+import io.tidetable.client.Futures;
+import io.tidetable.client.RefusedException;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Runs a client's calls on its one event loop, so that none of their state needs a lock. One timer, which runs only
+ * while something is under way, looks after all deadlines and retries.
+ */
+public final class Dispatcher {
+    private static final long SWEEP_MILLIS = 20;
+    private static final int MAX_CALLS = 200_000;
+
+    private final ClientOptions options;
+    private final EventLoop loop;
+    private final Links links;
+    private final ClusterView view;
+    private final Outbox outbox;
+    private final HotRows hotRows = new HotRows();
+    private final ReadHedges readHedges = new ReadHedges();
+    private final RetryBudget retryBudget = new RetryBudget();
+    private final Standbys standbys = new Standbys(this);
+    private final MapFetcher maps = new MapFetcher(this);
+    private final AtomicInteger callsUnderWay = new AtomicInteger();
+    private List<Call<?>> parked = new ArrayList<>();
+    private boolean sweepSet;
+    private volatile boolean closed;
+
+    public Dispatcher(ClientOptions options, ClientOptions.Network network) {
+        this.options = options;
+        loop = network.loops().next();
+        view = new ClusterView(options.addresses());
+        Packets packets = new Packets(loop, () -> view.topology().addresses().size());
+        links = new Links(options, loop, packets, view, network.channelType());
+        outbox = new Outbox(loop, packets, options.gather());
+    }
+
+    public static RefusedException closedRefusal() {
+        return new RefusedException(Refusal.UNAVAILABLE, "the client is closed");
+    }
+
+    /** Any thread. */
+    public <T> CompletableFuture<T> submit(Call<T> call, Duration timeout, boolean patient) {
+        long now = System.nanoTime();
+        call.begin(now, now + timeout.toNanos());
+        if (callsUnderWay.incrementAndGet() > MAX_CALLS)
+            call.fail(new RefusedException(Refusal.BUSY, "this client has " + MAX_CALLS + " calls under way"));
+        else if (closed) call.fail(closedRefusal());
+        else outbox.add(call, patient, now);
+        return call.result();
+    }
+
+    /** Any thread. */
+    public <T> CompletableFuture<T> submit(Call<T> call) {
+        return submit(call, options.timeout(), false);
+    }
+
+    /** Any thread but the event loop, where it would wait for itself. */
+    public <T> T await(Supplier<CompletableFuture<T>> call) {
+        if (loop.inEventLoop())
+            throw new IllegalStateException("a blocking call on the client's network thread; use the asynchronous one");
+        return Futures.await(call.get());
+    }
+
+    void onCallEnded() {
+        callsUnderWay.decrementAndGet();
+    }
+
+    public void send(String address, Links.TrafficClass trafficClass, Exchange exchange, long now) {
+        links.to(address, trafficClass, now).send(exchange, now);
+        sweepSoon();
+    }
+
+    /** Holds a call until it is due again, or the map changes. */
+    void park(Call<?> call) {
+        parked.add(call);
+        sweepSoon();
+    }
+
+    public void wantMap(long now) {
+        if (!closed) maps.want(now);
+    }
+
+    /** As {@link #wantMap}, but less often: for signs that overload gives too. */
+    public void doubtMap(long now) {
+        if (!closed && maps.rested(now)) maps.want(now);
+    }
+
+    /** Takes that node's answer to a request for the map. */
+    void onMap(String address, Reply answer, long askedNanos) {
+        long now = System.nanoTime();
+        Reply.ClusterMap map = (Reply.ClusterMap) answer;
+        boolean current = !map.cutOff();
+        if (!current) links.suspect(address, now);
+        boolean news = view.sawMap(map, current, askedNanos, now);
+        wake(call -> call.awaitsMap() || (news && call.dueByNewMap(now)), now);
+    }
+
+    /** Any thread. */
+    public void close() {
+        closed = true;
+        loop.execute(() -> {
+            links.close();
+            outbox.drain();
+            wake(call -> true, System.nanoTime());
+        });
+    }
+
+    public boolean closed() {
+        return closed;
+    }
+
+    public ClientOptions options() {
+        return options;
+    }
+
+    public EventLoop loop() {
+        return loop;
+    }
+
+    public Links links() {
+        return links;
+    }
+
+    public ReadHedges readHedges() {
+        return readHedges;
+    }
+
+    RetryBudget retryBudget() {
+        return retryBudget;
+    }
+
+    public Standbys standbys() {
+        return standbys;
+    }
+
+    public HotRows hotRows() {
+        return hotRows;
+    }
+
+    public ClusterView view() {
+        return view;
+    }
+
+    private void sweepSoon() {
+        if (sweepSet) return;
+        sweepSet = true;
+        var unused = loop.schedule(this::sweep, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void sweep() {
+        sweepSet = false;
+        long now = System.nanoTime();
+        if (links.sweep(now)) wantMap(now);
+        readHedges.decide(view.size(), now);
+        wake(call -> call.due(now), now);
+        if (!parked.isEmpty() || !links.idle()) sweepSoon();
+    }
+
+    private void wake(Predicate<Call<?>> which, long now) {
+        List<Call<?>> waiting = parked;
+        parked = new ArrayList<>();
+        for (Call<?> call : waiting) {
+            if (which.test(call)) call.attempt(now);
+            else parked.add(call);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.tidetable.client.internal.net;
+
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Schema;
+import io.tidetable.client.UnknownNameException;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** One cluster map, arranged for look-ups. Immutable. */
+public final class Topology {
+    private final Reply.ClusterMap map;
+    private final List<String> addresses;
+    private final int[] owners;
+    private final List<String> owning;
+    private final Map<String, Schema> tables = new LinkedHashMap<>();
+    private final Map<String, Schema> sources = new LinkedHashMap<>();
+
+    Topology(Reply.ClusterMap map) {
+        this.map = map;
+        addresses = map.nodes().stream().map(Reply.Endpoint::address).toList();
+        owners = map.owners().stream().mapToInt(Integer::intValue).toArray();
+        owning = Arrays.stream(owners)
+                .filter(owner -> owner >= 0)
+                .distinct()
+                .mapToObj(addresses::get)
+                .toList();
+        for (Catalog.Table table : map.catalog().tables())
+            tables.put(table.name(), new Schema(table.name(), tables.size(), table.fields()));
+        for (Catalog.Source source : map.catalog().sources())
+            sources.put(
+                    source.name(),
+                    new Schema(
+                            source.name(),
+                            sources.size(),
+                            source.fields(),
+                            map.catalog().firstWidth(source.name())));
+    }
+
+    public Reply.ClusterMap map() {
+        return map;
+    }
+
+    public long cluster() {
+        return map.cluster();
+    }
+
+    public long intervalNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(map.intervalMillis());
+    }
+
+    public List<String> addresses() {
+        return addresses;
+    }
+
+    /** The addresses of the nodes that own a partition. */
+    public List<String> owning() {
+        return owning;
+    }
+
+    public int partitions() {
+        return owners.length;
+    }
+
+    public int partitionOf(Schema table, RowKey row) {
+        return Partitioning.of(table.number(), row.key(), owners.length);
+    }
+
+    /** @throws RefusedException UNAVAILABLE while the partition has none */
+    public String owner(int partition) {
+        if (!hasOwner(partition))
+            throw new RefusedException(Refusal.UNAVAILABLE, "partition " + partition + " has no owner");
+        return addresses.get(owners[partition]);
+    }
+
+    boolean hasOwner(int partition) {
+        return owners[partition] >= 0;
+    }
+
+    public boolean owns(String address, int partition) {
+        return hasOwner(partition) && addresses.get(owners[partition]).equals(address);
+    }
+
+    public Schema table(String name) {
+        return find(tables, "table", name);
+    }
+
+    public Schema source(String name) {
+        return find(sources, "source", name);
+    }
+
+    /** The fields of an output's records, with the number of its table. */
+    public Schema output(String name) {
+        Schema log = tables.get(Outputs.PREFIX + name);
+        if (log == null) throw new UnknownNameException("output", name, Outputs.names(map.catalog()));
+        return new Schema(name, log.number(), source(log.name()).fields());
+    }
+
+    private static Schema find(Map<String, Schema> schemas, String kind, String name) {
+        Schema schema = schemas.get(name);
+        if (schema == null)
+            throw new UnknownNameException(
+                    kind,
+                    name,
+                    schemas.keySet().stream()
+                            .filter(known -> !Catalog.isReplaced(known) && !known.contains(Outputs.PREFIX))
+                            .toList());
+        return schema;
+    }
+}

@@ -1,0 +1,78 @@
+package io.tidetable.client.internal.produce;
+
+import io.tidetable.client.ConflictException;
+import io.tidetable.client.OutcomeUnknownException;
+import io.tidetable.client.OverlapException;
+import io.tidetable.client.internal.net.Call;
+import io.tidetable.client.internal.net.Dispatcher;
+import io.tidetable.client.internal.net.Links;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one batch. A stream's batches go to one node while it is well, so that they can follow one another closely. */
+public class SendCall extends Call<Reply.Committed> {
+    private static final int EXPECTED_INTERVALS = 3;
+
+    private final StreamBatch batch;
+
+    public SendCall(Dispatcher dispatcher, StreamBatch batch) {
+        super(dispatcher);
+        this.batch = batch;
+    }
+
+    @Override
+    public String route(long now) {
+        return dispatcher
+                .links()
+                .choose(dispatcher.view().members(), batch.stream().hashCode() + failures(), now);
+    }
+
+    @Override
+    public Request request(long id) {
+        return batch.request(id, dispatcher.view().topology().cluster()).asStandalone();
+    }
+
+    @Override
+    public void onAnswer(Reply reply) {
+        if (reply instanceof Reply.Uncompared overlap) {
+            // A lost try that had committed would have left this batch's checksum. But one may yet take its free
+            // offsets,
+            // through a node that can compare the overlap.
+            var refusal = new OverlapException(batch.stream(), overlap.from(), overlap.to(), overlap.stream(), false);
+            if (isDoubtful() && batch.to() > overlap.stream().nextOffset())
+                finish(new OutcomeUnknownException(String.valueOf(refusal.getMessage()), null));
+            else finish(refusal);
+        } else if (!(reply instanceof Reply.Conflict conflict)) succeed((Reply.Committed) reply);
+        // Other events hold these offsets, so no try can take effect. A gap may yet close under an earlier try.
+        else if (conflict.differs()) finish(new ConflictException(conflict));
+        else fail(new ConflictException(conflict));
+    }
+
+    @Override
+    public boolean late(long waitedNanos) {
+        return super.late(waitedNanos
+                - (EXPECTED_INTERVALS + failures())
+                        * dispatcher.view().topology().intervalNanos());
+    }
+
+    @Override
+    public boolean leaves(String node) {
+        return true;
+    }
+
+    @Override
+    public boolean writes() {
+        return true;
+    }
+
+    @Override
+    public Links.TrafficClass trafficClass() {
+        return Links.TrafficClass.BULK;
+    }
+
+    @Override
+    public @Nullable OutcomeUnknownException unknown(String cause) {
+        return batch.from() == batch.to() ? null : new OutcomeUnknownException(cause, null);
+    }
+}

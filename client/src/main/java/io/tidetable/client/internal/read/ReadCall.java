@@ -1,0 +1,206 @@
+package io.tidetable.client.internal.read;
+
+import io.tidetable.client.HomeNode;
+import io.tidetable.client.ReadResult;
+import io.tidetable.client.Row;
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Schema;
+import io.tidetable.client.internal.net.Dispatcher;
+import io.tidetable.client.internal.net.Links;
+import io.tidetable.client.internal.net.ReadHedges;
+import io.tidetable.client.internal.net.RowCall;
+import io.tidetable.client.internal.net.SideRequest;
+import io.tidetable.client.internal.net.Topology;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.ReadOptions;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one row at an epoch or later, or at exactly that epoch. If the owner is late or gone, the standby is asked too. */
+public class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
+    /** A node that is behind for longer may be cut off, and is better left for a look at the map. */
+    private static final int WAIT_INTERVALS = 3;
+
+    private final long epoch;
+    private final boolean exact;
+    private final @Nullable Writer writer;
+    private @Nullable Topology lookedUpIn;
+    private @Nullable Schema lookedUp;
+    private int table;
+    private long waitNanos;
+    private boolean expectsWait;
+    private boolean ofCopy;
+    private int partition = -1;
+    private String owner = "";
+    private long routedNanos;
+
+    /** Whether the standby has been asked since the owner last failed, and whether its answer is still to come. */
+    private boolean hedged;
+
+    private boolean awaitsStandby;
+
+    public ReadCall(Dispatcher dispatcher, RowKey row, long epoch, boolean exact, @Nullable Writer writer) {
+        super(dispatcher, row);
+        this.writer = writer;
+        this.epoch = epoch;
+        this.exact = exact;
+    }
+
+    /** What the caller gets for a node's answer. */
+    public ReadResult present(ReadResult pure) {
+        return pure;
+    }
+
+    @Override
+    public final String route(long now) {
+        Topology topology = dispatcher.view().topology();
+        Schema schema = schemaIn(topology);
+        table = schema.number();
+        waitNanos = Math.min(remainingNanos(now), WAIT_INTERVALS * topology.intervalNanos());
+        expectsWait = epoch > dispatcher.view().epoch();
+        dispatcher.standbys().keepUpWith(topology, now);
+        routedNanos = now;
+        partition = topology.partitionOf(schema, row);
+        // A partition without an owner makes the next line throw, and its standby is asked all the same.
+        owner = "";
+        owner = ownerOf(partition, topology);
+        // A retry goes to the owner, so hot rows depend on no more nodes than others.
+        // Only the owner knows of updates that have not committed.
+        ofCopy = !exact
+                && writer == null
+                && failures() == 0
+                && dispatcher.hotRows().count(row, topology.addresses().size(), now)
+                && !isHome(owner);
+        return ofCopy ? ownerOf(dispatcher.hotRows().borrowersPartition(topology.partitions()), topology) : owner;
+    }
+
+    /** The map seldom changes between a read and its answer. */
+    private Schema schemaIn(Topology topology) {
+        if (lookedUp == null || !topology.equals(lookedUpIn)) lookedUp = topology.table(row.table());
+        lookedUpIn = topology;
+        return lookedUp;
+    }
+
+    private boolean isHome(String node) {
+        HomeNode home = dispatcher.options().home();
+        return home != null && home.address().equals(node);
+    }
+
+    @Override
+    public final @Nullable Reply askHome(String node) {
+        HomeNode home = dispatcher.options().home();
+        return home == null || expectsWait || ofCopy || !isHome(node)
+                ? null
+                : home.reads().answer(request(0));
+    }
+
+    @Override
+    public final Request.Read request(long id) {
+        if (writer != null) return writer.request(read(id));
+        return ofCopy ? read(id).from(ReadOptions.Copy.BORROWED) : read(id);
+    }
+
+    private Request.Read read(long id) {
+        long cluster = dispatcher.view().topology().cluster();
+        return new Request.Read(
+                id, cluster, table, row.key(), epoch, exact, (int) TimeUnit.NANOSECONDS.toMillis(waitNanos));
+    }
+
+    @Override
+    public final void onAnswer(Reply reply) {
+        Reply.Row answer = (Reply.Row) reply;
+        Topology topology = dispatcher.view().topology();
+        long now = System.nanoTime();
+        if (!expectsWait) dispatcher.readHedges().answered(now - routedNanos);
+        // An owner that is cut off goes on giving stale answers after its partitions have moved.
+        if (answer.stale()) dispatcher.doubtMap(now);
+        else dispatcher.view().sawEpoch(answer.epoch(), now);
+        if (!fitsCatalog(answer, table)) retryWithFreshMap();
+        else {
+            Row found = answer.found() ? new Row(schemaIn(topology), answer.row()) : null;
+            succeed(present(new ReadResult(answer.epoch(), answer.stale(), false, found)));
+        }
+    }
+
+    /** The client may lack the row's schema, or may have learnt since it asked that a restore gave the table another number. */
+    private boolean fitsCatalog(Reply.Row answer, int askedTable) {
+        Catalog catalog = dispatcher.view().topology().map().catalog();
+        return answer.catalogVersion() <= catalog.version()
+                && catalog.tables().get(askedTable).name().equals(row.table());
+    }
+
+    @Override
+    public final void waits(long waitedNanos, boolean overtaken) {
+        // A node that answers later requests is not late: it holds this one for an epoch. A borrower holds it for the
+        // owner.
+        if (waitedNanos > dispatcher.readHedges().patienceNanos())
+            dispatcher.readHedges().note(this, !expectsWait && (ofCopy || !overtaken));
+    }
+
+    @Override
+    public final long holdBackNanos(long now) {
+        if (!dispatcher.readHedges().suspects(owner) || !canHedge()) return 0;
+        hedge(now);
+        return dispatcher.readHedges().patienceNanos();
+    }
+
+    @Override
+    public final void onNodeFailed(long now) {
+        hedged = awaitsStandby;
+        if (canHedge()) hedge(now);
+    }
+
+    @Override
+    public final String owner() {
+        return owner;
+    }
+
+    @Override
+    public final boolean canHedge() {
+        String standby =
+                partition >= 0 && !hedged && !ended() ? dispatcher.standbys().of(partition) : null;
+        if (standby == null || standby.equals(owner)) return false;
+        // A node's Redis port waits only for the owners to have an epoch, so a standby that owns nothing may be behind
+        // it.
+        return dispatcher.options().home() == null
+                || dispatcher.view().topology().owning().contains(standby);
+    }
+
+    @Override
+    public final void hedge(long now) {
+        hedged = awaitsStandby = true;
+        int askedTable = table;
+        var ask = new SideRequest(
+                id -> (writer == null ? read(id) : writer.request(read(id))).from(ReadOptions.Copy.STANDBY),
+                reply -> onStandby(reply, askedTable),
+                now + waitNanos);
+        dispatcher.send(
+                Objects.requireNonNull(dispatcher.standbys().of(partition)), Links.TrafficClass.POINT, ask, now);
+    }
+
+    /** A standby is a cache, so whatever it lacks is left to the owner. */
+    private void onStandby(@Nullable Reply reply, int askedTable) {
+        awaitsStandby = false;
+        if (reply instanceof Reply.Row answer && fitsCatalog(answer, askedTable)) onReply(answer);
+    }
+
+    /** A borrower may be out of this client's reach for good, while the map stays as it is. */
+    @Override
+    public final boolean leaves(String node) {
+        return ofCopy || super.leaves(node);
+    }
+
+    @Override
+    public final boolean retries(Refusal reason) {
+        return passes(reason) || (reason == Refusal.EPOCH_GONE && !exact);
+    }
+
+    @Override
+    public final boolean late(long waitedNanos) {
+        return super.late(waitedNanos - (expectsWait ? waitNanos : 0));
+    }
+}

@@ -1,0 +1,69 @@
+package io.tidetable.client.internal.update;
+
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Saved;
+import io.tidetable.wire.RowUpdate;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What a session's reads must respect (P4): exact for its own updates, and by filter for those that tokens told of. */
+final class SessionState {
+    /** Beyond this many, the oldest own updates are remembered only as a token would. */
+    private static final int MAX_OWN = 100_000;
+
+    /** An acknowledged update that the session has not yet seen in an epoch. */
+    record Own(RowKey row, RowUpdate body, Saved saved) {}
+
+    /** @param overlay own updates to lay over the row */
+    record Need(long epoch, List<Own> overlay) {}
+
+    private final ArrayDeque<Own> own = new ArrayDeque<>(1);
+    private final Map<RowKey, Long> ownStamps = new HashMap<>();
+    private Token known = Token.EMPTY;
+
+    synchronized Need need(RowKey row, boolean overlay) {
+        long least = known.leastEpoch(row);
+        Long stamp = ownStamps.isEmpty() ? null : ownStamps.get(row);
+        if (stamp == null) return new Need(least, List.of());
+        if (!overlay) return new Need(Math.max(least, stamp), List.of());
+        return new Need(
+                least, own.stream().filter(update -> update.row.equals(row)).toList());
+    }
+
+    synchronized void onRead(long epoch) {
+        known = known.afterReading(epoch);
+        while (!own.isEmpty() && own.getFirst().saved.stamp() <= known.read()) forgetOldest();
+    }
+
+    /**
+     * @param settledEpoch an epoch that every working node has long reached. Requiring it of all reads makes none wait,
+     *     and lets a session that seldom reads forget its old updates.
+     */
+    synchronized void onSaved(Own update, long settledEpoch) {
+        own.add(update);
+        ownStamps.merge(update.row, update.saved.stamp(), Math::max);
+        onRead(settledEpoch);
+        if (own.size() > MAX_OWN) {
+            Own oldest = forgetOldest();
+            known = known.merge(Token.ofUpdate(oldest.row, oldest.saved.stamp()));
+        }
+    }
+
+    synchronized void merge(Token token) {
+        known = known.merge(token);
+    }
+
+    synchronized Token token() {
+        Token token = known;
+        for (var update : ownStamps.entrySet()) token = token.merge(Token.ofUpdate(update.getKey(), update.getValue()));
+        return token;
+    }
+
+    private Own forgetOldest() {
+        Own oldest = own.removeFirst();
+        ownStamps.remove(oldest.row, oldest.saved.stamp());
+        return oldest;
+    }
+}

@@ -1,0 +1,49 @@
+package io.tidetable.consensus;
+
+import io.tidetable.consensus.net.Sockets;
+import io.tidetable.consensus.voters.VoterSet;
+import io.tidetable.core.spi.storage.DamageLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * What a node's control log is told at start.
+ *
+ * @param node the node's name, which outlives restarts
+ * @param folder holds the control log and nothing else; it is made if missing
+ * @param address the node's advertised base address, as {@code host:port}
+ * @param seeds base addresses, five or more, the same list on every node; the first five found a new cluster
+ * @param objectionToFounding why this node could not be the first controller of a new cluster, if it could not
+ * @param onFatal called once, from any thread, when the node must stop; the message names the cause
+ */
+public record ControlConfig(
+        String node,
+        Path folder,
+        String bindHost,
+        String address,
+        List<String> seeds,
+        Optional<Tls> tls,
+        Supplier<Optional<String>> objectionToFounding,
+        DamageLog damage,
+        Consumer<Throwable> onFatal) {
+    /** PEM files for mutual TLS. The key is PKCS #8. */
+    public record Tls(Path authority, Path certificate, Path key) {}
+
+    public ControlConfig {
+        seeds = List.copyOf(seeds);
+        Sockets.controlPort(address);
+        seeds.forEach(Sockets::controlPort);
+        if (seeds.size() < VoterSet.VOTERS || Set.copyOf(seeds).size() < seeds.size())
+            throw new IllegalArgumentException("a cluster needs five or more different seeds, not " + seeds);
+    }
+
+    static Sockets sockets(Optional<Tls> material) throws IOException {
+        Tls tls = material.orElse(null);
+        return tls == null ? Sockets.PLAIN : Sockets.mutualTls(tls.authority(), tls.certificate(), tls.key());
+    }
+}

@@ -1,0 +1,2 @@
+/** The control log, on embedded Apache Ratis. */
+package io.tidetable.consensus;

@@ -1,0 +1,119 @@
+package io.tidetable.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import io.tidetable.consensus.net.Dialer;
+import io.tidetable.consensus.net.Kind;
+import io.tidetable.consensus.net.PooledDialer;
+import io.tidetable.consensus.net.Sockets;
+import io.tidetable.core.spi.storage.DamageLog;
+import io.tidetable.wire.Release;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class ControlPortTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void withTlsOnlyTheAuthoritysNodesAreAnswered() throws Exception {
+        ControlConfig.Tls own = material("own");
+        ControlConfig.Tls other = material("other");
+        try (TestCluster cluster = new TestCluster(root, 5)) {
+            cluster.useTls(Optional.of(own));
+            cluster.start(0, 1, 2, 3, 4);
+            cluster.found(Duration.ofSeconds(60));
+            cluster.commit("over TLS");
+
+            assertThatThrownBy(() -> cluster.report(0)).isInstanceOf(UncheckedIOException.class);
+            try (var member = new PooledDialer(Sockets.mutualTls(own.authority(), own.certificate(), own.key()));
+                    var stranger =
+                            new PooledDialer(Sockets.mutualTls(own.authority(), other.certificate(), other.key()))) {
+                assertThatThrownBy(() -> sendNothing(member, cluster)).hasMessageContaining("not a valid Call");
+                assertThatThrownBy(() -> sendNothing(stranger, cluster))
+                        .isInstanceOf(IOException.class)
+                        .hasMessageNotContaining("not a valid Call");
+            }
+        }
+    }
+
+    @Test
+    void badInputHarmsNothing() throws IOException {
+        try (TestCluster cluster = TestCluster.formed(root, 5)) {
+            for (Kind kind : Kind.values())
+                assertThatThrownBy(() -> cluster.call(0, kind, new byte[] {-1, -1, -1}))
+                        .hasMessageContaining("refused");
+            try (Socket socket = new Socket(
+                    InetAddress.getLoopbackAddress(),
+                    Sockets.controlPort(cluster.address(0)).getPort())) {
+                socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+                assertThat(socket.getInputStream().read()).isEqualTo(-1);
+            }
+            assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("cannot open the control port");
+            cluster.commit("unharmed");
+        }
+    }
+
+    @Test
+    void aNodeOfAnotherReleaseIsNamedAndNobodyIsToldToRetireIt() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 5)) {
+            cluster.start(0);
+            int port = Sockets.controlPort(cluster.address(0)).getPort();
+            Map<String, byte[]> frames =
+                    Map.of("0.6.0 or earlier", new byte[] {0x54, 1}, "0.8.0 or later", new byte[] {0x54, 2, 3, 0x20});
+            for (var frame : frames.entrySet()) {
+                try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+                    socket.getOutputStream().write(frame.getValue());
+                    assertThat(socket.getInputStream().read()).isEqualTo(-1);
+                }
+                cluster.awaitProblem(0, frame.getKey(), Release.CURRENT);
+                assertThat(cluster.node(0).log.problem()).doesNotContain("retire");
+            }
+        }
+    }
+
+    @Test
+    void fewerThanFiveSeedsAreRefused() {
+        assertThatThrownBy(() -> new ControlConfig(
+                        "n",
+                        root,
+                        "h",
+                        "h:1",
+                        List.of("h:1"),
+                        Optional.empty(),
+                        Optional::empty,
+                        new DamageLog(),
+                        cause -> {}))
+                .hasMessageContaining("five or more different seeds");
+    }
+
+    private static void sendNothing(Dialer dialer, TestCluster cluster) throws IOException {
+        dialer.call(cluster.address(0), Kind.VOTERS, new byte[0], Duration.ofSeconds(60));
+    }
+
+    private ControlConfig.Tls material(String name) throws Exception {
+        X509Bundle authority = new CertificateBuilder()
+                .subject("CN=" + name)
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+        X509Bundle node = new CertificateBuilder().subject("CN=node").buildIssuedBy(authority);
+        return new ControlConfig.Tls(
+                Files.writeString(root.resolve(name + "-ca.pem"), authority.getCertificatePEM()),
+                Files.writeString(root.resolve(name + ".pem"), node.getCertificatePEM()),
+                Files.writeString(root.resolve(name + ".key"), node.getPrivateKeyPEM()));
+    }
+}

@@ -1,0 +1,91 @@
+package io.tidetable.core.config;
+
+import java.time.Duration;
+
+/**
+ * Limits and timings. None of them decides what is right, so the simulator draws them from its seed.
+ *
+ * @param suspectAfter silence after which the controller fences a node
+ * @param stallAfter how long a link or disk may make no progress, before its node is fenced;
+ *     repairs give way to a recovery for four times as long
+ * @param updateLinger the time between two group commits of a busy stream of updates
+ * @param commitsPerInterval 1 or 2. With 2, epochs are half as long and reads turn stale no sooner, so they stay fresh
+ *     through a longer pause. It is off because jobs are promised batches of one interval, and it costs a seventh more
+ *     processor time and a third more disk. Turn it on where hiccups make reads stale. See journal/committing-twice.md.
+ * @param rangeBytes input gathered for one read task
+ * @param epochBytes input that one node offers to one epoch
+ * @param backlogBytes uncommitted input that one node holds before it pushes back
+ * @param pendingUpdateBytes uncommitted updates that one node holds before it refuses more
+ * @param keyLifetime for how long an update's key that a caller chose is remembered
+ * @param readableEpochs committed epochs that stay readable
+ * @param replayDebt processor time to replay one node, above which it checkpoints
+ * @param checkpointAge the age of a partition's lineage, above which it is checkpointed
+ * @param lineageBytes lineage of one node's own partitions, above which it checkpoints
+ * @param chunkBytes the size of a checkpoint's parts and a scan's pages
+ * @param bulkBytesPerSecond the most for one node's repairs and checkpoints
+ * @param followerSpread over how many nodes one node's followers are spread
+ * @param standbys whether each partition's first follower keeps its rows in memory
+ * @param balance whether the controller moves partitions for load and for slow nodes
+ */
+public record Tuning(
+        Duration suspectAfter,
+        Duration stallAfter,
+        Duration updateLinger,
+        int commitsPerInterval,
+        int rangeBytes,
+        long epochBytes,
+        long backlogBytes,
+        long pendingUpdateBytes,
+        Duration keyLifetime,
+        int readableEpochs,
+        Duration replayDebt,
+        Duration checkpointAge,
+        long lineageBytes,
+        int chunkBytes,
+        long bulkBytesPerSecond,
+        int followerSpread,
+        boolean standbys,
+        boolean balance) {
+    public static final Tuning DEFAULTS = new Tuning(
+            Duration.ofMillis(700),
+            Duration.ofSeconds(3),
+            Duration.ofMillis(6),
+            1,
+            2 << 20,
+            48L << 20,
+            128L << 20,
+            64L << 20,
+            Duration.ofSeconds(700),
+            2,
+            Duration.ofSeconds(8),
+            Duration.ofMinutes(10),
+            2L << 30,
+            1 << 20,
+            64L << 20,
+            12,
+            true,
+            true);
+
+    /** The time between two ticks, while epochs are on time. */
+    public long beatNanos(long intervalNanos) {
+        return intervalNanos / commitsPerInterval;
+    }
+
+    /**
+     * The most that one node may send or get in one round of an epoch. On its way to the disks a record is copied about six
+     * times, and a message between nodes holds 512 MiB at most.
+     */
+    public long shuffleBytes() {
+        return Math.min(epochBytes, 96L << 20) * 8 / 3;
+    }
+
+    /** For how many epochs a caller's own request key is remembered. */
+    public long keyEpochs(long intervalNanos) {
+        return Math.ceilDiv(keyLifetime.toNanos(), beatNanos(intervalNanos));
+    }
+
+    /** Nodes try their disks once in a round, and the controller judges once in a round who is late. */
+    public long roundNanos() {
+        return stallAfter.toNanos() / 3;
+    }
+}

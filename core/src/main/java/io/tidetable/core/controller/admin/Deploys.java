@@ -1,0 +1,192 @@
+package io.tidetable.core.controller.admin;
+
+import io.tidetable.core.controller.context.LeaderContext;
+import io.tidetable.core.controller.epoch.EpochCoordinator;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.Sinks;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.JobVersion;
+import io.tidetable.core.metadata.upgrade.CatalogUpgrades;
+import io.tidetable.core.metadata.upgrade.UndatedWatches;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Deployment;
+import io.tidetable.wire.Duty;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.catalog.DutyChange;
+import io.tidetable.wire.catalog.OutputFloors;
+import io.tidetable.wire.catalog.SinkState;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a job that is to replace the running one, and makes the decision that deploys it. */
+public final class Deploys {
+    private record Described(List<Duty> before, @Nullable Catalog catalog, String problem) {}
+
+    private final LeaderContext context;
+    private final CatalogUpgrades upgrades;
+    private final EpochCoordinator coordinator;
+    private final Runnable wake;
+
+    Deploys(LeaderContext context, EpochCoordinator coordinator, Runnable wake) {
+        this.context = context;
+        this.coordinator = coordinator;
+        this.wake = wake;
+        upgrades = new CatalogUpgrades(context.state(), context.ports().engine());
+    }
+
+    /** The deploy that a job of an earlier release needs before any other, if it needs one. */
+    Optional<Decision> upgrade() {
+        return upgrades.due();
+    }
+
+    void deploy(AdminCall call, Deployment asked) {
+        JobVersion running = context.state().job();
+        byte[] jar = asked.keepsJar() ? running.spec().jar() : asked.job().jar();
+        var change =
+                new ParameterChange(running.spec().parameters(), asked.job().parameters(), asked.droppedParameters());
+        Optional<String> undated = UndatedWatches.problem(context.state(), asked.changesSince());
+        if (undated.isPresent()) call.refuse(undated.get());
+        else if (asked.basis() != Deployment.ANY_VERSION && asked.basis() != running.number())
+            call.refuse("job version " + running.number() + " has been deployed meanwhile: run this again");
+        else if (new JobSpec(jar, change.result()).restoring().isPresent())
+            call.refuse(
+                    "a restore has not finished. Run it again, or give it up with --drop-param " + JobSpec.RESTORING);
+        else check(call, jar, change, asked.droppedDuties(), upgrades.runningCatalog(asked.changesSince()));
+    }
+
+    void restore(AdminCall call, Request.RestoreJob restore) {
+        JobVersion running = context.state().job();
+        var change = new ParameterChange(
+                running.spec().parameters(), restore.job().parameters(), List.of(ParameterChange.ALL));
+        // It lists no duties: the cluster is empty, so its own job has done nothing that could be missed.
+        Catalog previous = RestoredCatalog.of(running.catalog(), restore.catalog());
+        check(call, restore.job().jar(), change, List.of(), () -> previous);
+    }
+
+    private void check(
+            AdminCall call, byte[] jar, ParameterChange change, List<Duty> dropped, Supplier<Catalog> previous) {
+        List<String> unknown = change.unknownDrops();
+        if (jar.length > Limits.JAR_BYTES) call.refuse("a jar takes at most " + Limits.JAR_BYTES + " bytes");
+        else if (!unknown.isEmpty()) call.refuse("the running job has no parameter " + unknown + " to drop");
+        else {
+            var job = new JobSpec(jar, change.result());
+            context.after(context.tuning().stallAfter().toNanos() * 5, () -> {
+                if (call.unsent() == null) call.refuse("the job did not finish defining itself");
+                else putOffIfHeld(call);
+            });
+            describe(context, job, previous, problem -> call.refuse(change.explain(problem)), (before, catalog) -> {
+                var duties = new DutyChange(
+                        withSinks(before, context.state().job().spec(), catalog),
+                        withSinks(catalog.duties(), job, catalog),
+                        dropped);
+                call.propose(new Decision.Deploy(job, catalog), () -> objection(duties));
+                wake.run();
+            });
+        }
+    }
+
+    private static List<Duty> withSinks(List<Duty> duties, JobSpec job, Catalog catalog) {
+        Stream<Duty> sinks = Outputs.names(catalog).stream()
+                .filter(output -> SinkState.topicOf(output, job).isPresent())
+                .map(output -> new Duty(Duty.Kind.SINK, output));
+        return Stream.concat(duties.stream(), sinks).toList();
+    }
+
+    /** A cluster's first job is often only the default one. Until it has had input, a different job may take its place. */
+    private Optional<String> objection(DutyChange duties) {
+        ClusterState state = context.state();
+        boolean unused = state.streams().isEmpty()
+                && IntStream.range(0, state.partitions()).allMatch(partition -> state.head(partition) == 0);
+        return unused && duties.isAnotherJob() ? Optional.empty() : duties.problem(this::hasBacklog);
+    }
+
+    private boolean hasBacklog(Duty duty) {
+        if (duty.kind() == Duty.Kind.SINK) return new Sinks(context.state()).holdsOverdue(duty.name());
+        return coordinator.waitingRecords().mayBeIn(duty.heldTable());
+    }
+
+    /** Whether the decision is a deploy that must wait for the last piece of a stored batch. */
+    boolean isHeld(@Nullable Decision decision) {
+        return decision instanceof Decision.Deploy deploy
+                && context.state()
+                        .arrears()
+                        .batch()
+                        .filter(batch -> !batch.suits(context.state().job(), deploy))
+                        .isPresent();
+    }
+
+    /** Gives up a held deploy. Its client tries again for as long as it has time. */
+    void putOffIfHeld(AdminCall call) {
+        if (isHeld(call.unsent()))
+            call.refuse(
+                    Refusal.BUSY,
+                    "a batch of Kafka records is being applied in pieces, and this deploy changes the fields or"
+                            + " Kafka parameters of its source. Deploy when it has ended, or leave those as they are");
+    }
+
+    /** The decision as it is proposed. Only now is it certain that the running job commits no further record. */
+    Decision.Deploy takingEffect(Decision.Deploy deploy) {
+        return new Decision.Deploy(
+                deploy.job(),
+                OutputFloors.raised(
+                        context.state().job().catalog(), deploy.catalog(), coordinator::lastOutputDeadline));
+    }
+
+    void findKeyFields(Request.GetKeyFields get, Consumer<Reply> answer) {
+        JobVersion job = context.state().job();
+        int partitions = context.state().partitions();
+        Supplier<Reply> work = () -> {
+            try {
+                return new Reply.KeyFields(
+                        get.id(),
+                        context.ports()
+                                .engine()
+                                .load(job.spec(), job.catalog(), partitions)
+                                .keyFields());
+            } catch (IllegalArgumentException e) {
+                return new Reply.Refused(get.id(), Refusal.UNAVAILABLE, String.valueOf(e.getMessage()));
+            }
+        };
+        context.ports().workers().runApart(work, context.whileLeading(answer));
+    }
+
+    /**
+     * Loads and checks a job, which may be the cure for one that holds all workers.
+     *
+     * @param accepted gets the running job's duties, and the new job's catalog
+     */
+    public static void describe(
+            LeaderContext context,
+            JobSpec job,
+            @Nullable Supplier<Catalog> before,
+            Consumer<String> refused,
+            BiConsumer<List<Duty>, Catalog> accepted) {
+        Supplier<Described> work = () -> {
+            try {
+                Catalog previous = before == null ? null : before.get();
+                Catalog catalog = context.ports().engine().describe(job, previous);
+                context.ports().sources().check(job.parameters(), catalog);
+                // A first job's input may be set up after its cluster, and a refusal would halt the node.
+                if (previous != null) context.ports().sources().probe(job.parameters(), catalog);
+                return new Described(previous == null ? List.of() : previous.duties(), catalog, "");
+            } catch (IllegalArgumentException e) {
+                return new Described(List.of(), null, String.valueOf(e.getMessage()));
+            }
+        };
+        context.ports().workers().runApart(work, context.whileLeading(described -> {
+            if (described.catalog == null) refused.accept(described.problem);
+            else accepted.accept(described.before, described.catalog);
+        }));
+    }
+}

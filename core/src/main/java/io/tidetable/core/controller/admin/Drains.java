@@ -1,0 +1,67 @@
+package io.tidetable.core.controller.admin;
+
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.ReplicaSet;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Member;
+import io.tidetable.core.spi.cluster.ControlLog;
+import io.tidetable.wire.Request;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides operators' requests to take work off a node: for good by a drain, or for a restart by a hand-over. */
+final class Drains {
+    private final ClusterState state;
+
+    Drains(ClusterState state) {
+        this.state = state;
+    }
+
+    /** Such a request waits until the next tick is far off: a tick that finds a producer between two nodes makes no read fresh. */
+    static boolean movesProducers(Request request) {
+        return request instanceof Request.HandOver || (request instanceof Request.Drain drain && drain.draining());
+    }
+
+    void drain(AdminCall call, Request.Drain drain) {
+        if (drain.draining())
+            release(call, drain.node(), ControlLog.VOTERS, new Decision.Decommission(drain.node(), true));
+        else if (state.knows(drain.node())) call.propose(new Decision.Decommission(drain.node(), false));
+        else call.refuse("there is no node named '" + drain.node() + "'");
+    }
+
+    /** A node that restarts keeps its vote, so only its copies need other nodes. */
+    void handOver(AdminCall call, Request.HandOver handOver) {
+        release(call, handOver.node(), ReplicaSet.SIZE, new Decision.Drain(handOver.node(), true));
+    }
+
+    private void release(AdminCall call, String node, int leastOthers, Decision decision) {
+        long others = state.stayingWithout(node);
+        if (state.member(node) == null) call.refuse("no node named '" + node + "' is up");
+        else if (others < leastOthers)
+            call.refuse(
+                    "without '%s', only %d nodes would be up and not draining, and the cluster needs %d: add a node first"
+                            .formatted(node, others, leastOthers));
+        else call.propose(decision);
+    }
+
+    /** A drain that would leave too few nodes is refused, but a retirement is not, and other nodes may fail meanwhile. */
+    static Optional<String> stuck(ClusterState state, List<String> voters) {
+        long staying =
+                state.members().stream().filter(member -> !member.draining()).count();
+        long mayVote = state.members().stream()
+                .filter(member -> !state.decommissioned(member))
+                .count();
+        List<String> stuck = state.members().stream()
+                .filter(Member::draining)
+                .filter(member -> (staying < ReplicaSet.SIZE && state.needsCopyOn(member.name()))
+                        || (mayVote < ControlLog.VOTERS
+                                && state.decommissioned(member)
+                                && voters.contains(member.name())))
+                .map(Member::name)
+                .toList();
+        if (stuck.isEmpty()) return Optional.empty();
+        return Optional.of(
+                stuck + " cannot finish draining, since three copies and five voters need five nodes that are"
+                        + " not draining; add nodes, or undo the drain");
+    }
+}

@@ -1,0 +1,211 @@
+package io.tidetable.core.controller.admin;
+
+import io.tidetable.core.config.Tuning;
+import io.tidetable.core.controller.context.LeaderContext;
+import io.tidetable.core.controller.context.Tally;
+import io.tidetable.core.controller.health.HeartbeatTracker;
+import io.tidetable.core.controller.input.Freshness;
+import io.tidetable.core.controller.placement.Planner;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.ReplicaSet;
+import io.tidetable.core.metadata.decision.Member;
+import io.tidetable.core.spi.cluster.ControlLog;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.cluster.VoterCandidates;
+import io.tidetable.wire.Problem;
+import io.tidetable.wire.Release;
+import io.tidetable.wire.Status;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Puts together the cluster's status. */
+public final class StatusReporter {
+    private static final Status.NodeLoad NO_LOAD = new Status.NodeLoad(0, 0, 0, 0, 0, 0, 0, 0, 0);
+    private static final int MAX_PROBLEMS = 32;
+
+    private final LeaderContext context;
+    private final HeartbeatTracker tracker;
+    private final Freshness freshness;
+
+    /** Kept, since many ask during a recovery, when the controller has no time for passes over the partitions. */
+    private @Nullable PartitionCounts counts;
+
+    public StatusReporter(LeaderContext context, HeartbeatTracker tracker, Freshness freshness) {
+        this.context = context;
+        this.tracker = tracker;
+        this.freshness = freshness;
+    }
+
+    public Status status(List<String> barrier, Set<String> awaited, List<Problem> otherProblems) {
+        ClusterState state = context.state();
+        Map<Peer, ToController.Heartbeat> heartbeats = tracker.heartbeats();
+        if (counts == null || counts.version() != state.version()) counts = PartitionCounts.of(state);
+        ControlLog controlLog = context.ports().controlLog();
+        List<Status.NodeStatus> nodes = nodes(
+                state,
+                controlLog.voters(),
+                counts,
+                peer -> Optional.ofNullable(heartbeats.get(peer))
+                        .map(ToController.Heartbeat::load)
+                        .orElse(NO_LOAD));
+        Status.Partitions partitions = partitions(state, counts, nodes, context.tuning());
+        long lagNanos = context.now() - freshness.freshNanos();
+        boolean fresh = lagNanos <= 2 * state.intervalNanos();
+        List<Problem> all = new ArrayList<>(nodeProblems(awaited));
+        if (partitions.recovering() > 0)
+            all.add(Problem.Code.RECOVERING.fault(partitions.recovering() + " partitions are recovering"));
+        if (partitions.shortOfCopies() > 0)
+            all.add(Problem.Code.SHORT_OF_COPIES.fault(
+                    partitions.shortOfCopies() + " partitions are short of three whole copies"));
+        if (!fresh)
+            all.add(Problem.Code.STALE.fault("input is more than two intervals behind, so reads are marked stale"));
+        all.addAll(otherProblems);
+        heartbeats.forEach(
+                (peer, heartbeat) -> heartbeat.problems().forEach(problem -> all.add(problem.reportedBy(peer.name()))));
+        for (String link :
+                tracker.stalledLinks().problems(context.tuning().stallAfter().toNanos()))
+            all.add(Problem.Code.STALLED_LINK.fault(link));
+        List<Problem> problems = all.stream()
+                .distinct()
+                .sorted(Comparator.comparing(Problem::severity))
+                .limit(MAX_PROBLEMS)
+                .toList();
+        boolean healthy = problems.stream().noneMatch(problem -> problem.severity() == Problem.Severity.FAULT);
+        Tally tally = context.tally();
+        return new Status(
+                Long.toHexString(state.cluster()),
+                healthy,
+                partitions.recovering() == 0 && fresh,
+                context.self().name(),
+                state.committed(),
+                TimeUnit.NANOSECONDS.toMillis(Math.min(lagNanos, context.sinceNanos())),
+                state.intervalMillis(),
+                state.job().number(),
+                problems.stream().map(Problem::line).toList(),
+                barrier,
+                partitions,
+                nodes,
+                counts.owners(),
+                List.copyOf(tally.timings),
+                tally.hotKeys,
+                tally.counters(),
+                Release.CURRENT,
+                problems.stream().map(Problem::code).toList(),
+                nodes.stream()
+                        .mapToLong(node -> node.load().keysKnownSinceMillis())
+                        .max()
+                        .orElse(0));
+    }
+
+    /** What is wrong with the number of nodes, and with the voters. */
+    private List<Problem> nodeProblems(Set<String> awaited) {
+        ClusterState state = context.state();
+        ControlLog controlLog = context.ports().controlLog();
+        List<Problem> problems = new ArrayList<>();
+        if (!awaited.isEmpty())
+            problems.add(Problem.Code.AWAITED_NODES.fault("waiting for " + awaited
+                    + ", without which some update logs cannot be recovered; retire a machine that is gone for good"));
+        if (state.members().size() < Planner.MIN_NODES)
+            problems.add(Problem.Code.TOO_FEW_NODES.fault("only %d nodes are up, and the promises need %d"
+                    .formatted(state.members().size(), Planner.MIN_NODES)));
+        Drains.stuck(state, controlLog.voters())
+                .map(Problem.Code.STUCK_DRAIN::fault)
+                .ifPresent(problems::add);
+        // The control log looks at its voters only once a second, and a repair of little data can be quicker.
+        List<String> lostVoters = controlLog.voters().stream()
+                .filter(name -> state.member(name) == null)
+                .toList();
+        if (!controlLog.problem().isEmpty()) problems.add(Problem.Code.VOTERS.fault(controlLog.problem()));
+        else if (!lostVoters.isEmpty() && state.members().size() >= Planner.MIN_NODES)
+            problems.add(Problem.Code.VOTERS.fault(
+                    "the voters " + lostVoters + " are not up, and have not been replaced yet"));
+        new VoterCandidates(state.voterCandidates())
+                .needlessMajority(controlLog.voters())
+                .ifPresent(
+                        domain -> problems.add(
+                                Problem.Code.VOTERS.fault(
+                                        "most voters are in the failure domain '" + domain
+                                                + "', so its loss would stop the cluster; one of its votes is being moved to another domain")));
+        return problems;
+    }
+
+    /** What a node can say when it reaches no controller. */
+    public static Status lastKnown(
+            ClusterState state, Tuning tuning, List<String> voters, List<Problem> problems, long lagNanos) {
+        var counts = PartitionCounts.of(state);
+        List<Status.NodeStatus> nodes = nodes(state, voters, counts, _ -> NO_LOAD);
+        return new Status(
+                Long.toHexString(state.cluster()),
+                false,
+                false,
+                "",
+                state.committed(),
+                TimeUnit.NANOSECONDS.toMillis(lagNanos),
+                state.intervalMillis(),
+                state.jobs().isEmpty() ? 0 : state.job().number(),
+                problems.stream().map(Problem::line).toList(),
+                List.of(),
+                partitions(state, counts, nodes, tuning),
+                nodes,
+                counts.owners(),
+                List.of(),
+                List.of(),
+                new Tally().counters(),
+                Release.CURRENT,
+                problems.stream().map(Problem::code).toList(),
+                0);
+    }
+
+    /** The members, and then the nodes that have left. */
+    private static List<Status.NodeStatus> nodes(
+            ClusterState state, List<String> voters, PartitionCounts counts, Function<Peer, Status.NodeLoad> load) {
+        List<Status.NodeStatus> nodes = new ArrayList<>();
+        for (Member member : state.members()) {
+            String name = member.name();
+            int[] held = counts.places().getOrDefault(name, new int[ReplicaSet.SIZE]);
+            int owned = held[0];
+            int inherited = held[1] + held[2];
+            boolean holdsCopies = owned + inherited > 0 || state.needsCopyOn(name);
+            String condition = member.draining()
+                    ? (holdsCopies || voters.contains(name) ? "draining" : "drained")
+                    : state.fenced().contains(name) ? "slow" : "up";
+            nodes.add(new Status.NodeStatus(
+                    name,
+                    member.peer().address(),
+                    condition,
+                    voters.contains(name),
+                    member.domain(),
+                    member.weight(),
+                    owned,
+                    inherited,
+                    load.apply(member.peer()),
+                    holdsCopies));
+        }
+        for (Peer peer : state.absent()) {
+            String condition = state.retired().contains(peer.name()) ? "retired" : "down";
+            nodes.add(new Status.NodeStatus(
+                    peer.name(), peer.address(), condition, voters.contains(peer.name()), "", 0, 0, 0, NO_LOAD, false));
+        }
+        return nodes;
+    }
+
+    private static Status.Partitions partitions(
+            ClusterState state, PartitionCounts counts, List<Status.NodeStatus> nodes, Tuning tuning) {
+        long debt = nodes.stream()
+                .mapToLong(node -> node.load().replayDebtMillis())
+                .max()
+                .orElse(0);
+        // A node's followers replay side by side, on one core each at the least.
+        int followers = Math.clamp(state.members().size() - 1, 1, tuning.followerSpread());
+        return new Status.Partitions(
+                state.partitions(), counts.recovering(), counts.shortOfCopies(), counts.moving(), debt / followers);
+    }
+}

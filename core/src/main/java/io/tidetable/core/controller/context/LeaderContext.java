@@ -1,0 +1,109 @@
+package io.tidetable.core.controller.context;
+
+import io.tidetable.core.config.NodeConfig;
+import io.tidetable.core.config.Tuning;
+import io.tidetable.core.message.Envelope;
+import io.tidetable.core.message.Message;
+import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.message.ToMember;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.spi.Ports;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.cluster.TrafficClass;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the controller's parts share for as long as it leads. Its state is the control log's, ahead of any member's. */
+public final class LeaderContext {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderContext.class);
+
+    private final NodeConfig config;
+    private final Ports ports;
+    private final ClusterState state;
+    private final Tally tally = new Tally();
+    private final long startNanos;
+    private boolean left;
+
+    public LeaderContext(NodeConfig config, Ports ports, ClusterState state) {
+        this.config = config;
+        this.ports = ports;
+        this.state = state;
+        startNanos = now();
+    }
+
+    public NodeConfig config() {
+        return config;
+    }
+
+    public Peer self() {
+        return config.self();
+    }
+
+    public Tuning tuning() {
+        return config.tuning();
+    }
+
+    public Ports ports() {
+        return ports;
+    }
+
+    public ClusterState state() {
+        return state;
+    }
+
+    public Tally tally() {
+        return tally;
+    }
+
+    public long now() {
+        return ports.host().nanos();
+    }
+
+    /** For how long this controller has led. */
+    public long sinceNanos() {
+        return now() - startNanos;
+    }
+
+    public void leave() {
+        left = true;
+    }
+
+    /** Wraps a callback so that it does nothing once this controller no longer leads. */
+    public <T> Consumer<T> whileLeading(Consumer<T> callback) {
+        return value -> {
+            if (!left) callback.accept(value);
+        };
+    }
+
+    public void after(long nanos, Runnable task) {
+        ports.host().after(nanos, () -> {
+            if (!left) task.run();
+        });
+    }
+
+    /** Only an epoch's messages wait for the receiver to know the routing version. */
+    public void send(Peer to, Message message) {
+        ports.links()
+                .send(
+                        to,
+                        TrafficClass.PROMPT,
+                        new Envelope(message instanceof ToExecutor ? state.routingVersion() : 0, message));
+    }
+
+    /** The decision that removes a member. The controller cannot remove its own node, and hands over the lead instead. */
+    public Optional<Decision> remove(Peer member, String why) {
+        if (member.equals(self())) {
+            ports.controlLog().resign();
+            return Optional.empty();
+        }
+        LOG.warn("removing {}: {}", member, why);
+        return Optional.of(new Decision.Remove(member));
+    }
+
+    public void sendDiscovery(String address, ToMember message) {
+        ports.links().sendDiscovery(address, new Envelope(0, message));
+    }
+}

@@ -1,0 +1,355 @@
+package io.tidetable.core.controller.epoch;
+
+import io.tidetable.core.controller.context.LeaderContext;
+import io.tidetable.core.controller.context.Reports;
+import io.tidetable.core.controller.context.Tally;
+import io.tidetable.core.controller.health.TaskTimes;
+import io.tidetable.core.controller.input.Freshness;
+import io.tidetable.core.controller.input.InputAdmission;
+import io.tidetable.core.controller.membership.Leases;
+import io.tidetable.core.controller.placement.PartitionCosts;
+import io.tidetable.core.controller.time.EpochTime;
+import io.tidetable.core.controller.time.Restore;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.Layout;
+import io.tidetable.core.metadata.Sinks;
+import io.tidetable.core.metadata.decision.CommittedEpoch;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Proposal;
+import io.tidetable.core.metadata.upgrade.UndatedWatches;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.wire.Problem;
+import io.tidetable.wire.Status;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Drives epochs through their phases, one at a time. {@link InputAdmission} chooses what each takes, and {@link EpochTime}
+ * dates it.
+ *
+ * <pre>
+ * waiting -> gathering reports -> open -> committing -> waiting
+ *            gathering reports -> waiting, if there is nothing to do, or no room for the next piece
+ * open -> overflowed, when a round is too large or updates must go first, which the next decision aborts
+ * gathering, open or overflowed -> waiting, when a decision raises the routing version
+ * </pre>
+ *
+ * An epoch may open as soon as every partition has its replica set, and so runs while new terms start their segments. It commits
+ * only once they are all active (R8).
+ */
+public final class EpochCoordinator {
+    private enum Phase {
+        WAITING,
+        GATHERING,
+        OPEN,
+        OVERFLOWED,
+        COMMITTING
+    }
+
+    /** A tick that is late by less than a beat over this number does not shift the ticks after it. */
+    private static final int LATE_TICK_DIVISOR = 5;
+
+    private final LeaderContext context;
+    private final ClusterState state;
+    private final Freshness freshness;
+    private final Leases leases;
+    private final TaskTimes tasks;
+    private final PartitionCosts costs;
+    private final Runnable wake;
+    private final InputAdmission input;
+    private final EpochTime time;
+    private final RequestIdAging requestIds;
+    private final OutputDeadlines outputDeadlines;
+    private final WaitingRecords waitingRecords;
+    private final EpochProblems problems;
+    private final Reports reports;
+    private final Map<Peer, ToController.Prepared> prepared = new LinkedHashMap<>();
+    private Phase phase = Phase.WAITING;
+    private CommittedEpoch epoch = new CommittedEpoch(0, 0);
+    private boolean quiet;
+    private boolean justEnded;
+
+    /** Whether the epoch opened before all segments were active. Its length then says nothing of its size. */
+    private boolean early;
+
+    private long tick;
+    private long dueNanos;
+    private long tickNanos;
+    private long openNanos;
+    private long preparedNanos;
+
+    public EpochCoordinator(
+            LeaderContext context,
+            Freshness freshness,
+            Leases leases,
+            TaskTimes tasks,
+            PartitionCosts costs,
+            Runnable wake) {
+        this.context = context;
+        this.state = context.state();
+        this.freshness = freshness;
+        this.leases = leases;
+        this.tasks = tasks;
+        this.costs = costs;
+        this.wake = wake;
+        reports = new Reports(context, wake);
+        var restore = new Restore(state);
+        input = new InputAdmission(context);
+        time = new EpochTime(state, restore, context.now());
+        requestIds = new RequestIdAging(context.now());
+        outputDeadlines = new OutputDeadlines(state);
+        waitingRecords = new WaitingRecords(state);
+        problems = new EpochProblems(input, time, restore);
+        tick = context.ports().host().randomLong();
+        dueNanos = context.now();
+    }
+
+    /** Call only while no proposal is in flight, so that an epoch opens on the state that it will commit to. */
+    public void advance() {
+        long now = context.now();
+        if (phase == Phase.WAITING && now >= dueNanos && state.layout().staffed()) {
+            gather(now);
+        } else if (phase == Phase.GATHERING && reports.suffice(now)) {
+            open(now);
+        }
+    }
+
+    private void gather(long now) {
+        phase = Phase.GATHERING;
+        justEnded = false;
+        tickNanos = now;
+        // Keeps the beat, but does not make up for missed ticks.
+        long beatNanos = beatNanos();
+        dueNanos = (now - dueNanos < beatNanos / LATE_TICK_DIVISOR ? dueNanos : now) + beatNanos;
+        requestIds.ticked(dueNanos);
+        reports.ticked(now);
+        early = false;
+        tasks.ticked();
+        freshness.ticked(now);
+        ToExecutor.Tick message = input.tick(++tick, now);
+        state.participants().forEach(member -> context.send(member.peer(), message));
+        context.after(dueNanos - now, wake);
+    }
+
+    public void reported(Peer from, ToController.Report report) {
+        if (phase != Phase.GATHERING || report.tick() != tick) return;
+        if (report.age().lagNanos() != ToController.Lag.FOLLOWS)
+            freshness.lagged(from, report.age().lagNanos());
+        tasks.reported(from, report, context.now() - tickNanos);
+        reports.add(from, report);
+    }
+
+    public void lagged(Peer from, ToController.Lag lag) {
+        if (lag.tick() == tick && freshness.lagged(from, lag.nanos())) leases.renewAll();
+    }
+
+    private void open(long now) {
+        if (!time.read(reports, tickNanos, input.catchingUp())) {
+            phase = Phase.WAITING;
+            return;
+        }
+        reports.close();
+        if (input.waitsForRoom(reports)) {
+            quiet = true;
+            finish();
+            return;
+        }
+        InputAdmission.Admitted admitted = input.admit(reports);
+        // The first epoch runs in cold code, and is late. Run now, it delays the start and not the first write.
+        quiet = admitted.onlyInput() && input.manifest().attempts().isEmpty() && epoch.epoch() > 0;
+        if (quiet) {
+            context.tally().hotKeys = List.of();
+            problems.idled();
+            input.idled();
+            finish();
+            return;
+        }
+        // Bulk input is no lag, so an epoch with nothing else need not commit for reads to be fresh.
+        if (admitted.onlyInput() && reports.demands().stream().allMatch(ToController.Demand::bulk)) {
+            freshness.holds(reports.byMember(), input.manifest());
+            leases.renewAll();
+        }
+        phase = Phase.OPEN;
+        openNanos = now;
+        early = !state.layout().settled();
+        prepared.clear();
+        epoch = new CommittedEpoch(state.nextEpoch(), time.nextMillis());
+        var message = ToExecutor.Opening.of(
+                input.open(epoch, admitted.plan(), time), state.layout().owners());
+        state.layout().owners().forEach(owner -> context.send(owner, message));
+        leases.renewOwed();
+    }
+
+    /** When the newest committed record of the output with that table number is dropped, at the latest. */
+    public long lastOutputDeadline(int table) {
+        return outputDeadlines.last(table);
+    }
+
+    public WaitingRecords waitingRecords() {
+        return waitingRecords;
+    }
+
+    public void acceptClock() {
+        time.accept();
+    }
+
+    public void ran(Peer from, ToController.Ran ran) {
+        if (phase == Phase.OPEN && ran.epoch() == epoch.epoch())
+            tasks.ran(from, context.now() - openNanos - ran.waitedNanos());
+    }
+
+    public void prepared(Peer from, ToController.Prepared report) {
+        if (phase == Phase.OPEN && report.epoch() == epoch.epoch()) prepared.put(from, report);
+    }
+
+    public void overflowed(ToController.Overflowed report) {
+        if (phase != Phase.OPEN || report.epoch() != epoch.epoch()) return;
+        phase = Phase.OVERFLOWED;
+        input.overflowed();
+    }
+
+    public void gaveWay(ToController.GaveWay report) {
+        if (phase == Phase.OPEN && report.epoch() == epoch.epoch()) phase = Phase.OVERFLOWED;
+    }
+
+    /** The abort of an epoch that has overflowed, or the commit to propose, once every owner has prepared and every segment is active. */
+    public List<Decision> outcome() {
+        if (phase == Phase.OVERFLOWED) return List.of(new Decision.Abort());
+        Layout layout = state.layout();
+        if (phase != Phase.OPEN || prepared.size() < layout.owners().size() || !layout.settled()) return List.of();
+        if (time.expiresRowsAheadOfUpdates(epoch.timeMillis(), prepared.values())) {
+            phase = Phase.OVERFLOWED;
+            time.goBack();
+            return List.of(new Decision.Abort());
+        }
+        phase = Phase.COMMITTING;
+        preparedNanos = context.now();
+        BitSet touched = new BitSet();
+        prepared.values().forEach(report -> report.touched().forEach(partition -> touched.set(partition.partition())));
+        var commit = new Decision.Commit(
+                epoch, touched.toByteArray(), input.manifest().consumed());
+        List<Decision> decisions = new ArrayList<>(input.deferral(prepared.values()));
+        requestIds
+                .discount(state.committed(), epoch.epoch(), !decisions.isEmpty(), beatNanos())
+                .ifPresent(decisions::add);
+        time.resumption(epoch.timeMillis()).ifPresent(decisions::add);
+        new Sinks(state).holds().ifPresent(decisions::add);
+        decisions.add(commit);
+        return List.copyOf(decisions);
+    }
+
+    private long beatNanos() {
+        return context.tuning().beatNanos(state.intervalNanos());
+    }
+
+    /** Call after each of this controller's proposals has taken effect. */
+    public void decided(Proposal proposal) {
+        if (proposal.decisions().stream().noneMatch(Decision.Commit.class::isInstance)) return;
+        time.committed(early);
+        finish();
+        // One owner reads all of a stored batch, so a piece says nothing of who is slow.
+        if (!input.heldWorkBack()) tasks.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);
+        costs.committed(prepared.values());
+        outputDeadlines.committed(prepared.values());
+        waitingRecords.committed(prepared.values());
+        problems.committed(prepared.values());
+        input.committed(prepared.values());
+        // Reads and input wait for the rest of the work, so that does not wait for the beat.
+        if (input.heldWorkBack() || input.catchingUp()) dueNanos = context.now();
+        Tally tally = context.tally();
+        tally.count(input.manifest(), prepared.values());
+        long updates = prepared.values().stream()
+                .mapToLong(ToController.Prepared::updates)
+                .sum();
+        tally.committed(new Status.EpochTiming(
+                epoch.epoch(),
+                epoch.timeMillis(),
+                input.manifest().events(),
+                updates,
+                millis(openNanos - tickNanos),
+                millis(preparedNanos - openNanos),
+                millis(context.now() - preparedNanos)));
+    }
+
+    private static int millis(long nanos) {
+        return (int) TimeUnit.NANOSECONDS.toMillis(nanos);
+    }
+
+    private void finish() {
+        phase = Phase.WAITING;
+        justEnded = true;
+        if (!state.arrears().any()) freshness.ended(reports.byMember(), input.manifest());
+        if (!early) input.took(context.now() - tickNanos, reports);
+        leases.renewAll();
+    }
+
+    /** Gives up the tick or epoch under way, and tries again as soon as it can. Returns whether an epoch was open, and still needs its abort. */
+    public boolean interrupt() {
+        input.interrupted();
+        boolean wasOpen = phase == Phase.OPEN;
+        if (wasOpen || phase == Phase.OVERFLOWED) context.tally().abortedEpochs++;
+        if (phase != Phase.WAITING) dueNanos = context.now();
+        phase = Phase.WAITING;
+        return wasOpen;
+    }
+
+    /** Whether an epoch is open that needs nothing more from that member. */
+    public boolean commitsWithout(Peer member) {
+        ToController.Report report = reports.byMember().get(member);
+        return phase == Phase.OPEN
+                && (report == null || report.input().ranges().isEmpty())
+                && !state.placed(member.name());
+    }
+
+    /** The members that were at their memory limit at the last tick. */
+    public List<String> full() {
+        return input.full();
+    }
+
+    public boolean betweenEpochs() {
+        return phase == Phase.WAITING;
+    }
+
+    /** True once after each epoch, and each tick that needed none, if it is asked before the next tick. */
+    public boolean takeEnd() {
+        boolean ended = justEnded;
+        justEnded = false;
+        return ended;
+    }
+
+    /** Whether the next tick is as far off as it gets, because an epoch has just ended or epochs have stalled. */
+    public boolean hasSlack() {
+        return justEnded || context.now() - dueNanos > state.intervalNanos();
+    }
+
+    /** Whether no commit is to be expected soon. */
+    public boolean idle() {
+        return (phase == Phase.WAITING && quiet) || !state.layout().settled();
+    }
+
+    public List<String> waitingFor() {
+        return phase != Phase.OPEN
+                ? List.of()
+                : state.layout().owners().stream()
+                        .filter(owner -> !prepared.containsKey(owner))
+                        .map(Peer::name)
+                        .toList();
+    }
+
+    public List<Problem> problems() {
+        List<Problem> all = new ArrayList<>(problems.all());
+        UndatedWatches.problem(state.job().catalog())
+                .map(Problem.Code.UNDATED_CHANGES::fault)
+                .ifPresent(all::add);
+        long openFor = context.now() - openNanos;
+        if (phase == Phase.OPEN && openFor > 2 * state.intervalNanos())
+            all.add(EpochProblems.overdue(epoch.epoch(), millis(openFor), waitingFor()));
+        return all;
+    }
+}

@@ -1,0 +1,108 @@
+package io.tidetable.core.controller.health;
+
+import io.tidetable.core.controller.context.LeaderContext;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.decision.Member;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.cluster.VoterCandidates;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The latest heartbeat of each member. It passes on to the {@link FailureDetector} what they show. */
+public final class HeartbeatTracker {
+    /**
+     * An election follows the predecessor's silence, so this share of its allowance is taken to be used up. By default that is
+     * the 500 ms before which voters back no election. More would blame a pause that any other node may make.
+     */
+    private static final double PREDECESSOR_SILENCE = 5.0 / 7;
+
+    public record Heard(ToController.Heartbeat heartbeat, long nanos) {}
+
+    private final LeaderContext context;
+    private final ClusterState state;
+    private final FailureDetector detector;
+    private final Map<Peer, Heard> latest = new LinkedHashMap<>();
+    private final Set<Peer> inDoubt = new HashSet<>();
+    private final boolean survivor;
+    private List<Peer> members = List.of();
+    private List<VoterCandidates.Candidate> candidates = List.of();
+    private StalledLinks stalledLinks = StalledLinks.NONE;
+
+    public HeartbeatTracker(LeaderContext context, FailureDetector detector) {
+        this.context = context;
+        this.detector = detector;
+        state = context.state();
+        survivor = state.isMember(context.self());
+        state.members().forEach(member -> inDoubt.add(member.peer()));
+        long allowedNanos = context.tuning().suspectAfter().toNanos();
+        detector.note(state.controller(), HealthSignal.SILENCE, (long) (PREDECESSOR_SILENCE * allowedNanos));
+    }
+
+    /** Call after each decision. */
+    public void follow() {
+        detector.follow();
+        nominate(state.voterCandidates());
+        List<Peer> now = state.members().stream().map(Member::peer).toList();
+        if (now.equals(members)) return;
+        members = now;
+        latest.keySet().removeIf(peer -> !state.isMember(peer));
+        inDoubt.removeIf(peer -> !state.isMember(peer));
+    }
+
+    private void nominate(List<VoterCandidates.Candidate> now) {
+        if (!now.equals(candidates)) context.ports().controlLog().candidates(new VoterCandidates(now));
+        candidates = now;
+    }
+
+    public void heard(Peer from, ToController.Heartbeat heartbeat) {
+        latest.put(from, new Heard(heartbeat, context.now()));
+        inDoubt.remove(from);
+        ToController.Vitals vitals = heartbeat.vitals();
+        detector.note(from, HealthSignal.SILENCE, 0);
+        detector.note(from, HealthSignal.DISK, vitals.diskWaitNanos());
+        detector.note(from, HealthSignal.SYNCS, vitals.syncNanos());
+        detector.note(from, HealthSignal.PAUSES, vitals.pausedNanos());
+        detector.note(from, HealthSignal.DELAYS, vitals.delayedNanos());
+    }
+
+    /** @param elapsedNanos for how long the controller has been listening since the last call */
+    public void age(long elapsedNanos) {
+        stalledLinks = StalledLinks.of(heartbeats(), state);
+        Map<Peer, Long> blamed = stalledLinks.blame(state, peer -> inDoubt(peer) || detector.silent(peer));
+        members.forEach(member -> detector.note(member, HealthSignal.LINK, blamed.getOrDefault(member, 0L)));
+        detector.note(context.self(), HealthSignal.SILENCE, 0);
+        detector.age(elapsedNanos);
+    }
+
+    public StalledLinks stalledLinks() {
+        return stalledLinks;
+    }
+
+    /** Whether it was a member before this controller took over, and has not been heard since. */
+    public boolean inDoubt(Peer member) {
+        return inDoubt.contains(member);
+    }
+
+    /**
+     * Whether each member that the controller found has been heard, or is removed or fenced in that state. A controller
+     * that was itself a member has watched their links all along, and need not wait for that.
+     */
+    public boolean allAccountedFor(ClusterState next) {
+        return survivor || inDoubt.stream().allMatch(peer -> !next.isMember(peer) || next.spares(peer.name()));
+    }
+
+    public @Nullable Heard latest(Peer member) {
+        return latest.get(member);
+    }
+
+    public Map<Peer, ToController.Heartbeat> heartbeats() {
+        Map<Peer, ToController.Heartbeat> heartbeats = new LinkedHashMap<>();
+        latest.forEach((peer, heard) -> heartbeats.put(peer, heard.heartbeat));
+        return heartbeats;
+    }
+}

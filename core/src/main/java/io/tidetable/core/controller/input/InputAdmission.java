@@ -1,0 +1,184 @@
+package io.tidetable.core.controller.input;
+
+import io.tidetable.core.controller.context.LeaderContext;
+import io.tidetable.core.controller.context.Manifest;
+import io.tidetable.core.controller.context.Reports;
+import io.tidetable.core.controller.time.EpochTime;
+import io.tidetable.core.controller.time.SourceWatermarks;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.decision.CommittedEpoch;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.core.spi.engine.EpochRun;
+import io.tidetable.core.spi.engine.ShuffleBudget;
+import io.tidetable.core.spi.engine.TimeNews;
+import io.tidetable.wire.Catalog;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Decides which input each epoch takes. A tick tells the members how much of each stream to offer, and which streams are
+ * pushed back on. Their answers give the {@link Manifest}. Time limits it through the {@link EpochSizer}, memory through the
+ * {@link ShuffleBudgets}, and event time through the {@link Alignment}.
+ */
+public final class InputAdmission {
+    private final ClusterState state;
+    private final EpochSizer sizer;
+    private final ShuffleBudgets shuffleBudgets;
+    private final Alignment alignment = new Alignment();
+    private final SourceWatermarks clocks;
+    private Manifest manifest;
+    private BehindStreams behind = BehindStreams.of(List.of(), Optional.empty());
+    private List<EpochRun.StreamHash> finished = List.of();
+    private List<String> full = List.of();
+    private boolean admitsInput;
+
+    /**
+     * What the answers to one tick let an epoch do.
+     *
+     * @param onlyInput whether the epoch would have no work apart from the manifest's input
+     */
+    public record Admitted(ShuffleBudgets.Plan plan, boolean onlyInput) {}
+
+    public InputAdmission(LeaderContext context) {
+        state = context.state();
+        sizer = new EpochSizer(context.tuning().rangeBytes(), context.tuning().commitsPerInterval(), hadNoInput());
+        shuffleBudgets = new ShuffleBudgets(state, context.tuning().shuffleBytes());
+        clocks = new SourceWatermarks(state);
+        manifest = Manifest.of(Map.of(), state, false);
+    }
+
+    /** A new cluster has committed an empty epoch, and its first producers must not meet the small shares that follow an outage. */
+    private boolean hadNoInput() {
+        return state.streams().isEmpty();
+    }
+
+    public ToExecutor.Tick tick(long number, long nowNanos) {
+        return new ToExecutor.Tick(
+                number,
+                state.version(),
+                nowNanos,
+                sizer.quotas(),
+                shuffleBudgets.inputQuota(),
+                alignment.pushedBack(),
+                alignment.only(),
+                clocks.all(),
+                full);
+    }
+
+    /** Call with the answers to each tick. Returns whether memory keeps the next piece of work, and so any epoch, from running. */
+    public boolean waitsForRoom(Reports reports) {
+        full = reports.full();
+        admitsInput = false;
+        return shuffleBudgets.waitsForRoom(reports);
+    }
+
+    /** Call with the answers to each tick that does not {@linkplain #waitsForRoom wait for room}. */
+    public Admitted admit(Reports reports) {
+        boolean hasRoom = alignment.takesInput(reports.byMember().values());
+        boolean needsEpoch = shuffleBudgets.heldWorkBack() || state.purges().awaitsRequestIds();
+        Catalog catalog = state.job().catalog();
+        boolean needsTime = catalog.hasTimers() || catalog.rowsMayExpire();
+        ShuffleBudgets.Plan plan = shuffleBudgets.open(reports, needsTime, hasRoom);
+        admitsInput = hasRoom && plan.shuffleBudget().work() == ShuffleBudget.Work.ALL;
+        manifest = Manifest.admitting(reports.byMember(), state, plan.admissible());
+        behind = BehindStreams.of(
+                reports.byMember().values(),
+                shuffleBudgets.storedStream().filter(stream -> catalog.hasEventTime(stream.source())));
+        finished = behind.finished(reports.byMember().values(), manifest);
+        // A late member may hold updates. Expiry and timers need batch time to pass, and accepted state a new epoch.
+        // Only an epoch frees the memory of rows that were deleted.
+        boolean onlyInput = admitsInput
+                && !needsEpoch
+                && reports.fromAll()
+                && !reports.hasUpdates()
+                && state.acceptedEpoch() <= state.committed()
+                && !needsTime;
+        return new Admitted(plan, onlyInput);
+    }
+
+    public ToExecutor.Open open(CommittedEpoch epoch, ShuffleBudgets.Plan plan, EpochTime time) {
+        var news = new TimeNews(
+                behind.holds(), finished, time.followsUnmeasuredStop(), time.timersMillis(epoch.timeMillis()));
+        return new ToExecutor.Open(
+                state.version(), epoch, manifest.attempts(), news, plan.shuffleBudget(), plan.portion());
+    }
+
+    /** That of the last tick that was answered. */
+    public Manifest manifest() {
+        return manifest;
+    }
+
+    /** A tick has needed no epoch. */
+    public void idled() {
+        alignment.clear();
+        clocks.idled();
+        shuffleBudgets.idled();
+    }
+
+    public void overflowed() {
+        shuffleBudgets.overflowed(manifest.ranges());
+    }
+
+    /** What goes before the commit of the open epoch, if that is a partial one. */
+    public List<Decision> deferral(Collection<ToController.Prepared> reports) {
+        return shuffleBudgets.deferral(reports);
+    }
+
+    public void committed(Collection<ToController.Prepared> reports) {
+        shuffleBudgets.committed(reports);
+        alignment.committed(reports);
+        clocks.committed(reports, manifest.consumed());
+    }
+
+    /** Call when a tick or an epoch has ended, if its length says something of its size. */
+    public void took(long nanos, Reports reports) {
+        if (!admitsInput) return;
+        sizer.ended(
+                reports.demands(),
+                reports.hasUpdates(),
+                nanos,
+                state.intervalNanos(),
+                state.layout().owners().size());
+    }
+
+    public void interrupted() {
+        if (!hadNoInput()) sizer.interrupted();
+    }
+
+    /** Whether the last epoch to open had only a part of the work. */
+    public boolean heldWorkBack() {
+        return shuffleBudgets.heldWorkBack();
+    }
+
+    /** Whether the next epoch does a part of the work of an earlier one. */
+    public boolean catchingUp() {
+        return shuffleBudgets.catchingUp();
+    }
+
+    /** The members that were at their memory limit at the last tick. */
+    public List<String> full() {
+        return full;
+    }
+
+    /** The streams that had a backlog, and gave the last epoch nothing. */
+    public List<StreamId> missing() {
+        return behind.missingFrom(manifest);
+    }
+
+    public Optional<String> lateEvents() {
+        return clocks.problem();
+    }
+
+    public boolean pushesBack(StreamId stream) {
+        return alignment.pushesBack(stream);
+    }
+
+    public Optional<String> problem() {
+        return shuffleBudgets.problem();
+    }
+}

@@ -1,0 +1,178 @@
+package io.tidetable.core.controller.placement;
+
+import io.tidetable.core.controller.context.LeaderContext;
+import io.tidetable.core.controller.health.HeartbeatTracker;
+import io.tidetable.core.controller.health.StalledLinks;
+import io.tidetable.core.controller.health.TaskTimes;
+import io.tidetable.core.message.RowBudget;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.Placement;
+import io.tidetable.core.metadata.ReplicaSet;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Member;
+import io.tidetable.core.spi.cluster.Peer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves partitions while they serve, between epochs. A place in a replica set moves by replacing a follower, which a base checkpoint then
+ * fills. Ownership moves only to an in-sync follower that is named as the transfer target: it becomes a standby, if it is not one,
+ * and once it is level the two swap.
+ */
+public final class Balancer {
+    /** Ownership starts to move when two nodes' loads are this far apart, and goes on until they are level. */
+    private static final double TOLERANCE = 1.25;
+
+    /** Moves cost epochs time, so they wait while those are short of it, but for no more than this many intervals. A node that is stopping or full cannot wait. */
+    private static final int PATIENCE_INTERVALS = 8;
+
+    private record PlacesSeen(long routingVersion, List<Member> fit, boolean forLoad) {}
+
+    private final LeaderContext context;
+    private final ClusterState state;
+    private final HeartbeatTracker tracker;
+    private final TaskTimes tasks;
+    private final PartitionCosts costs;
+    private final Map<Integer, Long> namedNanos = new HashMap<>();
+    private @Nullable PlacesSeen level;
+    private boolean levelling;
+    private long lookedNanos;
+    private long roomNanos;
+
+    public Balancer(LeaderContext context, HeartbeatTracker tracker, TaskTimes tasks, PartitionCosts costs) {
+        this.context = context;
+        this.state = context.state();
+        this.tracker = tracker;
+        this.tasks = tasks;
+        this.costs = costs;
+        lookedNanos = context.now();
+        roomNanos = lookedNanos;
+    }
+
+    /**
+     * Call just as an epoch has ended. A new term voids the input that has been routed and holds up its partition's log,
+     * which costs least when the next tick is furthest away. What it returns must be proposed at once.
+     *
+     * @param full the nodes at their memory limit
+     */
+    public List<Decision> moves(List<String> full) {
+        long now = context.now();
+        // After every second epoch, since the nodes must tell of one round's results before the next.
+        if (!state.layout().settled() || now - lookedNanos < state.intervalNanos() * 3 / 2) return List.of();
+        lookedNanos = now;
+        Map<Peer, ToController.Heartbeat> heartbeats = tracker.heartbeats();
+        List<Member> fit = state.fitMembers();
+        if (!fit.stream().map(Member::peer).allMatch(heartbeats::containsKey)) return List.of();
+        boolean room = !tasks.late() || now - roomNanos > PATIENCE_INTERVALS * state.intervalNanos();
+        if (room) roomNanos = now;
+        boolean stopping = state.members().stream().map(Member::name).anyMatch(state::stopping);
+        if (!room && !stopping && full.isEmpty()) return List.of();
+        Map<Integer, Decision> moves = new TreeMap<>();
+        // A transfer target holds back checkpoints, so its move is ended even where no new move is possible.
+        promote(heartbeats, fit, moves);
+        if (fit.size() >= ReplicaSet.SIZE) {
+            boolean returning = givePlacesBack(room, moves);
+            // A node that is only fenced is expected back, and would undo whatever was levelled without it.
+            boolean forLoad = context.tuning().balance()
+                    && !returning
+                    && state.fenced().stream().noneMatch(state::fencedWithHistory);
+            // All input waits for a full node. It can hand on only to followers, so nodes with room need places first.
+            Set<String> relieved = context.tuning().balance() ? Set.copyOf(full) : Set.of();
+            if (room || stopping) moveFollowers(fit, forLoad || !relieved.isEmpty(), moves);
+            nameTransferTargets(fit, relieved, room && forLoad, moves);
+        }
+        moves.values().forEach(this::note);
+        return List.copyOf(moves.values());
+    }
+
+    /** A few at a time, since each new term holds up its partition's updates. Returns whether any were owed. */
+    private boolean givePlacesBack(boolean room, Map<Integer, Decision> moves) {
+        var succession = new Succession(
+                state, context.tuning().followerSpread(), context.tuning().standbys(), StalledLinks.NONE);
+        List<Integer> owed = state.withTemporaryReplicas().stream()
+                .filter(succession::owesPlace)
+                .limit(FollowerMoves.mostAtOnce(state))
+                .toList();
+        if (room) owed.forEach(p -> moves.computeIfAbsent(p, _ -> new Decision.Assign(p, succession.replicaSet(p))));
+        return !owed.isEmpty();
+    }
+
+    private void moveFollowers(List<Member> fit, boolean forLoad, Map<Integer, Decision> moves) {
+        // Looking at every replica set holds up this node's updates, so it is not done again while the answer stands.
+        var places = new PlacesSeen(state.routingVersion(), fit, forLoad);
+        if (places.equals(level)) return;
+        new FollowerMoves(
+                        state,
+                        new Placer(state, context.tuning().followerSpread()),
+                        fit,
+                        forLoad,
+                        context.tuning().standbys())
+                .plan(moves);
+        boolean still = IntStream.range(0, state.partitions())
+                .mapToObj(state::placement)
+                .allMatch(p -> p.fullyCopied() && !p.hasTransferTarget());
+        level = still && moves.isEmpty() ? places : null;
+    }
+
+    private void nameTransferTargets(
+            List<Member> fit, Set<String> full, boolean forLoad, Map<Integer, Decision> moves) {
+        Map<String, RowBudget> rowBudgets = new HashMap<>();
+        tracker.heartbeats()
+                .forEach((peer, heartbeat) ->
+                        rowBudgets.put(peer.name(), heartbeat.vitals().room()));
+        List<Decision.PrepareTransfer> transferTargets = new OwnerMoves(
+                        state,
+                        fit,
+                        full,
+                        new RowBudgets(rowBudgets),
+                        costs.costs(),
+                        context.tuning().standbys())
+                .plan(moves.keySet(), !forLoad ? Double.POSITIVE_INFINITY : levelling ? OwnerMoves.LEVEL : TOLERANCE);
+        // Each round of moves holds up updates, however few it has, so the last thousandth is not worth chasing.
+        int few = state.partitions() / 1024;
+        if (forLoad) levelling = transferTargets.size() > few || (levelling && namedNanos.size() > few);
+        transferTargets.forEach(transferTarget -> moves.put(transferTarget.partition(), transferTarget));
+    }
+
+    private void note(Decision move) {
+        if (!(move instanceof Decision.Assign assign)) return;
+        if (assign.replicaSet()
+                .getFirst()
+                .equals(state.placement(assign.partition()).assigned().owner().name())) return;
+        context.tally().partitionsMoved++;
+    }
+
+    private void promote(Map<Peer, ToController.Heartbeat> heartbeats, List<Member> fit, Map<Integer, Decision> moves) {
+        Map<String, Set<Integer>> warm = new HashMap<>();
+        fit.forEach(member -> warm.put(
+                member.name(),
+                new HashSet<>(
+                        Objects.requireNonNull(heartbeats.get(member.peer())).warm())));
+        namedNanos.keySet().removeIf(partition -> !state.placement(partition).hasTransferTarget());
+        for (int partition = 0; partition < state.partitions(); partition++) {
+            Placement placement = state.placement(partition);
+            if (!placement.hasTransferTarget()) continue;
+            Set<Integer> ready = warm.get(placement.transferTarget());
+            long since = namedNanos.computeIfAbsent(partition, _ -> context.now());
+            if (ready != null && ready.contains(partition)) {
+                List<String> replicaSet = new ArrayList<>(placement.assigned().names());
+                Collections.swap(replicaSet, 0, replicaSet.indexOf(placement.transferTarget()));
+                moves.put(partition, new Decision.Assign(partition, replicaSet));
+            } else if (ready == null
+                    || context.now() - since > context.tuning().stallAfter().toNanos() * 20) {
+                // A transfer target holds back checkpoints, so it is not waited for for ever.
+                moves.put(partition, new Decision.PrepareTransfer(partition, ""));
+            }
+        }
+    }
+}

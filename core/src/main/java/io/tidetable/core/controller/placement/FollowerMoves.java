@@ -1,0 +1,145 @@
+package io.tidetable.core.controller.placement;
+
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.Placement;
+import io.tidetable.core.metadata.ReplicaSet;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Member;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Chooses followers to move: off nodes that are unfit, into failure domains that their replica set lacks, and from nodes with more than their quota to those with less. */
+record FollowerMoves(ClusterState state, Placer placer, List<Member> fit, boolean forLoad, boolean standbys) {
+    private static final int MIN_FROM_STOPPING = 64;
+
+    static int mostAtOnce(ClusterState state) {
+        return Math.max(4, state.partitions() / 16);
+    }
+
+    /**
+     * A node that is stopping cannot wait for repairs, and keeps its copies until it stops. Its places go a few at a time,
+     * since all at once would hold up an epoch.
+     */
+    private void leaveStoppingNodes(Map<Integer, Decision> moves) {
+        List<String> stopping = state.members().stream()
+                .map(Member::name)
+                .filter(state::stopping)
+                .toList();
+        int budget = stopping.isEmpty() ? 0 : Math.max(MIN_FROM_STOPPING, mostAtOnce(state));
+        for (int partition = 0; partition < state.partitions() && budget > 0; partition++) {
+            Placement placement = state.placement(partition);
+            List<String> replicaSet = new ArrayList<>(placement.assigned().names());
+            if (moves.containsKey(partition)
+                    || placement.hasTransferTarget()
+                    || !replicaSet.subList(1, ReplicaSet.SIZE).removeIf(stopping::contains)) continue;
+            placer.count(placement.assigned().names(), -1);
+            while (replicaSet.size() < ReplicaSet.SIZE) replicaSet.add(placer.follower(replicaSet));
+            placer.count(replicaSet, 1);
+            moves.put(partition, new Decision.Assign(partition, replicaSet));
+            budget--;
+        }
+    }
+
+    /** Adds to the moves, leaving alone the partitions that have one. */
+    void plan(Map<Integer, Decision> moves) {
+        Map<String, Double> quota = quotas();
+        leaveStoppingNodes(moves);
+        int repairing = (int) IntStream.range(0, state.partitions())
+                .filter(p -> !state.placement(p).fullyCopied())
+                .filter(p -> state.temporaryReplicas(p).isEmpty() || state.needsRepair(p))
+                .count();
+        int budget = mostAtOnce(state) - repairing - moves.size();
+        Comparator<Member> neediest = Comparator.comparingDouble(member -> surplus(member.name(), quota));
+        // The first pass keeps each owner's followers among its neighbours.
+        for (boolean nearOnly : new boolean[] {true, false}) {
+            List<Member> takers = fit.stream().sorted(neediest).toList();
+            for (int partition = 0; partition < state.partitions() && budget > 0; partition++) {
+                Placement placement = state.placement(partition);
+                if (moves.containsKey(partition) || placement.hasTransferTarget() || !placement.fullyCopied()) continue;
+                Optional<List<String>> better = improve(placement.assigned().names(), takers, quota, nearOnly);
+                if (better.isEmpty()) continue;
+                placer.count(placement.assigned().names(), -1);
+                // If the standby leaves, either follower has to load the rows.
+                boolean keepsStandby =
+                        better.get().get(1).equals(placement.standby().name());
+                List<String> replicaSet =
+                        keepsStandby || !standbys ? better.get() : placer.withBetterStandby(better.get());
+                placer.count(replicaSet, 1);
+                moves.put(partition, new Decision.Assign(partition, replicaSet));
+                takers = fit.stream().sorted(neediest).toList();
+                budget--;
+            }
+        }
+        if (standbys && forLoad && moves.isEmpty()) spreadStandbys(moves, budget);
+    }
+
+    /** Followers that only change places copy nothing. It comes last, since every other move changes the counts. */
+    private void spreadStandbys(Map<Integer, Decision> moves, int budget) {
+        if (IntStream.range(0, state.partitions())
+                .mapToObj(state::placement)
+                .anyMatch(p -> p.hasTransferTarget() || !p.fullyCopied())) return;
+        for (int partition = 0; partition < state.partitions() && moves.size() < budget; partition++) {
+            List<String> before = state.placement(partition).assigned().names();
+            placer.count(before, -1);
+            List<String> after = placer.withBetterStandby(before);
+            placer.count(after, 1);
+            if (!after.equals(before)) moves.put(partition, new Decision.Assign(partition, after));
+        }
+    }
+
+    private Optional<List<String>> improve(
+            List<String> replicaSet, List<Member> takers, Map<String, Double> quota, boolean nearOnly) {
+        String giver = Collections.max(
+                replicaSet.subList(1, ReplicaSet.SIZE),
+                Comparator.comparingDouble(node -> quota.containsKey(node) ? surplus(node, quota) : Double.MAX_VALUE));
+        boolean unfit = !quota.containsKey(giver);
+        Optional<List<String>> wider = unfit ? Optional.empty() : widen(replicaSet, takers, quota);
+        if (wider.isPresent() || (!unfit && !forLoad)) return wider;
+        List<String> staying = without(replicaSet, giver);
+        for (Member taker : takers) {
+            double margin = Math.max(2, quota.getOrDefault(taker.name(), 0.0) / 10);
+            if (!unfit && surplus(giver, quota) - surplus(taker.name(), quota) < margin) break;
+            if (replicaSet.contains(taker.name()) || (nearOnly && !placer.near(replicaSet.getFirst(), taker.name())))
+                continue;
+            boolean narrows =
+                    placer.sharesDomain(taker, staying) && !placer.sharesDomain(placer.member(giver), staying);
+            if (narrows && (nearOnly || !unfit)) continue;
+            return Optional.of(List.of(staying.get(0), staying.get(1), taker.name()));
+        }
+        return Optional.empty();
+    }
+
+    /** The replica set with a follower in a domain that it lacks, in place of one that shares its domain. This comes before load. */
+    private Optional<List<String>> widen(List<String> replicaSet, List<Member> takers, Map<String, Double> quota) {
+        return replicaSet.subList(1, ReplicaSet.SIZE).stream()
+                .filter(follower -> placer.sharesDomain(placer.member(follower), without(replicaSet, follower)))
+                .max(Comparator.comparingDouble(follower -> surplus(follower, quota)))
+                .map(giver -> without(replicaSet, giver))
+                .flatMap(staying -> takers.stream()
+                        .filter(taker -> !replicaSet.contains(taker.name()) && !placer.sharesDomain(taker, staying))
+                        .min(Comparator.comparing(taker -> !placer.near(replicaSet.getFirst(), taker.name())))
+                        .map(taker -> List.of(staying.get(0), staying.get(1), taker.name())));
+    }
+
+    private static List<String> without(List<String> replicaSet, String follower) {
+        return replicaSet.stream().filter(node -> !node.equals(follower)).toList();
+    }
+
+    private double surplus(String node, Map<String, Double> quota) {
+        return placer.places(node) - quota.getOrDefault(node, 0.0);
+    }
+
+    private Map<String, Double> quotas() {
+        double weight = fit.stream().mapToDouble(Member::weight).sum();
+        return fit.stream()
+                .collect(Collectors.toMap(
+                        Member::name,
+                        member -> Math.min(1, ReplicaSet.SIZE * member.weight() / weight) * state.partitions()));
+    }
+}

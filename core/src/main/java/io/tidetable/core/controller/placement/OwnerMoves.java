@@ -1,0 +1,105 @@
+package io.tidetable.core.controller.placement;
+
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.Placement;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Member;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Chooses transfer targets: a few at a time, to drain a node, to relieve one whose memory is full, or to level the rest. */
+final class OwnerMoves {
+    /** Loads that are no further apart than this are level. */
+    static final double LEVEL = 1.05;
+
+    private final ClusterState state;
+    private final Set<String> full;
+    private final RowBudgets rowBudgets;
+    private final double[] costs;
+    private final boolean standbys;
+    private final Map<String, Double> weights = new HashMap<>();
+    private final Map<String, Double> loads = new HashMap<>();
+
+    /** @param full the nodes at their memory limit. All input waits for them, so they hand partitions to followers that have room, and are levelled with the others whatever the tolerance. */
+    OwnerMoves(
+            ClusterState state,
+            List<Member> fit,
+            Set<String> full,
+            RowBudgets rowBudgets,
+            double[] costs,
+            boolean standbys) {
+        this.rowBudgets = rowBudgets;
+        this.full = full;
+        this.standbys = standbys;
+        this.state = state;
+        this.costs = costs;
+        fit.forEach(member -> weights.put(member.name(), member.weight()));
+        for (int partition = 0; partition < costs.length; partition++) {
+            Placement placement = state.placement(partition);
+            loads.merge(
+                    placement.hasTransferTarget()
+                            ? placement.transferTarget()
+                            : placement.assigned().owner().name(),
+                    costs[partition],
+                    Double::sum);
+            if (placement.hasTransferTarget())
+                rowBudgets.move(placement.assigned().owner().name(), placement.transferTarget());
+        }
+    }
+
+    /** @param tolerance how many times the follower's load after the move the owner's must be before it */
+    List<Decision.PrepareTransfer> plan(Set<Integer> busy, double tolerance) {
+        List<Decision.PrepareTransfer> transferTargets = new ArrayList<>();
+        var spread =
+                weights.keySet().stream().mapToDouble(node -> load(node, 0)).summaryStatistics();
+        if (full.isEmpty()
+                && weights.keySet().containsAll(loads.keySet())
+                && spread.getMax() <= tolerance * spread.getMin()) return transferTargets;
+        int underWay = (int) IntStream.range(0, costs.length)
+                .filter(p -> state.placement(p).hasTransferTarget() && !busy.contains(p))
+                .count();
+        int budget = Math.max(2, costs.length / 64) - underWay;
+        // A node that is being stopped does not wait long, and nor should the input for one that is full.
+        int drainBudget = Math.max(16, costs.length / 32) - underWay;
+        for (int partition = 0; partition < costs.length; partition++) {
+            Placement placement = state.placement(partition);
+            if (busy.contains(partition) || placement.hasTransferTarget()) continue;
+            String owner = placement.assigned().owner().name();
+            double cost = costs[partition];
+            // A node that is leaving swaps with its standbys, which have nothing to load.
+            boolean hurried = standbys && !weights.containsKey(owner);
+            Optional<String> follower = placement.inSync().stream()
+                    .filter(node -> !node.equals(owner) && weights.containsKey(node))
+                    .filter(node -> !full.contains(node) || !weights.containsKey(owner))
+                    .min(Comparator.comparing((String node) ->
+                                    hurried && !node.equals(placement.standby().name()))
+                            .thenComparing(node -> !rowBudgets.fits(owner, node))
+                            .thenComparingDouble(node -> load(node, cost)));
+            if (follower.isEmpty()) continue;
+            boolean fits = rowBudgets.fits(owner, follower.get());
+            if (weights.containsKey(owner) && full.contains(owner)) {
+                boolean helps =
+                        (fits && rowBudgets.isOver(owner)) || load(owner, 0) > LEVEL * load(follower.get(), cost);
+                if (!helps || drainBudget-- <= 0) continue;
+            } else if (weights.containsKey(owner)) {
+                if (budget <= 0 || !fits || load(owner, 0) <= tolerance * load(follower.get(), cost)) continue;
+                budget--;
+            } else if (drainBudget-- <= 0) continue;
+            rowBudgets.move(owner, follower.get());
+            loads.merge(owner, -cost, Double::sum);
+            loads.merge(follower.get(), cost, Double::sum);
+            transferTargets.add(new Decision.PrepareTransfer(partition, follower.get()));
+        }
+        return transferTargets;
+    }
+
+    private double load(String node, double more) {
+        return (loads.getOrDefault(node, 0.0) + more) / weights.getOrDefault(node, 1.0);
+    }
+}

@@ -1,0 +1,70 @@
+package io.tidetable.core.controller.placement;
+
+import io.tidetable.core.controller.health.StalledLinks;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.Layout;
+import io.tidetable.core.metadata.Placement;
+import io.tidetable.core.metadata.ReplicaSet;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the partitions that need a new term at once: those of a new cluster, and those whose replica set has a member that is
+ * lost or spared. {@link Succession} chooses their replica sets.
+ */
+public final class Planner {
+    public static final int MIN_NODES = 5;
+
+    /** All that a plan depends on, so that an unchanged state costs no pass over the partitions. */
+    private record Grounds(Layout layout, List<Member> members, Set<String> fenced, Set<String> retired) {}
+
+    private final int spread;
+    private final boolean standbys;
+    private final int founders;
+    private final Set<String> awaited = new TreeSet<>();
+    private @Nullable Grounds plannedOn;
+
+    /** @param founders how many members a new cluster waits for */
+    public Planner(int spread, boolean standbys, int founders) {
+        this.spread = spread;
+        this.standbys = standbys;
+        this.founders = founders;
+    }
+
+    /** R13: the absent machines that some partition cannot do without. */
+    public Set<String> awaited() {
+        return awaited;
+    }
+
+    /** @param state as it will be after the decisions about members that go into the same record */
+    public List<Decision.Assign> repairs(ClusterState state, StalledLinks stalledLinks) {
+        var grounds = new Grounds(
+                state.layout(), List.copyOf(state.members()), Set.copyOf(state.fenced()), Set.copyOf(state.retired()));
+        if (grounds.equals(plannedOn)) return List.of();
+        plannedOn = grounds;
+        awaited.clear();
+        boolean enough = state.members().size() >= (state.layout().owners().isEmpty() ? founders : ReplicaSet.SIZE);
+        var succession = new Succession(state, spread, standbys, stalledLinks);
+        List<Decision.Assign> terms = new ArrayList<>();
+        for (int partition = 0; partition < state.partitions(); partition++) {
+            List<String> absent = absent(state, state.placement(partition));
+            awaited.addAll(absent);
+            if (absent.isEmpty() && enough && succession.due(partition))
+                terms.add(new Decision.Assign(partition, succession.replicaSet(partition)));
+        }
+        return terms;
+    }
+
+    private static List<String> absent(ClusterState state, Placement placement) {
+        List<String> needed = state.neededForTail(placement);
+        if (needed.isEmpty()) return needed;
+        return needed.stream()
+                .filter(name -> state.member(name) == null && !state.retired().contains(name))
+                .toList();
+    }
+}

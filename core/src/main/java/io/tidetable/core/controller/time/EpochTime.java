@@ -1,0 +1,131 @@
+package io.tidetable.core.controller.time;
+
+import io.tidetable.core.controller.context.Reports;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Problem;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** Gives each epoch its batch time. It feeds the {@link BatchClock} with the members' reports, and fits that clock to commits. */
+public final class EpochTime {
+    /** Batch time may lead the calendars by this much through their jitter alone. */
+    private static final long JITTER_MILLIS = 1000;
+
+    private final ClusterState state;
+    private final Restore restore;
+    private final BatchClock clock;
+
+    /** Whether batch time may have passed since the last commit in which no output could be read. */
+    private boolean resumes = true;
+
+    /** Whether an epoch has been given up since the last commit, for the sake of the updates that it left behind. */
+    private boolean wentBack;
+
+    /** Whether every machine has restarted since the last commit. */
+    private boolean unmeasuredStop;
+
+    /** The median of the members' calendars at the last tick that a majority answered. Before that tick, any answers do. */
+    private long calendarMillis;
+
+    public EpochTime(ClusterState state, Restore restore, long nowNanos) {
+        this.state = state;
+        this.restore = restore;
+        clock = new BatchClock(state.committedMillis(), nowNanos);
+    }
+
+    /**
+     * Call with the answers to each tick. Returns whether an epoch can be dated now.
+     *
+     * @param catchingUp whether the epoch does a part of an earlier one's work, so that batch time stands still
+     */
+    public boolean read(Reports reports, long tickNanos, boolean catchingUp) {
+        if (reports.fromMajority()
+                || (calendarMillis == 0 && !reports.byMember().isEmpty())) calendarMillis = reports.wallMillis();
+        if (catchingUp) {
+            clock.standStill();
+            return true;
+        }
+        // Without a majority's clocks, a first epoch would be dated 1970, or before a stop whose length its commit
+        // would hide.
+        if (!reports.fromMajority())
+            return state.committed() > 0
+                    && clock.hasBeenRead()
+                    && restore.beginning().isEmpty();
+        resumes |= clock.mayLeap();
+        unmeasuredStop |= !clock.hasBeenRead() && !reports.sawItAll();
+        if (!clock.hasBeenRead() && state.timeStoodStill()) clock.standStill();
+        clock.measured(
+                state.committedMillis() + TimeUnit.NANOSECONDS.toMillis(reports.sinceCommitNanos()),
+                reports.sawItAll());
+        clock.follow(reports.wallMillis(), tickNanos, state.job().catalog());
+        restore.beginning().ifPresent(restoring -> clock.goOnFrom(restoring, reports.wallMillis()));
+        return true;
+    }
+
+    /** The batch time of the epoch that opens now. */
+    public long nextMillis() {
+        long step = state.arrears().any() || wentBack ? 0 : 1;
+        long earliestMillis = restore.beginning().isPresent() ? 0 : state.committedMillis() + step;
+        return Math.max(earliestMillis, clock.millis());
+    }
+
+    /**
+     * How far timers may fire in an epoch with that batch time. Batch time cannot go back, so it is ahead of calendars that have
+     * been mended. A timer that fires early cannot be taken back, so timers then go by the calendars.
+     */
+    public long timersMillis(long epochMillis) {
+        return epochMillis - calendarMillis > JITTER_MILLIS ? calendarMillis : epochMillis;
+    }
+
+    /** Whether the epoch that opens now is the first after a stop whose length batch time may not show. */
+    public boolean followsUnmeasuredStop() {
+        return unmeasuredStop;
+    }
+
+    /**
+     * Updates meet the rows that were live in the epoch before theirs. So an epoch that leaves some updates behind must not
+     * move batch time. If this one would, it must be aborted, and the caller must {@link #goBack}.
+     */
+    public boolean expiresRowsAheadOfUpdates(long epochMillis, Collection<ToController.Prepared> prepared) {
+        return epochMillis > state.committedMillis()
+                && state.committed() > 0
+                && prepared.stream().anyMatch(ToController.Prepared::updatesLeft)
+                && (state.job().catalog().times().formerLifetimeMillis() > 0
+                        || state.job().catalog().tables().stream()
+                                .anyMatch(table -> table.expiryMillis() != 0 && !Outputs.isLog(table.name())));
+    }
+
+    /** The next epoch gets the batch time of the last commit. */
+    public void goBack() {
+        wentBack = true;
+        clock.goBackTo(state.committedMillis());
+    }
+
+    /** What goes before the commit of an epoch with that batch time, if the cluster may have stood still since the last commit. */
+    public Optional<Decision> resumption(long epochMillis) {
+        return resumes && state.committed() > 0 && restore.beginning().isEmpty()
+                ? Optional.of(new Decision.Resume(epochMillis))
+                : Optional.empty();
+    }
+
+    /** @param early whether the epoch got its time before its owners had loaded their rows */
+    public void committed(boolean early) {
+        resumes = early;
+        wentBack = false;
+        unmeasuredStop = false;
+    }
+
+    /** An operator says that the clocks are right. */
+    public void accept() {
+        clock.accept();
+    }
+
+    public Optional<Problem> problem() {
+        return clock.problem()
+                .or(() -> clock.leadProblem().filter(_ -> state.job().catalog().hasTimers()));
+    }
+}

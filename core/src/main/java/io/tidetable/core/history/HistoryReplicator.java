@@ -1,0 +1,230 @@
+package io.tidetable.core.history;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.DiskWatch;
+import io.tidetable.core.message.ToReplicator;
+import io.tidetable.core.metadata.Checkpoints;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.Placement;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.cluster.TrafficClass;
+import io.tidetable.core.spi.storage.ChunkId;
+import io.tidetable.core.spi.storage.ChunkStore;
+import io.tidetable.core.spi.storage.HistoryChunk;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps lineage and checkpoints on this node's disk, for itself and for others, and asks others to do the same. */
+public final class HistoryReplicator {
+    private static final int MESSAGE_BYTES = 1 << 20;
+
+    /** @param abandonable whether it ends when its peer is fenced, since another node may have what it asks for */
+    private record Call(Peer peer, boolean abandonable, Consumer<Optional<ToReplicator.Response>> then) {}
+
+    private final Context context;
+    private final ClusterState state;
+    private final ChunkStore store;
+    private final FencedReplicaCopies fencedReplicaCopies;
+    private final DiskWatch lineageDisk;
+    private final DiskWatch checkpointDisk;
+    private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private final Checkpoints[] cleanedFor;
+    private final @Nullable Placement[] cleanedIn;
+    private final BitSet emptied = new BitSet();
+    private Consumer<List<HistoryChunk>> lineageArrived = _ -> {};
+    private long nextTicket;
+
+    public HistoryReplicator(Context context) {
+        this.context = context;
+        state = context.state();
+        store = context.ports().chunks();
+        fencedReplicaCopies = new FencedReplicaCopies(context, this::store);
+        lineageDisk = new DiskWatch(context);
+        checkpointDisk = new DiskWatch(context);
+        cleanedFor = new Checkpoints[state.partitions()];
+        cleanedIn = new Placement[state.partitions()];
+    }
+
+    /** @param arrived gets lineage as it comes, before it is synced and before its epoch commits */
+    public void onLineage(Consumer<List<HistoryChunk>> arrived) {
+        lineageArrived = lineageArrived.andThen(arrived);
+    }
+
+    /** Sends each chunk to its partition's replica set. It calls back once all are synced, and never if a member is lost first. */
+    public void replicate(List<HistoryChunk> chunks, Runnable synced) {
+        Map<Peer, List<HistoryChunk>> byPeer = new LinkedHashMap<>();
+        for (HistoryChunk chunk : chunks) {
+            for (Peer peer : state.placement(chunk.id().partition()).assigned().peers())
+                byPeer.computeIfAbsent(peer, _ -> new ArrayList<>()).add(chunk);
+        }
+        Runnable oneSynced = afterAll(byPeer.size() + 1, synced);
+        byPeer.forEach((peer, share) -> store(peer, share, oneSynced));
+        fencedReplicaCopies.send(chunks);
+        oneSynced.run();
+    }
+
+    private void store(Peer peer, List<HistoryChunk> chunks, Runnable synced) {
+        List<List<HistoryChunk>> batches = Batches.of(chunks, HistoryChunk::bytes, MESSAGE_BYTES);
+        Runnable oneSynced = afterAll(batches.size(), synced);
+        for (List<HistoryChunk> batch : batches) {
+            TrafficClass trafficClass =
+                    batch.getFirst().id().kind() == ChunkId.Kind.LINEAGE ? TrafficClass.EPOCH : TrafficClass.BULK;
+            call(
+                    peer,
+                    trafficClass,
+                    ticket -> new ToReplicator.Store(ticket, batch),
+                    response -> response.ifPresent(_ -> oneSynced.run()));
+        }
+    }
+
+    private static Runnable afterAll(int count, Runnable then) {
+        int[] left = {count};
+        return () -> {
+            if (--left[0] == 0) then.run();
+        };
+    }
+
+    /** What a member holds of a partition; nothing if it is lost first. */
+    public void list(Peer peer, int partition, Consumer<List<ChunkStore.Held>> then) {
+        call(
+                peer,
+                TrafficClass.BULK,
+                ticket -> new ToReplicator.ListChunks(ticket, partition),
+                response -> then.accept(
+                        response.map(r -> ((ToReplicator.Inventory) r).held()).orElse(List.of())));
+    }
+
+    /** Those of the chunks that a member can give. */
+    public void fetch(Peer peer, List<ChunkId> ids, Consumer<List<HistoryChunk>> then) {
+        if (peer.equals(context.self())) {
+            store.read(ids, then);
+            return;
+        }
+        call(
+                peer,
+                TrafficClass.BULK,
+                ticket -> new ToReplicator.Fetch(ticket, ids),
+                response -> then.accept(
+                        response.map(r -> ((ToReplicator.Fetched) r).chunks()).orElse(List.of())));
+    }
+
+    private void call(
+            Peer peer,
+            TrafficClass trafficClass,
+            LongFunction<ToReplicator> request,
+            Consumer<Optional<ToReplicator.Response>> then) {
+        if (!state.isMember(peer)) {
+            context.host().execute(() -> then.accept(Optional.empty()));
+            return;
+        }
+        ToReplicator message = request.apply(nextTicket);
+        boolean abandonable = message instanceof ToReplicator.Fetch && !state.fencedWithHistory(peer.name());
+        calls.put(nextTicket++, new Call(peer, abandonable, then));
+        context.send(peer, trafficClass, message);
+    }
+
+    public void receive(Peer from, ToReplicator message) {
+        switch (message) {
+            case ToReplicator.Store(long ticket, List<HistoryChunk> chunks) -> {
+                chunks.forEach(chunk -> noLongerEmpty(chunk.id().partition()));
+                DiskWatch disk = chunks.getFirst().id().kind() == ChunkId.Kind.LINEAGE ? lineageDisk : checkpointDisk;
+                store.put(unpurged(chunks), disk.watching(() -> {
+                    chunks.forEach(chunk -> stored(chunk.id()));
+                    context.send(from, TrafficClass.PROMPT, new ToReplicator.Stored(ticket));
+                }));
+                if (chunks.getFirst().id().kind() == ChunkId.Kind.LINEAGE) lineageArrived.accept(chunks);
+            }
+            case ToReplicator.ListChunks(long ticket, int partition) ->
+                context.send(from, TrafficClass.BULK, new ToReplicator.Inventory(ticket, store.inventory(partition)));
+            case ToReplicator.Fetch(long ticket, List<ChunkId> ids) ->
+                store.read(
+                        ids, chunks -> context.send(from, TrafficClass.BULK, new ToReplicator.Fetched(ticket, chunks)));
+            case ToReplicator.Response response -> {
+                Call call = calls.remove(response.ticket());
+                if (call != null) call.then.accept(Optional.of(response));
+            }
+        }
+    }
+
+    /** A deposed owner's chunk may arrive after the last cleaning that its partition will ever have. */
+    private void stored(ChunkId id) {
+        int partition = id.partition();
+        noLongerEmpty(partition);
+        // The end of that epoch is a decision, after which all partitions are cleaned.
+        if (id.kind() == ChunkId.Kind.LINEAGE && id.to() == state.nextEpoch()) return;
+        if (state.checkpoints(partition).cover(id) || purged(id)) store.drop(partition, id::equals);
+        clean(partition);
+    }
+
+    /** A chunk that comes late would bring back the bytes that a purge has removed. */
+    private List<HistoryChunk> unpurged(List<HistoryChunk> chunks) {
+        if (state.purges().rebased() == 0) return chunks;
+        return chunks.stream().filter(chunk -> !purged(chunk.id())).toList();
+    }
+
+    /** The lineage of an aborted epoch may lie beyond its partition's head, where no checkpoint covers it. */
+    private boolean purged(ChunkId id) {
+        long rebased = state.purges().rebased();
+        return id.kind() == ChunkId.Kind.LINEAGE
+                ? id.to() <= rebased
+                : id.from() < rebased && state.checkpoints(id.partition()).cover(id);
+    }
+
+    void dropPurged() {
+        for (int partition = 0; partition < cleanedFor.length; partition++) store.drop(partition, this::purged);
+    }
+
+    private void noLongerEmpty(int partition) {
+        if (emptied.get(partition)) cleanedIn[partition] = null;
+        emptied.clear(partition);
+    }
+
+    public List<History.Copy> own(int partition) {
+        return History.copies(store.inventory(partition), context.self());
+    }
+
+    /** Whether this disk alone can rebuild the partition. */
+    boolean holdsWhole(int partition) {
+        return History.chain(own(partition), state.checkpoints(partition), 0, state.head(partition), context.self())
+                .isPresent();
+    }
+
+    public long diskWaitNanos() {
+        return Math.max(lineageDisk.waitNanos(), checkpointDisk.waitNanos());
+    }
+
+    public void reconcile() {
+        for (Iterator<Call> open = calls.values().iterator(); open.hasNext(); ) {
+            Call call = open.next();
+            if (state.isMember(call.peer) && !(call.abandonable && state.fencedWithHistory(call.peer.name()))) continue;
+            open.remove();
+            context.host().execute(() -> call.then.accept(Optional.empty()));
+        }
+        for (int partition = 0; partition < cleanedFor.length; partition++) clean(partition);
+    }
+
+    /** R14: drops what recorded checkpoints cover. A replaced or passed-over follower keeps the rest until the new replica set is whole. */
+    @SuppressWarnings("ReferenceEquality") // Spares each decision a cache miss for every partition.
+    private void clean(int partition) {
+        if (emptied.get(partition)) return;
+        Placement placement = state.placement(partition);
+        Checkpoints recorded = state.checkpoints(partition);
+        if (placement == cleanedIn[partition] && recorded == cleanedFor[partition]) return;
+        cleanedIn[partition] = placement;
+        if (placement.complete() && !placement.inSync().contains(context.self().name())) {
+            store.drop(partition, _ -> true);
+            emptied.set(partition);
+        } else if (!recorded.equals(cleanedFor[partition])) {
+            store.drop(partition, recorded::cover);
+            cleanedFor[partition] = recorded;
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package io.tidetable.core.idempotency;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/** Keeps a node's fingerprints within their memory. The oldest go first, whichever partition has them, so a busy one gets more room. */
+public final class FingerprintBudget {
+    /** The rest is for the keys that come between two calls. */
+    private static final double FILLED_SHARE = 0.94;
+
+    /** A few milliseconds' work, which makes room for tens of thousands of keys. */
+    private static final long MAX_BYTES_READ = 8 << 20;
+
+    private record Candidate(Fingerprints partition, long oldestSeconds) {
+        Candidate(Fingerprints partition) {
+            this(partition, partition.oldestSeconds());
+        }
+    }
+
+    private FingerprintBudget() {}
+
+    public static boolean isExceeded(long usedBytes, long mostBytes) {
+        return usedBytes > FILLED_SHARE * mostBytes;
+    }
+
+    /**
+     * @param idle the partitions that no worker is writing to
+     * @param usedBytes what they and the others take
+     */
+    public static void enforce(List<Fingerprints> idle, long usedBytes, long mostBytes) {
+        var byAge = new PriorityQueue<>(Comparator.comparingLong(Candidate::oldestSeconds));
+        idle.forEach(partition -> byAge.add(new Candidate(partition)));
+        long used = usedBytes;
+        for (long read = 0; isExceeded(used, mostBytes) && read < MAX_BYTES_READ && !byAge.isEmpty(); ) {
+            Fingerprints oldest = byAge.remove().partition;
+            if (oldest.oldestSeconds() == Long.MAX_VALUE) return;
+            used -= oldest.bytes();
+            read += oldest.dropOldest();
+            used += oldest.bytes();
+            byAge.add(new Candidate(oldest));
+        }
+    }
+}

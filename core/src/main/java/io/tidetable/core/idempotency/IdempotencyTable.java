@@ -1,0 +1,417 @@
+package io.tidetable.core.idempotency;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.metadata.UncountedEpochs;
+import io.tidetable.core.spi.engine.OffHeap;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Restoring;
+import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.frame.FingerprintPage;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * R7: the request ids that a partition has applied, with their answers. They lie in append-only pages, which expire
+ * whole, so nothing is ever rehashed at length and a checkpoint can read them beside the writer.
+ *
+ * <p>An id's life is a number of epochs, without the {@link UncountedEpochs}. Only the latest of those are known, so an id
+ * also stays until batch time has gone on by as many beats.
+ *
+ * <p>An id that stands for a caller's key also goes into the {@link Fingerprints}, where it outlasts its answer.
+ */
+public final class IdempotencyTable {
+    /** @param storedPosition as in {@link LogEntry#unapplied} */
+    public record Answer(long bodyHash, long stamp, long storedPosition, long expires) {
+        /**
+         * Earlier releases hashed the table's number and the key too, and a retry may cross the upgrade. It may also cross a
+         * restore, which gives the table another number. The id holds the table's name, so trying other numbers cannot match another table.
+         */
+        public boolean isFor(byte[] body, int tables) {
+            if (bodyHash == IdempotencyTable.bodyHash(body)) return true;
+            ByteBuffer renumbered = ByteBuffer.wrap(body.clone());
+            // A backup's cluster may have had replaced tables, which this one lacks.
+            for (int table = 0; table < 2 * tables; table++)
+                if (hasFormerHashOf(renumbered.putInt(0, table).array())) return true;
+            return false;
+        }
+
+        private boolean hasFormerHashOf(byte[] body) {
+            return bodyHash == Partitioning.hash(body, 0, body.length)
+                    || (RowUpdate.isPlainDelete(body) && bodyHash == Partitioning.hash(body, 0, Integer.BYTES));
+        }
+
+        public boolean applied() {
+            return storedPosition >= 0;
+        }
+
+        public long position() {
+            return applied() ? storedPosition : ~storedPosition;
+        }
+    }
+
+    public record Entry(long high, long low, Answer answer) {}
+
+    /**
+     * The first entries of a page, which never change, except that an erasure may change a tag.
+     *
+     * @param untilMillis the batch time until which they stay at least
+     */
+    public record Slice(long[] entries, int count, long untilMillis) {
+        /** The real time for which they must stay, from that batch time on. */
+        public long millisLeft(long timeMillis) {
+            return (long) ((untilMillis - timeMillis) / BATCH_TIME_PACE);
+        }
+
+        public void forEach(Consumer<Entry> visitor) {
+            for (int at = 0; at < count * WIDTH; at += WIDTH)
+                visitor.accept(new Entry(entries[at + HIGH], entries[at + LOW], answerAt(entries, at)));
+        }
+
+        /** The entries that were applied after that committed epoch, behind a {@link #DATE} if there are any. */
+        public byte[] encode(long since) {
+            ByteBuffer out = ByteBuffer.allocate((count + 1) * WIDTH * Long.BYTES);
+            for (int at = 0; at < count * WIDTH; at += WIDTH) {
+                if (entries[at + STAMP] <= since) continue;
+                if (out.position() == 0)
+                    out.putLong(untilMillis)
+                            .putLong(0)
+                            .putLong(0)
+                            .putLong(DATE)
+                            .putLong(0)
+                            .putLong(0);
+                for (int field = 0; field < WIDTH; field++) out.putLong(entries[at + field]);
+            }
+            return Arrays.copyOf(out.array(), out.position());
+        }
+    }
+
+    private static final int HIGH = 0;
+    private static final int LOW = 1;
+    private static final int BODY = 2;
+    private static final int STAMP = 3;
+    private static final int POSITION = 4;
+    /** | its {@link RowTag}: 16 | the epoch in which it expires: 48 | */
+    private static final int EXPIRES = 5;
+
+    private static final int TAG_SHIFT = 48;
+    private static final int WIDTH = 6;
+    /**
+     * In a checkpoint, an entry with this stamp is no id. Its first word is the batch time until which the ids behind it
+     * stay. Checkpoints of earlier releases have none.
+     */
+    private static final long DATE = -1;
+
+    /** How fast batch time runs at most, against real time. */
+    private static final double BATCH_TIME_PACE = 1 + 1.0 / Restoring.GAIN_DIVISOR;
+
+    private static final int PAGE_ENTRIES = 1 << 15;
+    /** No id that a client made lives longer. */
+    private static final int SHORT_LIFE_EPOCHS = 2 * Limits.REQUEST_ID_EPOCHS;
+
+    private final double beatMillis;
+    private final Fingerprints fingerprints;
+    private final List<Page> pages = new ArrayList<>(0);
+
+    // Long-lived keys have pages of their own, or one of them would keep a page of short-lived ids from expiring.
+    private @Nullable Page openForShort;
+    private @Nullable Page openForLong;
+
+    // These let the usual look-up and commit leave all pages alone but the last.
+    private @Nullable Page newest;
+    private long expiresBeforeNewest = -1;
+    private long earliestExpiry = Long.MAX_VALUE;
+
+    /** The newest stamp of a caller's key whose page has expired. */
+    private long keysExpiredThrough;
+
+    /** Whether the fingerprints have changed in another way than by an id, since the last base checkpoint began. */
+    private boolean baseDue;
+
+    /** @param beatNanos the time between two epochs that are on time */
+    public IdempotencyTable(long beatNanos, OffHeap memory) {
+        beatMillis = beatNanos / 1e6 * BATCH_TIME_PACE;
+        fingerprints = new Fingerprints(memory);
+    }
+
+    public Fingerprints fingerprints() {
+        return fingerprints;
+    }
+
+    /**
+     * Every idempotency table has the answer to each used key that was made after this time. The clock that dated a key may be ahead, so
+     * the key may have been used before its date. At least half of the lifetime is left for new keys to arrive in.
+     */
+    public static long answersSinceMillis(Context context) {
+        long lifeMillis = context.tuning().keyLifetime().toMillis();
+        long leadMillis = Math.min(1000 * Fingerprints.CLOCK_LEAD_SECONDS, lifeMillis / 2);
+        return context.state().committedMillis() - lifeMillis + leadMillis;
+    }
+
+    /** A caller's key that was made after this time is recognised if it was used. It is 0 if no key has been forgotten. */
+    public long knownSinceMillis(Context context) {
+        long since = fingerprints.knownSinceMillis();
+        return since == 0 ? 0 : Math.min(since, answersSinceMillis(context));
+    }
+
+    /**
+     * An update is known by what it does to its row. A checkpoint may keep the hash long after an erasure, and one of the key
+     * would confirm a guess of it. Two rows never share a request id, so nothing is lost.
+     */
+    public static long bodyHash(byte[] body) {
+        int from = RowUpdate.keyEnd(body);
+        return Partitioning.hash(body, from, body.length - from);
+    }
+
+    /**
+     * An epoch's updates in the idempotency table's own form, with its batch time. Any thread may make it, and adding it is quick.
+     *
+     * @param restored the {@link FingerprintPage}s that it has brought from a backup
+     * @param erased the {@link RowTag}s of the rows that it has erased
+     */
+    public record Applied(long[] entries, long timeMillis, List<byte[]> restored, List<Integer> erased) {
+        public static Applied of(List<LogEntry> updates, long timeMillis) {
+            int most = updates.size();
+            for (LogEntry entry : updates) most += RestoredKeys.most(entry);
+            LongBuffer out = LongBuffer.allocate(most * WIDTH);
+            List<byte[]> restored = new ArrayList<>(0);
+            List<Integer> erased = new ArrayList<>(0);
+            for (LogEntry entry : updates) {
+                int tag = isCallersKey(entry) ? RowTag.ofUpdate(entry.body()) : RowTag.NONE;
+                out.put(entry.requestHigh()).put(entry.requestLow()).put(bodyHash(entry.body()));
+                out.put(entry.stamp()).put(entry.position()).put(tagged(entry.expires(), tag));
+                if (entry.requestHigh() == RestoredKeys.CARRIER) RestoredKeys.unpack(entry, out, restored::add);
+                if (entry.idKind() == LogEntry.IdKind.ERASURE) erased.add(RowTag.ofUpdate(entry.body()));
+            }
+            return new Applied(
+                    out.hasRemaining() ? Arrays.copyOf(out.array(), out.position()) : out.array(),
+                    timeMillis,
+                    restored,
+                    erased);
+        }
+
+        private static boolean isCallersKey(LogEntry entry) {
+            return switch (entry.idKind()) {
+                case CALLERS_KEY -> true;
+                case MADE_UP, ERASURE -> false;
+                case UNRECORDED -> mayBeCallersKey(entry.stamp(), entry.expires());
+            };
+        }
+    }
+
+    /** For an id that 0.6.0 or an earlier release logged. Only its life tells it from one that a client made. */
+    private static boolean mayBeCallersKey(long stamp, long expires) {
+        return expires - stamp != Limits.REQUEST_ID_EPOCHS;
+    }
+
+    static long tagged(long expires, int tag) {
+        return (long) tag << TAG_SHIFT | expires;
+    }
+
+    private static long expiresAt(long[] entries, int at) {
+        return entries[at + EXPIRES] & ((1L << TAG_SHIFT) - 1);
+    }
+
+    private static int tagAt(long[] entries, int at) {
+        return (int) (entries[at + EXPIRES] >>> TAG_SHIFT);
+    }
+
+    public void add(Applied applied) {
+        for (int at = 0; at < applied.entries.length; at += WIDTH) {
+            long life = expiresAt(applied.entries, at) - applied.entries[at + STAMP];
+            add(applied.entries, at, applied.timeMillis + (long) Math.ceil(life * beatMillis));
+            addFingerprint(applied.entries, at, applied.timeMillis);
+        }
+        for (byte[] page : applied.restored) {
+            fingerprints.restore(page);
+            baseDue = true;
+        }
+        for (int tag : applied.erased) erase(tag);
+    }
+
+    private void addFingerprint(long[] source, int at, long timeMillis) {
+        int tag = tagAt(source, at);
+        if (tag != RowTag.NONE && tag != RowTag.ERASED)
+            fingerprints.add(Fingerprints.of(source[at + HIGH], source[at + LOW]), timeMillis, tag);
+    }
+
+    /** Drops the fingerprints of a row. Its ids stay for their life, under a tag from which a load makes no fingerprint. */
+    private void erase(int tag) {
+        fingerprints.forget(tag);
+        for (Page page : pages) page.erase(tag);
+        baseDue = true;
+    }
+
+    /** The stamp of the oldest id that it holds of an erased row, or the largest long. */
+    public long oldestErasedStamp() {
+        return pages.stream().mapToLong(page -> page.oldestErasedStamp).min().orElse(Long.MAX_VALUE);
+    }
+
+    /** The batch time until which it holds such an id at least, or 0. */
+    public long erasedUntilMillis() {
+        return pages.stream()
+                .filter(page -> page.oldestErasedStamp != Long.MAX_VALUE)
+                .mapToLong(page -> page.untilMillis)
+                .max()
+                .orElse(0);
+    }
+
+    /** A delta has no fingerprints, since a load makes them from its ids. So it will do only while it lacks no id. */
+    public boolean needsBase(long deltaFrom) {
+        return baseDue || keysExpiredThrough > deltaFrom;
+    }
+
+    public void baseBegins() {
+        baseDue = false;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void add(long[] source, int at, long untilMillis) {
+        long life = expiresAt(source, at) - source[at + STAMP];
+        Page page = life <= SHORT_LIFE_EPOCHS ? openForShort : openForLong;
+        // A page spans a third of its ids' life, so a look-up meets few pages however long keys live.
+        if (page == null || page.count == PAGE_ENTRIES || source[at + STAMP] > page.firstStamp + life / 3) {
+            page = new Page(source[at + STAMP]);
+            if (life <= SHORT_LIFE_EPOCHS) openForShort = page;
+            else openForLong = page;
+            pages.add(page);
+            earliestExpiry = Math.min(earliestExpiry, expiresAt(source, at));
+        }
+        if (newest != null && newest != page) expiresBeforeNewest = Math.max(expiresBeforeNewest, newest.expires);
+        newest = page;
+        page.add(source, at);
+        page.untilMillis = Math.max(page.untilMillis, untilMillis);
+    }
+
+    /** @param leastExpiry the id cannot have been logged with an earlier expiry, so older pages are passed over */
+    public @Nullable Answer find(long high, long low, long leastExpiry) {
+        if (newest == null) return null;
+        for (Page page : expiresBeforeNewest < leastExpiry ? List.of(newest) : pages) {
+            int at = page.expires < leastExpiry ? -1 : page.find(high, low);
+            if (at >= 0) return answerAt(page.entries, at);
+        }
+        return null;
+    }
+
+    /** Brings what {@link #find} looks at first into the cache. The caller must make some use of the result. */
+    public long load(long high, long low) {
+        return newest == null ? 0 : newest.index[newest.home(high, low)];
+    }
+
+    public void expire(long committed, long timeMillis, UncountedEpochs uncounted) {
+        if (earliestExpiry >= committed) return;
+        Predicate<Page> over =
+                page -> page.untilMillis < timeMillis && uncounted.lapsed(page.firstStamp, page.expires, committed);
+        for (Page page : pages)
+            if (page.lastKeyStamp > keysExpiredThrough && over.test(page)) keysExpiredThrough = page.lastKeyStamp;
+        pages.removeIf(over);
+        earliestExpiry = Long.MAX_VALUE;
+        for (Page page : pages) earliestExpiry = Math.min(earliestExpiry, page.expires);
+        if (openForShort != null && over.test(openForShort)) openForShort = null;
+        if (openForLong != null && over.test(openForLong)) openForLong = null;
+        if (newest != null && over.test(newest)) newest = pages.isEmpty() ? null : pages.getLast();
+    }
+
+    private static Answer answerAt(long[] entries, int at) {
+        return new Answer(entries[at + BODY], entries[at + STAMP], entries[at + POSITION], expiresAt(entries, at));
+    }
+
+    public List<Slice> slices() {
+        return pages.stream()
+                .map(page -> new Slice(page.entries, page.count, page.untilMillis))
+                .toList();
+    }
+
+    /** Adds the ids of a checkpoint, after its fingerprints. Their exact dates are not known, so they get later ones. */
+    public void restore(byte[] encoded) {
+        restore(encoded, false, 0);
+    }
+
+    /** The same for a checkpoint of 0.6.0 or an earlier release, which has no tags, and had forgotten all older keys. */
+    public void restoreReleased(byte[] encoded, long nowMillis) {
+        fingerprints.restore(FingerprintPage.forgottenUpTo(nowMillis));
+        restore(encoded, true, nowMillis);
+    }
+
+    private void restore(byte[] encoded, boolean untagged, long leastMillis) {
+        long[] entries = new long[encoded.length / Long.BYTES];
+        ByteBuffer.wrap(encoded).asLongBuffer().get(entries);
+        long untilMillis = 0;
+        for (int at = 0; at < entries.length; at += WIDTH) {
+            if (entries[at + STAMP] == DATE) {
+                untilMillis = entries[at];
+                continue;
+            }
+            if (untagged && mayBeCallersKey(entries[at + STAMP], entries[at + EXPIRES]))
+                entries[at + EXPIRES] = tagged(entries[at + EXPIRES], RowTag.UNKNOWN);
+            add(entries, at, untilMillis);
+            addFingerprint(entries, at, Math.max(untilMillis, leastMillis));
+        }
+    }
+
+    private static final class Page {
+        long[] entries = new long[4 * WIDTH];
+        /** Open addressing, at most half full: an entry's number plus one. */
+        char[] index = new char[8];
+
+        int count;
+        long expires;
+        long untilMillis;
+        /** The newest stamp of a caller's key, or 0. */
+        long lastKeyStamp;
+
+        long oldestErasedStamp = Long.MAX_VALUE;
+
+        final long firstStamp;
+
+        Page(long firstStamp) {
+            this.firstStamp = firstStamp;
+        }
+
+        void add(long[] source, int at) {
+            if (count * WIDTH == entries.length) {
+                entries = Arrays.copyOf(entries, 2 * entries.length);
+                index = new char[2 * index.length];
+                for (int number = 0; number < count; number++) link(number);
+            }
+            System.arraycopy(source, at, entries, count * WIDTH, WIDTH);
+            link(count++);
+            expires = Math.max(expires, expiresAt(source, at));
+            if (tagAt(source, at) != RowTag.NONE) lastKeyStamp = Math.max(lastKeyStamp, source[at + STAMP]);
+            if (tagAt(source, at) == RowTag.ERASED) oldestErasedStamp = Math.min(oldestErasedStamp, source[at + STAMP]);
+        }
+
+        void erase(int tag) {
+            for (int at = 0; lastKeyStamp > 0 && at < count * WIDTH; at += WIDTH) {
+                if (tagAt(entries, at) != tag && tagAt(entries, at) != RowTag.UNKNOWN) continue;
+                entries[at + EXPIRES] = tagged(expiresAt(entries, at), RowTag.ERASED);
+                oldestErasedStamp = Math.min(oldestErasedStamp, entries[at + STAMP]);
+            }
+        }
+
+        private void link(int number) {
+            int slot = home(entries[number * WIDTH + HIGH], entries[number * WIDTH + LOW]);
+            while (index[slot] != 0) slot = (slot + 1) & (index.length - 1);
+            index[slot] = (char) (number + 1);
+        }
+
+        int find(long high, long low) {
+            for (int slot = home(high, low); index[slot] != 0; slot = (slot + 1) & (index.length - 1)) {
+                int at = (index[slot] - 1) * WIDTH;
+                if (entries[at + HIGH] == high && entries[at + LOW] == low) return at;
+            }
+            return -1;
+        }
+
+        private int home(long high, long low) {
+            return (int) (((high * 31 + low) * 0x9e3779b97f4a7c15L) >>> 40) & (index.length - 1);
+        }
+    }
+}

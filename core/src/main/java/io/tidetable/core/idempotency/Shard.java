@@ -1,0 +1,102 @@
+package io.tidetable.core.idempotency;
+
+import static java.lang.foreign.ValueLayout.JAVA_CHAR;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import io.tidetable.core.spi.engine.OffHeap;
+import io.tidetable.wire.frame.FingerprintPage;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * The fingerprints of one partition that start with the same bits, in a table of a fixed size with linear probing. A look-up of a
+ * new key reads only the first part of the block.
+ *
+ * <pre>
+ * for each slot, its fingerprint or 0: long | for each slot, its date: unsigned int, and its {@link RowTag}: char
+ * </pre>
+ */
+final class Shard {
+    static final int SLOT_BYTES = Long.BYTES + Integer.BYTES + Character.BYTES;
+
+    private static final int DETAIL_BYTES = SLOT_BYTES - Long.BYTES;
+
+    /** How many leading bits its fingerprints share. */
+    final int depth;
+
+    /** Those bits, followed by zeros. */
+    final long prefix;
+
+    final int slots;
+
+    private final OffHeap.Block block;
+    private final MemorySegment bytes;
+    private final long salt;
+
+    int count;
+    long oldestSeconds = Long.MAX_VALUE;
+    long newestSeconds;
+
+    /** @param salt any odd number. Filling a table in the slot order of another with the same salt would take quadratic time. */
+    Shard(OffHeap memory, int depth, long prefix, int slots, long salt) {
+        this.depth = depth;
+        this.prefix = prefix;
+        this.slots = slots;
+        this.salt = salt;
+        block = memory.allocate((long) slots * SLOT_BYTES);
+        bytes = block.bytes();
+    }
+
+    private int home(long fingerprint) {
+        return (int) Math.unsignedMultiplyHigh(fingerprint * salt, slots);
+    }
+
+    /** The fingerprint's slot, or the free one where it would go. One slot must always be free. */
+    int slotOf(long fingerprint) {
+        int slot = home(fingerprint);
+        for (long held; (held = fingerprint(slot)) != 0 && held != fingerprint; )
+            slot = slot + 1 == slots ? 0 : slot + 1;
+        return slot;
+    }
+
+    long load(long fingerprint) {
+        return fingerprint(home(fingerprint));
+    }
+
+    long fingerprint(int slot) {
+        return bytes.getAtIndex(JAVA_LONG, slot);
+    }
+
+    long seconds(int slot) {
+        return Integer.toUnsignedLong(bytes.get(JAVA_INT_UNALIGNED, details(slot)));
+    }
+
+    int tag(int slot) {
+        return bytes.get(JAVA_CHAR, details(slot) + Integer.BYTES);
+    }
+
+    private long details(int slot) {
+        return (long) slots * Long.BYTES + (long) slot * DETAIL_BYTES;
+    }
+
+    /** @param slot from {@link #slotOf} */
+    void put(int slot, long fingerprint, long seconds, int tag) {
+        if (fingerprint(slot) == 0) count++;
+        bytes.setAtIndex(JAVA_LONG, slot, fingerprint);
+        bytes.set(JAVA_INT_UNALIGNED, details(slot), (int) seconds);
+        bytes.set(JAVA_CHAR, details(slot) + Integer.BYTES, (char) tag);
+        oldestSeconds = Math.min(oldestSeconds, seconds);
+        newestSeconds = Math.max(newestSeconds, seconds);
+    }
+
+    void forEach(FingerprintPage.Visitor visitor) {
+        for (int slot = 0; slot < slots; slot++) {
+            long fingerprint = fingerprint(slot);
+            if (fingerprint != 0) visitor.visit(fingerprint, seconds(slot), tag(slot));
+        }
+    }
+
+    void free() {
+        block.free().run();
+    }
+}

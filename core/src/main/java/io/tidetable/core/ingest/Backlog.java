@@ -1,0 +1,382 @@
+package io.tidetable.core.ingest;
+
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.metadata.StreamPosition;
+import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One stream's unanswered batches on this node, and the attempts made of them (R1). */
+final class Backlog {
+    /** How much of a stream may be routed for one epoch. */
+    interface Share {
+        long bytes(boolean bulk);
+    }
+
+    final RoutingTurn turn = new RoutingTurn();
+
+    private final StreamId id;
+    private final List<Submission> waiting = new ArrayList<>();
+    private final Deque<Attempt> attempts = new ArrayDeque<>();
+    private final Deque<Attempt> unrouted = new ArrayDeque<>();
+    private final int rangeBytes;
+    private final Share share;
+    private boolean bulk;
+
+    /** Whether the controller wants all its batches stored. */
+    private boolean storing;
+
+    private long committed;
+
+    /** The offset that this node's attempts reach. */
+    private long taken;
+
+    /** The offset that its batches reach. */
+    private long furthest;
+
+    private long heldBytes;
+    private long queuedNanos;
+
+    Backlog(StreamPosition position, int rangeBytes, Share share) {
+        this.share = share;
+        this.rangeBytes = rangeBytes;
+        id = position.stream();
+        committed = position.next();
+        taken = committed;
+    }
+
+    StreamId id() {
+        return id;
+    }
+
+    boolean continuedBy(Request.Produce request) {
+        return request.from() <= taken && taken < request.to();
+    }
+
+    void add(Submission submission) {
+        waiting.add(submission);
+        submission.sequence.unanswered.add(submission.from());
+        if (submission.request().count() > 0) bulk = submission.request().bulk();
+        heldBytes += submission.request().events().length;
+        furthest = Math.max(furthest, submission.to());
+        if (take(submission)) takeAll();
+    }
+
+    void takeAll() {
+        if (taken >= furthest) return;
+        waiting.sort(Comparator.comparingLong(Submission::from));
+        for (Submission submission : waiting) take(submission);
+    }
+
+    /** An overlap is trimmed only against what is committed and checked, so that a resend that differs is found before any of it is used. */
+    private boolean take(Submission submission) {
+        if (!continuedBy(submission.request()) || hasShare()) return false;
+        if (submission.from() < taken
+                && (taken != committed || !submission.dense() || submission.differs() || submission.isRefusedWhole()))
+            return false;
+        if (submission.follows() && !followsOwnEvents(submission)) return false;
+        boolean stores =
+                (storing || submission.tooLarge) && submission.request().count() > 0;
+        // A batch that is stored gets an epoch to itself.
+        if (!attempts.isEmpty() && (stores || attempts.getLast().stores)) return false;
+        if (unrouted.isEmpty()
+                || unrouted.getLast().bytes >= rangeBytes
+                || unrouted.getLast().bulk != bulk
+                || !unrouted.getLast().suitsKindOf(submission)) {
+            Attempt attempt = new Attempt(id, taken, bulk, stores, submission.arrivalNanos());
+            unrouted.add(attempt);
+            attempts.add(attempt);
+        }
+        unrouted.getLast().add(submission);
+        taken = submission.to();
+        queuedNanos = submission.queuedNanos();
+        return true;
+    }
+
+    /** Whether the stream before the batch holds what its sender sent before it, or is bound to once it commits. */
+    private boolean followsOwnEvents(Submission submission) {
+        Sequence sequence = submission.sequence;
+        if (taken > committed) return attempts.getLast().endsWithBatchOf(sequence);
+        return !sequence.conflictsBefore(submission.from())
+                && waiting.stream()
+                        .noneMatch(earlier -> earlier.sequence == sequence
+                                && earlier.from() < submission.from()
+                                && earlier.differs());
+    }
+
+    /** Whether it has taken all that the next epoch may have. */
+    boolean hasShare() {
+        long bytes = 0;
+        for (Attempt attempt : attempts) if (attempt.holdsShare) bytes += attempt.bytes;
+        return bytes >= share.bytes(bulk);
+    }
+
+    /** What it has in the report that has just been made. */
+    Optional<ToController.Demand> demand() {
+        if (attempts.isEmpty() || storesNext()) return Optional.empty();
+        long all = 0;
+        long offered = 0;
+        boolean capped = false;
+        for (Attempt attempt : attempts) {
+            all += attempt.bytes;
+            if (attempt.offered) offered += attempt.bytes;
+            else capped |= attempt.sent != null;
+        }
+        return Optional.of(new ToController.Demand(offered, bulk, capped || all >= share.bytes(bulk)));
+    }
+
+    /** Whether enough has gathered to pay for a block to every owner. A tick does not wait for bulk input, so any of that is. */
+    boolean worthRouting() {
+        return !unrouted.isEmpty() && (bulk || unrouted.getFirst().bytes >= rangeBytes / 4);
+    }
+
+    /** The next attempt to route: one that can grow no more, or any if {@code all}. */
+    @Nullable
+    Attempt seal(boolean all) {
+        return unrouted.isEmpty() || (!all && unrouted.getFirst().bytes < rangeBytes && !hasShare())
+                ? null
+                : unrouted.removeFirst();
+    }
+
+    /** @param rewind R2: whether the routing version has changed */
+    void follow(StreamPosition position, boolean rewind, Resends resends) {
+        boolean moved = committed != position.next();
+        committed = position.next();
+        boolean lost = false;
+        while (!attempts.isEmpty() && attempts.getFirst().to <= committed) {
+            Attempt done = attempts.removeFirst();
+            done.over = true;
+            unrouted.remove(done);
+            lost |= done.sent == null || !position.spans().contains(done.sent);
+            if (lost) continue;
+            done.won();
+            resends.remember(done);
+        }
+        if (moved) resends.streamMoved(waiting, position);
+        // What follows an attempt that lost must wait until that one's batches have been compared with the winner's.
+        if (rewind || lost || attempts.isEmpty() || attempts.getFirst().from != committed) dropAttempts();
+        takeAll();
+    }
+
+    /** Whether its producer has hung up, as one does that turns to another node. */
+    boolean deserted() {
+        return waiting.stream().allMatch(Submission::deserted);
+    }
+
+    /** Leaves its batches to be sent elsewhere. An attempt that has been reported may still commit. */
+    void abandon(String why) {
+        waiting.forEach(submission ->
+                submission.reply(new Reply.Unknown(submission.request().id(), why)));
+        waiting.clear();
+        heldBytes = 0;
+        dropAttempts();
+    }
+
+    /** Its read task had room for only the batches with so many events. The attempts behind it continue nothing any more, and are made anew. */
+    void cutShort(Attempt attempt, int events) {
+        while (!attempts.getLast().equals(attempt)) attempts.removeLast().over = true;
+        unrouted.clear();
+        attempt.endAfter(events);
+        taken = events > 0 ? attempt.to : attempt.from;
+        if (events == 0) attempts.removeLast().over = true;
+        takeAll();
+    }
+
+    /** Oldest first. */
+    Iterable<Attempt> attempts() {
+        return attempts;
+    }
+
+    /**
+     * Refuses a batch of that attempt, and turns back the batches that its sender has sent behind it. Call only while no epoch
+     * can take the attempt. Returns the attempts that this voids: that one and those behind it.
+     */
+    List<Attempt> refuse(Attempt attempt, Submission batch, Reply.Refused refusal) {
+        List<Attempt> voided =
+                attempts.stream().dropWhile(earlier -> !earlier.equals(attempt)).toList();
+        List<Submission> gone = waiting.stream()
+                .filter(other ->
+                        other.equals(batch) || (other.sequence == batch.sequence && other.from() > batch.from()))
+                .sorted(Comparator.comparingLong(Submission::from).reversed())
+                .toList();
+        waiting.removeAll(Set.copyOf(gone));
+        // The refusal comes last, so that a producer knows by then that none of the others can take effect.
+        for (Submission each : gone) {
+            heldBytes -= each.request().events().length;
+            each.reply(each.equals(batch) ? refusal : each.turnedBack());
+        }
+        cutShort(attempt, 0);
+        return voided;
+    }
+
+    /** Whether a read task is at work on it. */
+    boolean isRouting() {
+        return attempts.stream().filter(attempt -> attempt.sent == null).count() > unrouted.size();
+    }
+
+    /** Whether it has input that no read task has begun with. */
+    boolean hasUnrouted() {
+        return !unrouted.isEmpty();
+    }
+
+    /** Whether its one attempt is a batch that is too large for an epoch. */
+    boolean storesNext() {
+        return !attempts.isEmpty() && attempts.getFirst().stores;
+    }
+
+    /** Call between epochs, or before any of it has been routed. */
+    void follow(ToExecutor.InputQuota quota) {
+        boolean was = storing;
+        storing = quota.storing().contains(id);
+        if (storing && !was) startOver();
+    }
+
+    /** Voids what has been routed, so that it is routed again. */
+    void startOver() {
+        dropAttempts();
+        takeAll();
+    }
+
+    private void dropAttempts() {
+        attempts.forEach(attempt -> attempt.over = true);
+        attempts.clear();
+        unrouted.clear();
+        taken = committed;
+    }
+
+    /** @param closedTimestampNanos whatever was committed before this moment is known here */
+    void answer(StreamPosition position, long epoch, long closedTimestampNanos) {
+        // A batch behind one that is held back leaves no gap.
+        boolean continued = waiting.stream().anyMatch(submission -> continuedBy(submission.request()));
+        waiting.removeIf(submission -> {
+            boolean upToDate = submission.arrivalNanos() < closedTimestampNanos;
+            boolean answered = answer(submission, position, epoch, upToDate, upToDate && !continued);
+            if (answered) heldBytes -= submission.request().events().length;
+            return answered;
+        });
+    }
+
+    /** Returns whether the batch could be answered. */
+    boolean answer(Submission submission, StreamPosition position, long epoch) {
+        return answer(submission, position, epoch, false, false);
+    }
+
+    private boolean answer(
+            Submission submission, StreamPosition position, long epoch, boolean upToDate, boolean gapsAreFinal) {
+        // A partial epoch has moved the stream, and nobody can read its events yet.
+        if (position.movedAfter(epoch)) return false;
+        boolean asksPosition = submission.from() == submission.to();
+        if (submission.sequence.conflictsBefore(submission.from())) submission.overlap.earlierBatchDiffered();
+        if (position.closed() && !submission.request().closes()) {
+            submission.reply(
+                    new Reply.Unknown(submission.request().id(), "its stream was closed while the batch waited"));
+        } else if (asksPosition && !upToDate) {
+            return false;
+        } else if (submission.differs()) {
+            // A producer stops only for its oldest batch's conflict. It would send this one again, and all behind it.
+            if (submission.behindUnanswered()) return false;
+            submission.conflict(committed, submission.overlap.difference());
+        } else if (submission.to() <= committed || submission.isRefusedWhole()) {
+            submission.covered(epoch, position);
+        } else if (submission.from() < committed && !submission.dense()) {
+            submission.conflict(committed, "overlap what is committed and cannot be trimmed");
+        } else if (submission.sequence.conflictsBefore(submission.from())) {
+            submission.reply(submission.turnedBack());
+        } else if (submission.from() > taken && taken == committed && gapsAreFinal) {
+            submission.conflict(committed, "leave a gap");
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    /** When the oldest input arrived that could be committed, but is in no offered attempt. */
+    long unofferedSinceNanos(long now) {
+        dateAttempts();
+        long oldest = now;
+        for (Attempt attempt : attempts) {
+            if (!attempt.offered) oldest = Math.min(oldest, attempt.arrivalNanos);
+        }
+        long reached = taken;
+        for (Submission submission : waiting) {
+            if (submission.from() > reached || submission.to() <= taken) continue;
+            oldest = Math.min(oldest, submission.arrivalNanos());
+            reached = Math.max(reached, submission.to());
+        }
+        return oldest;
+    }
+
+    /** P6: an attempt may be made of a resend, while an older batch with the same events still waits. */
+    private void dateAttempts() {
+        waiting.sort(Comparator.comparingLong(Submission::from));
+        List<Attempt> open = List.copyOf(attempts);
+        int first = 0;
+        for (Submission submission : waiting) {
+            while (first < open.size() && open.get(first).to <= submission.from()) first++;
+            for (int i = first; i < open.size() && open.get(i).from < submission.to(); i++)
+                open.get(i).arrivalNanos = Math.min(open.get(i).arrivalNanos, submission.arrivalNanos());
+        }
+    }
+
+    boolean hasEventsFromBefore(long nanos) {
+        return waiting.stream().anyMatch(batch -> batch.request().count() > 0 && batch.arrivalNanos() < nanos);
+    }
+
+    /** Gives up those batches alone. Their outcome is unknown, since another node may have had them too. */
+    void abandon(Predicate<Submission> unwanted, String why) {
+        drop(unwanted, id -> new Reply.Unknown(id, why));
+    }
+
+    /** @param answer by a request's id, what its sender is told */
+    void drop(Predicate<Submission> unwanted, LongFunction<Reply> answer) {
+        List<Submission> gone = waiting.stream().filter(unwanted).toList();
+        if (gone.isEmpty()) return;
+        waiting.removeIf(unwanted);
+        for (Submission submission : gone) {
+            heldBytes -= submission.request().events().length;
+            submission.reply(answer.apply(submission.request().id()));
+        }
+        startOver();
+    }
+
+    boolean idle() {
+        return attempts.isEmpty();
+    }
+
+    /** R11: when a producer was given the oldest input from that offset on that could be committed, if there is any. Bulk input is no lag. */
+    long givenNanos(long offset) {
+        waiting.sort(Comparator.comparingLong(Submission::from));
+        long oldest = Long.MAX_VALUE;
+        long reached = Math.max(offset, taken);
+        for (Submission submission : waiting) {
+            if (submission.from() > reached || submission.to() <= Math.max(offset, submission.from())) continue;
+            if (!submission.request().bulk()) oldest = Math.min(oldest, submission.givenNanos());
+            reached = Math.max(reached, submission.to());
+        }
+        return oldest;
+    }
+
+    /** R11: about how old the input is that the producer still holds. A batch that cannot be taken says nothing of it. */
+    long queuedNanos() {
+        return queuedNanos;
+    }
+
+    long heldBytes() {
+        return heldBytes;
+    }
+
+    int heldBatches() {
+        return waiting.size();
+    }
+}

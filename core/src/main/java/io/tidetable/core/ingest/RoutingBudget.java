@@ -1,0 +1,121 @@
+package io.tidetable.core.ingest;
+
+import io.tidetable.core.spi.engine.Program;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the blocks that this node's read tasks have made and no epoch has consumed yet, for each owner that must keep them.
+ * The size of the input says nothing of that: a job may make any number of records of an event, and send all to one owner.
+ * Each owner gets an equal part of the quota, so that it holds about one quota from all nodes together.
+ *
+ * <p>A batch commits whole. So one task at a time may overdraw the room to finish its batch, and any other that finds it full
+ * inside a batch gives up its work. So does one whose batch alone makes more than an epoch can take, and that batch is stored.
+ */
+final class RoutingBudget {
+    private static final int STEPS = 16;
+    private static final int MAX_STEP_BYTES = 256 << 10;
+
+    /** What one attempt takes of the room. It is with the attempt's worker, and afterwards with the protocol thread. */
+    final class Claim implements Program.Budget {
+        private final Attempt attempt;
+        private final boolean heavy;
+        private long[] claimed = new long[held.length()];
+
+        /** The batches that the task has begun, the count of events at their end, and what it had made before the last. */
+        private int begun;
+
+        private int begunEvents;
+        private long bytesBeforeBatch;
+
+        /** Whether the task has stopped inside a batch, so that its blocks are void. */
+        boolean gaveUp;
+
+        private boolean tooLarge;
+
+        private Claim(Attempt attempt, boolean heavy) {
+            this.attempt = attempt;
+            this.heavy = heavy;
+        }
+
+        @Override
+        public long stepBytes() {
+            return Math.clamp(bytesPerOwner / STEPS, 1, MAX_STEP_BYTES);
+        }
+
+        @Override
+        public boolean allowsBatch(long[] bytesByNode) {
+            set(bytesByNode);
+            if (begunEvents < attempt.events && isFull(heavy)) return false;
+            bytesBeforeBatch = Arrays.stream(bytesByNode).sum();
+            begunEvents += attempt.countOf(begun++);
+            return true;
+        }
+
+        @Override
+        public boolean allowsMore(long[] bytesByNode) {
+            set(bytesByNode);
+            tooLarge = Arrays.stream(bytesByNode).sum() - bytesBeforeBatch >= batchBytes;
+            gaveUp = tooLarge
+                    || (isFull(heavy) && !equals(overdrawn.updateAndGet(first -> first == null ? this : first)));
+            return !gaveUp;
+        }
+
+        /** The place among the attempt's batches of one that made more than an epoch can take. */
+        OptionalInt tooLarge() {
+            return tooLarge ? OptionalInt.of(begun - 1) : OptionalInt.empty();
+        }
+
+        /** Replaces the task's estimates with the sizes of its blocks. */
+        void settle(List<byte[]> blocks) {
+            set(blocks.stream().mapToLong(block -> block.length).toArray());
+        }
+
+        void release() {
+            overdrawn.compareAndSet(this, null);
+            set(new long[claimed.length]);
+        }
+
+        private void set(long[] bytes) {
+            for (int owner = 0; owner < bytes.length; owner++) held.addAndGet(owner, bytes[owner] - claimed[owner]);
+            claimed = bytes;
+        }
+    }
+
+    private final AtomicLongArray held;
+    private final AtomicReference<@Nullable Claim> overdrawn = new AtomicReference<>();
+    private volatile long bytesPerOwner;
+    private final long batchBytes;
+
+    /** @param batchBytes the most that one batch may make */
+    RoutingBudget(int owners, long quotaBytes, long batchBytes) {
+        held = new AtomicLongArray(owners);
+        this.batchBytes = batchBytes;
+        setQuota(quotaBytes);
+    }
+
+    void setQuota(long bytes) {
+        bytesPerOwner = Math.ceilDiv(bytes, held.length());
+    }
+
+    /** @param heavy whether its stream has lately filled the room */
+    Claim claim(Attempt attempt, boolean heavy) {
+        return new Claim(attempt, heavy);
+    }
+
+    /** Whether a task is worth starting. A heavy stream's would probably have to give up if the room is overdrawn already. */
+    boolean takesTask(boolean heavy) {
+        return !isFull(heavy) && !(heavy && overdrawn.get() != null);
+    }
+
+    /** A heavy stream gets only half of the room, or it would keep the others out of every epoch. Any thread. */
+    private boolean isFull(boolean heavy) {
+        long most = heavy ? Math.ceilDiv(bytesPerOwner, 2) : bytesPerOwner;
+        for (int owner = 0; owner < held.length(); owner++) if (held.get(owner) >= most) return true;
+        return false;
+    }
+}

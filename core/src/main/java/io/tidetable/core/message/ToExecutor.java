@@ -1,0 +1,119 @@
+package io.tidetable.core.message;
+
+import io.tidetable.core.metadata.decision.CommittedEpoch;
+import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.engine.EpochRun;
+import io.tidetable.core.spi.engine.ShuffleBudget;
+import io.tidetable.core.spi.engine.TimeNews;
+import io.tidetable.core.spi.engine.WatermarkPosition;
+import io.tidetable.wire.codec.Tag;
+import java.util.List;
+
+/** The messages of an epoch. Each counts only in the routing version of its envelope. */
+public sealed interface ToExecutor extends Message {
+    /**
+     * Asks for a report, if the receiver knows the state of that version. The shares hold from that report on.
+     *
+     *
+     * @param ahead the streams whose batches are to be refused until the next tick, so that the watermark can catch up with them
+     * @param only if there are any, memory is at its limit, and these streams alone are taken, since the watermark waits for them
+     * @param clocks the event times that the epoch will judge its input by. A controller knows none before its first commit.
+     * @param full the nodes that were at their memory limit at the last tick
+     */
+    @Tag(0xc5bd)
+    record Tick(
+            long tick,
+            long version,
+            long sentNanos,
+            StreamQuotas quotas,
+            InputQuota quota,
+            List<EpochRun.StreamHash> ahead,
+            List<EpochRun.StreamHash> only,
+            List<WatermarkPosition> clocks,
+            List<String> full)
+            implements ToExecutor {}
+
+    /** @param manifest the admitted attempts, in the order in which their records are folded */
+    record Open(
+            long version,
+            CommittedEpoch epoch,
+            List<AttemptId> manifest,
+            TimeNews time,
+            ShuffleBudget shuffleBudget,
+            Portion portion) {}
+
+    /** An {@link Open} on its way, with a {@link PackedManifest}. */
+    @Tag(0xed38)
+    record Opening(
+            long version,
+            CommittedEpoch epoch,
+            byte[] manifest,
+            TimeNews time,
+            ShuffleBudget shuffleBudget,
+            Portion portion)
+            implements ToExecutor {
+        public static Opening of(Open open, List<Peer> owners) {
+            return new Opening(
+                    open.version,
+                    open.epoch,
+                    PackedManifest.pack(open.manifest, owners),
+                    open.time,
+                    open.shuffleBudget,
+                    open.portion);
+        }
+
+        public Open unpack(List<Peer> owners) {
+            return new Open(version, epoch, PackedManifest.unpack(manifest, owners), time, shuffleBudget, portion);
+        }
+    }
+
+    /**
+     * How many more events of the stored batch an epoch takes.
+     *
+     * @param givenUp whether they become dead letters
+     */
+    record Portion(int events, boolean givenUp) {
+        public static final Portion NONE = new Portion(0, false);
+    }
+
+    /**
+     * @param bytes how much a node's read tasks may have made that no epoch has consumed
+     * @param storing the streams whose batches have lately been too large for an epoch, and are to be stored without a try
+     */
+    record InputQuota(long bytes, List<StreamId> storing) {}
+
+    record AttemptId(long reader, long attempt) {}
+
+    /** Carries blocks. A large one goes straight to its owner, and small ones go in a {@link Parcel} through a relay. */
+    sealed interface Records extends ToExecutor {}
+
+    /** The sender's attempt that made a block, and where in which stream it began. */
+    record Origin(long attempt, StreamId stream, long from) {}
+
+    /** One owner's large part of a read task's output. */
+    @Tag(0xd46d)
+    record Block(Origin origin, byte[] records) implements Records {}
+
+    /** No epoch will take those attempts of the sender's, since a batch of theirs has been refused. */
+    @Tag(0x7d01)
+    record Withdrawal(List<Long> attempts) implements Records {}
+
+    /** What read tasks made for the receiver's column. */
+    @Tag(0xb9a6)
+    record Blocks(List<TaskParcel> parcels) implements Records {}
+
+    record TaskParcel(Origin origin, Parcel parcel) {}
+
+    /** One owner's large input to a round, from another. Only a piece of a stored batch comes so in the first round. */
+    @Tag(0xded9)
+    record Shuffle(long epoch, int round, byte[] records) implements Records {}
+
+    /** What an owner made for a later round of the receiver's column. */
+    @Tag(0xfcba)
+    record Shuffles(long epoch, int round, Parcel parcel) implements Records {}
+
+    /** The receiver's input to a round, from all tasks that the sender relays for. */
+    @Tag(0x46d0)
+    record Relayed(long epoch, int round, Parcel parcel) implements Records {}
+}

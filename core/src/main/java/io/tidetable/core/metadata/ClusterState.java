@@ -1,0 +1,448 @@
+package io.tidetable.core.metadata;
+
+import io.tidetable.core.metadata.decision.CommittedEpoch;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.JobVersion;
+import io.tidetable.core.metadata.decision.Member;
+import io.tidetable.core.metadata.decision.Proposal;
+import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.core.spi.cluster.ControlLog;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.cluster.VoterCandidates;
+import io.tidetable.core.spi.engine.OutputClock;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.erasure.ErasureState;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the control log has decided. Voters, the controller and every member each apply the same records to a copy. Only
+ * {@link Transitions} and {@link StateImage} may write the fields.
+ */
+public final class ClusterState implements ControlLog.Machine {
+    public static final int MAX_STREAMS = 1_000_000;
+
+    long version;
+    long cluster;
+    int intervalMillis;
+    long routingVersion;
+    long nextEpoch = 1;
+    long acceptedEpoch;
+    Peer controller = new Peer("", 0, "");
+    long takeovers;
+    List<CommittedEpoch> recent = new ArrayList<>(List.of(new CommittedEpoch(0, 0)));
+    List<JobVersion> jobs = new ArrayList<>();
+    List<OutputClock.Stop> stops = List.of();
+    List<OutputClock.Hold> outputHolds = List.of();
+    UncountedEpochs uncounted = UncountedEpochs.NONE;
+    final Streams streams = new Streams();
+    final Nodes nodes = new Nodes();
+    final Purges purges = new Purges();
+    final Arrears arrears = new Arrears();
+    Partitions partitions = new Partitions(0);
+
+    @Nullable
+    Layout layout;
+
+    private @Nullable List<Integer> ownerPlaces;
+
+    @Override
+    public void apply(byte[] record) {
+        apply(Proposal.CODEC.decode(record));
+    }
+
+    /** Returns whether the proposal took effect. */
+    public boolean apply(Proposal proposal) {
+        if (proposal.baseVersion() != version) return false;
+        version++;
+        ownerPlaces = null;
+        if (proposal.decisions().stream().anyMatch(Decision.Disruptive.class::isInstance)) routingVersion++;
+        proposal.decisions().forEach(new Transitions(this)::decide);
+        while (jobs.size() > 1 && partitions.noLineageBefore(jobs.get(1).firstEpoch())) jobs.removeFirst();
+        purges.advance(partitions, nodes);
+        return true;
+    }
+
+    /**
+     * For planning: the members and partitions as they would be after decisions about members. It must not be changed,
+     * since it shares the partitions with this state.
+     */
+    public ClusterState after(List<Decision> aboutMembers) {
+        if (aboutMembers.isEmpty()) return this;
+        ClusterState next = new ClusterState();
+        next.nodes.copy(nodes);
+        next.partitions = partitions;
+        aboutMembers.forEach(new Transitions(next)::decide);
+        return next;
+    }
+
+    @Override
+    public byte[] snapshot() {
+        return StateImage.of(this).encode();
+    }
+
+    @Override
+    public void restore(byte[] snapshot) {
+        StateImage.decode(snapshot).restore(this);
+        layout = null;
+        ownerPlaces = null;
+    }
+
+    public long version() {
+        return version;
+    }
+
+    /** 0 until the cluster is founded. */
+    public long cluster() {
+        return cluster;
+    }
+
+    public int intervalMillis() {
+        return intervalMillis;
+    }
+
+    public long intervalNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(intervalMillis);
+    }
+
+    public long routingVersion() {
+        return routingVersion;
+    }
+
+    /** The only number that may be opened. It is above every epoch opened in an earlier routing version. */
+    public long nextEpoch() {
+        return nextEpoch;
+    }
+
+    /** The number given to replayed state that an operator accepted. It matters while it is above the committed epoch. */
+    public long acceptedEpoch() {
+        return acceptedEpoch;
+    }
+
+    public long committed() {
+        return recent.getLast().epoch();
+    }
+
+    /** The batch time of the last commit. */
+    public long committedMillis() {
+        return recent.getLast().timeMillis();
+    }
+
+    /** The latest committed epochs, oldest first. */
+    public List<CommittedEpoch> recent(int count) {
+        return List.copyOf(recent.subList(Math.max(0, recent.size() - count), recent.size()));
+    }
+
+    public OutputClock outputClock() {
+        return new OutputClock(stops, outputHolds, recent.getLast().timeMillis());
+    }
+
+    /** Whether the last commit left batch time where it was, as those of pieces do. A step of 1 ms only tells epochs apart. */
+    public boolean timeStoodStill() {
+        return recent.size() > 1
+                && Math.abs(recent.getLast().timeMillis()
+                                - recent.get(recent.size() - 2).timeMillis())
+                        <= 1;
+    }
+
+    public UncountedEpochs uncounted() {
+        return uncounted;
+    }
+
+    public Arrears arrears() {
+        return arrears;
+    }
+
+    /** The newest committed epoch that holds every update with a stamp up to its number. Only {@link Arrears} put it below the newest of all. */
+    public long wholeEpoch() {
+        return arrears.wholeEpoch(committed());
+    }
+
+    /** The latest epochs that may be read, oldest first: one at least, and at most that many. */
+    public List<CommittedEpoch> readable(int count) {
+        return arrears.readable(recent(count));
+    }
+
+    public boolean recentlyCommitted(long epoch) {
+        return recent.stream().anyMatch(e -> e.epoch() == epoch);
+    }
+
+    /** {@link #recentlyCommitted} knows of no epoch before this one. */
+    public long oldestRecent() {
+        return recent.getFirst().epoch();
+    }
+
+    public Peer controller() {
+        return controller;
+    }
+
+    /** In order of name. */
+    public Collection<Member> members() {
+        return nodes.members.values();
+    }
+
+    public @Nullable Member member(String name) {
+        return nodes.members.get(name);
+    }
+
+    /** R12: with no member of the active replica set left that has run without a break, the log's tail needs all three. */
+    public List<String> neededForTail(Placement placement) {
+        ReplicaSet active = placement.active();
+        for (Peer peer : active.peers()) if (isMember(peer)) return List.of();
+        return active.names();
+    }
+
+    public boolean isMember(Peer peer) {
+        return nodes.isMember(peer);
+    }
+
+    /** Whether the member is to be given partitions. */
+    public boolean fit(Member member) {
+        return !member.draining() && !nodes.fenced.contains(member.name());
+    }
+
+    /** Whether the member is handing over because its process is about to stop, and not for an operator's drain. */
+    public boolean stopping(String node) {
+        Member member = member(node);
+        return member != null && member.draining() && !nodes.decommissioned.contains(node);
+    }
+
+    /** Whether the member turns producers away because it is being drained. Its end then costs no input a resend. */
+    public boolean leaving(String node) {
+        Member member = member(node);
+        return member != null
+                && member.draining()
+                && (stopping(node) || fitMembers().size() >= ReplicaSet.SIZE);
+    }
+
+    /** Whether the node is in some partition's replica set. */
+    public boolean placed(String node) {
+        for (Placement placement : partitions.placements)
+            for (Peer peer : placement.assigned().peers()) if (peer.name().equals(node)) return true;
+        return false;
+    }
+
+    /**
+     * Whether some partition counts on the node's disk: the node is in its replica set, or has left a replica set that is not complete
+     * yet. The loss of such a node is one of the two failures that the promises allow.
+     */
+    public boolean needsCopyOn(String node) {
+        return placed(node) || partitions.moves.countOn(node);
+    }
+
+    /**
+     * Whether the partition is on its way to another replica set, and no node has been lost on the way. It is then not short of
+     * copies: a replaced follower keeps the old history (R14), and its successor gets all that is new.
+     */
+    public boolean movesAsPlanned(int partition) {
+        return partitions.moves.planned(partition, placement(partition), nodes);
+    }
+
+    /** How many other members are not draining. */
+    public long stayingWithout(String node) {
+        return members().stream()
+                .filter(member -> !member.draining() && !member.name().equals(node))
+                .count();
+    }
+
+    /** The members that may be the control log's voters. One that an operator drains is among them only to make up the five voters. */
+    public List<VoterCandidates.Candidate> voterCandidates() {
+        long staying =
+                members().stream().filter(member -> !decommissioned(member)).count();
+        return members().stream()
+                .sorted(Comparator.comparing(this::decommissioned))
+                .limit(Math.max(ControlLog.VOTERS, staying))
+                .map(member -> new VoterCandidates.Candidate(
+                        member.name(), member.peer().address(), member.domain()))
+                .toList();
+    }
+
+    /** Whether an operator has drained the member. */
+    public boolean decommissioned(Member member) {
+        return nodes.decommissioned.contains(member.name());
+    }
+
+    public List<Member> fitMembers() {
+        return nodes.members.values().stream().filter(this::fit).toList();
+    }
+
+    /** The fenced nodes. They are kept by name, so a node that restarts stays fenced. */
+    public Set<String> fenced() {
+        return nodes.fenced;
+    }
+
+    /** Whether the node is fenced, and enough others are fit to do without it. */
+    public boolean spares(String node) {
+        return nodes.fenced.contains(node) && fitMembers().size() >= ReplicaSet.SIZE;
+    }
+
+    /** Whether the member is fenced, and still counts as a copy of the history that it held then. */
+    public boolean fencedWithHistory(String node) {
+        return nodes.fencedWithHistory.contains(node);
+    }
+
+    /** Whether the member is known to have been fenced for silence, so that its own clock told it to doubt its place. */
+    public boolean fencedForSilence(String node) {
+        return fencedWithHistory(node) && nodes.silent.contains(node);
+    }
+
+    /** The members that epochs wait for, and that clients are told of. One that is spared may be silent, and has nothing to give to an epoch. */
+    public Collection<Member> participants() {
+        if (nodes.fenced.isEmpty()) return members();
+        return members().stream()
+                .filter(member -> !spares(member.name()) || layout().owners().contains(member.peer()))
+                .toList();
+    }
+
+    /** The nodes that share the fetching of outside input, sorted. */
+    public List<String> fetchers() {
+        return members().stream()
+                .filter(member -> !member.draining() && !spares(member.name()))
+                .map(Member::name)
+                .sorted()
+                .toList();
+    }
+
+    /** A digest of all that decides each node's share of outside input. Never 0. */
+    public long deal() {
+        byte[] terms = (job().number() + " " + fetchers()).getBytes(StandardCharsets.UTF_8);
+        return Partitioning.hash(terms, 0, terms.length) | 1;
+    }
+
+    /** Whether a node of that name has ever been a member. */
+    public boolean knows(String node) {
+        return nodes.members.containsKey(node) || nodes.absent.containsKey(node);
+    }
+
+    /** The last incarnation of each node that was a member and is not now. */
+    public Collection<Peer> absent() {
+        return nodes.absent.values();
+    }
+
+    public boolean wasRemoved(Peer peer) {
+        return nodes.removed.contains(peer.incarnation());
+    }
+
+    @Override
+    public Set<String> retired() {
+        return nodes.retired;
+    }
+
+    /** Rises each time that a controller takes the lead, also the same one again. Members must then repeat what they told the last. */
+    public long takeovers() {
+        return takeovers;
+    }
+
+    /** The current job, after those that some lineage may still name. */
+    public List<JobVersion> jobs() {
+        return jobs;
+    }
+
+    /** The size of the jars that are kept only because some lineage may name them. */
+    public long oldJarBytes() {
+        long bytes = 0;
+        for (int index = 0; index < jobs.size() - 1; index++)
+            bytes += jobs.get(index).spec().jar().length;
+        return bytes;
+    }
+
+    public JobVersion job() {
+        return jobs.getLast();
+    }
+
+    public int partitions() {
+        return partitions.placements.length;
+    }
+
+    public Placement placement(int partition) {
+        return partitions.placements[partition];
+    }
+
+    public List<TemporaryReplica> temporaryReplicas(int partition) {
+        return partitions.temporaryReplicas.of(partition, nodes);
+    }
+
+    /** The partitions that may have temporary replicas. */
+    public Set<Integer> withTemporaryReplicas() {
+        return partitions.temporaryReplicas.partitions();
+    }
+
+    /** R14: whether some of the partition's history is on fewer than three disks that count, so that it needs a new base. */
+    public boolean needsRepair(int partition) {
+        Placement placement = placement(partition);
+        return !placement.fullyCopied()
+                && placement.inSync().size() + temporaryReplicas(partition).size() < ReplicaSet.SIZE;
+    }
+
+    public Purges purges() {
+        return purges;
+    }
+
+    /** Whether the purge under way waits for a base of the partition. */
+    public boolean purgeAwaits(int partition) {
+        return purges.awaitsBase(partition, partitions);
+    }
+
+    public Reply.PurgeProgress purgeProgress(long id, ErasureState erasure, boolean needsKeys) {
+        return new Reply.PurgeProgress(
+                id,
+                purges.partitionsBehind(erasure.epoch(), partitions),
+                purges.nodesBehind(erasure.epoch(), nodes),
+                erasure.holders(),
+                needsKeys);
+    }
+
+    public Checkpoints checkpoints(int partition) {
+        return partitions.checkpoints[partition];
+    }
+
+    /** The last epoch that changed the partition; 0 if none has. R13: it tells "empty" from "missing". */
+    public long head(int partition) {
+        return partitions.heads[partition];
+    }
+
+    public StreamPosition stream(StreamId stream) {
+        return streams.get(stream);
+    }
+
+    /** A stream's place in {@link #streams}, or -1. */
+    public int streamNumber(StreamId stream) {
+        return streams.number(stream);
+    }
+
+    public List<StreamPosition> streams() {
+        return streams.all();
+    }
+
+    /** Whether the partition has an active segment on three members. */
+    public boolean settled(int partition) {
+        Placement placement = partitions.placements[partition];
+        return placement.activated() && areMembers(placement.assigned());
+    }
+
+    boolean areMembers(ReplicaSet replicaSet) {
+        for (Peer peer : replicaSet.peers()) {
+            if (!isMember(peer)) return false;
+        }
+        return true;
+    }
+
+    /** For each partition, its owner's place among the {@link #participants}, or -1. After a failure, every client asks at once. */
+    public List<Integer> ownerPlaces() {
+        if (ownerPlaces == null) ownerPlaces = layout().ownersAmong(participants());
+        return ownerPlaces;
+    }
+
+    /** The same object for as long as no term, segment or member has changed. */
+    public Layout layout() {
+        if (layout == null) layout = Layout.of(this);
+        return layout;
+    }
+}

@@ -1,0 +1,104 @@
+package io.tidetable.core.metadata;
+
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Span;
+import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.core.metadata.decision.StreamTime;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.catalog.SinkState;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Every stream's position. Each has a number, the same in all copies of one version of the state.
+ *
+ * <p>A stream that was merely forgotten could be applied again. So streams go only by a closure: a closed stream named
+ * {@code PREFIX*}, which stands for good for all of its source whose names start so.
+ */
+final class Streams {
+    private static final int IDLE_EPOCHS = 2048;
+
+    private final List<StreamPosition> positions = new ArrayList<>();
+    private final Map<StreamId, Integer> numbers = new HashMap<>();
+    private final BatchChecksums checksums = new BatchChecksums();
+    private final BitSet prefixLengths = new BitSet();
+
+    StreamPosition get(StreamId stream) {
+        StreamPosition own = own(stream);
+        return own.next() == 0 && underClosure(stream)
+                ? new StreamPosition(
+                        stream, Request.Produce.CLOSED, List.of(), List.of(), List.of(), StreamTime.NONE, List.of())
+                : own;
+    }
+
+    private boolean underClosure(StreamId stream) {
+        String name = stream.name();
+        if (name.startsWith(Catalog.RESEND_PREFIX) || SinkState.isStream(name)) return false;
+        return prefixLengths.stream()
+                .takeWhile(length -> length <= name.length())
+                .mapToObj(
+                        length -> new StreamId(stream.source(), name.substring(0, length) + Request.Produce.ANY_ENDING))
+                .anyMatch(closure -> !closure.equals(stream) && own(closure).closed());
+    }
+
+    private static boolean isClosure(StreamPosition position) {
+        return position.closed() && position.stream().name().endsWith(Request.Produce.ANY_ENDING);
+    }
+
+    private StreamPosition own(StreamId stream) {
+        Integer number = numbers.get(stream);
+        return number != null ? positions.get(number) : StreamPosition.start(stream);
+    }
+
+    /** -1 for a stream that has committed nothing. */
+    int number(StreamId stream) {
+        return numbers.getOrDefault(stream, -1);
+    }
+
+    /** By number. */
+    List<StreamPosition> all() {
+        return positions;
+    }
+
+    void commit(long epoch, List<Decision.Consumed> input) {
+        boolean closing = false;
+        for (Decision.Consumed consumed : input) {
+            StreamPosition position =
+                    own(consumed.stream()).advance(epoch, consumed.spans(), consumed.state(), consumed.time());
+            put(withBatches(position, consumed.batches()));
+            closing |= isClosure(position);
+        }
+        if (closing)
+            restore(positions.stream()
+                    .filter(position -> !underClosure(position.stream()))
+                    .toList());
+        if (epoch % IDLE_EPOCHS != 0) return;
+        for (StreamPosition position : List.copyOf(positions))
+            if (position.marks().getLast().epoch() < epoch - IDLE_EPOCHS) put(withBatches(position.idle(), List.of()));
+    }
+
+    private StreamPosition withBatches(StreamPosition position, List<Span> added) {
+        if (added.isEmpty() && position.batches().isEmpty()) return position;
+        return position.withBatches(checksums.keep(position.batches(), added, positions.size() + 1));
+    }
+
+    void restore(List<StreamPosition> all) {
+        positions.clear();
+        numbers.clear();
+        checksums.clear();
+        prefixLengths.clear();
+        all.forEach(this::put);
+    }
+
+    private void put(StreamPosition position) {
+        Integer number = numbers.putIfAbsent(position.stream(), positions.size());
+        if (number == null) positions.add(position);
+        else checksums.changeBy(-positions.set(number, position).batches().size());
+        checksums.changeBy(position.batches().size());
+        if (isClosure(position)) prefixLengths.set(position.stream().name().length() - 1);
+    }
+}

@@ -1,0 +1,152 @@
+package io.tidetable.core.metadata;
+
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Grouping;
+import io.tidetable.core.metadata.decision.JobVersion;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.engine.OutputClock;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Restoring;
+import io.tidetable.wire.TimerDates;
+import io.tidetable.wire.catalog.OutputFloors;
+import io.tidetable.wire.erasure.ErasureState;
+import io.tidetable.wire.upgrade.ReleasedCatalog;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** What each {@link Decision} does to a {@link ClusterState}. */
+final class Transitions {
+    private static final int RECENT_EPOCHS = 16;
+
+    /** A stop of up to this share of the time for which an output is kept counts against its records. */
+    private static final int NEGLIGIBLE_STOP_DIVISOR = 100;
+
+    private final ClusterState state;
+
+    Transitions(ClusterState state) {
+        this.state = state;
+    }
+
+    void decide(Decision decision) {
+        switch (decision) {
+            case Decision.Found found -> found(found);
+            case Decision.Takeover takeover -> {
+                state.controller = takeover.controller();
+                state.takeovers++;
+            }
+            case Decision.Abort _ -> state.nextEpoch++;
+            case Decision.Admit admit -> state.nodes.admit(admit.member());
+            case Decision.Remove remove -> {
+                state.nodes.remove(remove.peer());
+                state.layout = null;
+            }
+            case Decision.Drain drain -> state.nodes.drain(drain.node(), drain.draining());
+            case Decision.Decommission decommission ->
+                state.nodes.decommission(decommission.node(), decommission.draining());
+            case Decision.Fence fence -> state.nodes.fence(fence.node(), fence.fenced());
+            case Decision.FenceKeepingHistory fenceKeepingHistory ->
+                state.nodes.fenceKeepingHistory(fenceKeepingHistory.node(), fenceKeepingHistory.silent());
+            case Decision.Retire retire -> state.nodes.retired.add(retire.node());
+            case Decision.Assign assign -> assign(assign.partition(), peers(assign.replicaSet()));
+            case Decision.AssignAll group -> {
+                List<Peer> replicaSet = peers(group.replicaSet());
+                Grouping.forEach(group, partition -> assign(partition, replicaSet));
+            }
+            case Decision.PrepareTransfer named -> state.partitions.nameTransferTarget(named);
+            case Decision.Activate activate -> activate(activate);
+            case Decision.ActivateAll group ->
+                Grouping.forEach(
+                        group, (partition, term) -> activate(new Decision.Activate(partition, term, group.inSync())));
+            case Decision.Checkpoint checkpoint -> state.partitions.checkpoint(checkpoint);
+            case Decision.Defer defer -> state.arrears.defer(state.nextEpoch, state.recent.getLast(), defer);
+            case Decision.Stored stored -> state.arrears.stored(stored.batch());
+            case Decision.HoldOutputs hold -> state.outputHolds = hold.holds();
+            case Decision.Resume resume -> resume(resume.timeMillis());
+            case Decision.Discount discount ->
+                state.uncounted = state.uncounted.with(state.committed(), discount.through());
+            case Decision.Commit commit -> commit(commit);
+            case Decision.Deploy deploy -> deploy(deploy);
+            case Decision.AcceptReplay _ -> state.acceptedEpoch = state.nextEpoch++;
+            case Decision.Purge _ -> state.purges.want(state.wholeEpoch());
+            case Decision.RecordErasure(ErasureState erasure) -> state.purges.record(erasure, state.wholeEpoch());
+            case Decision.Purged done -> state.purges.nodePurged(done, state.nodes);
+        }
+    }
+
+    private void found(Decision.Found found) {
+        state.cluster = found.cluster();
+        state.intervalMillis = found.intervalMillis();
+        state.partitions = new Partitions(found.partitions());
+        state.layout = null;
+    }
+
+    private void deploy(Decision.Deploy deploy) {
+        boolean restoring = deploy.job().restoring().isPresent();
+        // A restore sets batch time anew.
+        if (restoring) state.stops = List.of();
+        // No row has expired in the empty cluster of a restore.
+        long timeMillis = restoring ? 0 : state.recent.getLast().timeMillis();
+        Catalog catalog = TimerDates.dated(ReleasedCatalog.converted(deploy.catalog()), timeMillis);
+        Optional<Restoring> before =
+                state.jobs.isEmpty() ? Optional.empty() : state.job().spec().restoring();
+        if (before.isPresent() && !restoring) {
+            boolean paused = deploy.job().parameters().contains(new JobSpec.Parameter(JobSpec.TIMERS_PAUSED, "true"));
+            catalog = TimerDates.restored(
+                    catalog,
+                    paused
+                            ? TimerDates.Gap.NONE
+                            : new TimerDates.Gap(before.get().batchMillis(), timeMillis));
+        }
+        state.jobs.add(new JobVersion(deploy.job(), catalog, state.nextEpoch));
+    }
+
+    private void resume(long timeMillis) {
+        long length = timeMillis - state.recent.getLast().timeMillis();
+        List<Catalog.Table> tables = state.job().catalog().tables();
+        for (int table = 0; table < tables.size(); table++) {
+            long kept = tables.get(table).expiryMillis();
+            if (!Outputs.isLog(tables.get(table).name()) || length <= kept / NEGLIGIBLE_STOP_DIVISOR) continue;
+            // Records from before a deploy that shortened the time have until the floor.
+            long untilFloor =
+                    OutputFloors.of(state.job().catalog(), tables.get(table).name())
+                            - state.outputClock().withoutStops(table, timeMillis - length);
+            state.stops = state.outputClock()
+                    .with(new OutputClock.Stop(table, timeMillis, length, Math.max(kept, untilFloor)));
+        }
+    }
+
+    private List<Peer> peers(List<String> names) {
+        return names.stream()
+                .map(name -> Objects.requireNonNull(state.member(name)).peer())
+                .toList();
+    }
+
+    private void assign(int partition, List<Peer> replicaSet) {
+        state.partitions.assign(partition, replicaSet, state.nodes);
+        state.layout = null;
+    }
+
+    private void activate(Decision.Activate segment) {
+        if (state.partitions.activate(segment)) state.layout = null;
+    }
+
+    private void commit(Decision.Commit commit) {
+        long epoch = commit.epoch().epoch();
+        if (epoch != state.nextEpoch)
+            throw new IllegalStateException("epoch " + epoch + " commits in place of " + state.nextEpoch);
+        state.nextEpoch++;
+        // No lineage names a version that was replaced before an epoch committed under it. It may be one that nodes
+        // cannot load, and must not stand between them and a replay of the epochs around it.
+        state.jobs.removeIf(job -> job.firstEpoch() > state.committed()
+                && job.number() < state.job().number());
+        state.arrears.committed(epoch);
+        state.recent.add(commit.epoch());
+        if (state.recent.size() > RECENT_EPOCHS) state.recent.removeFirst();
+        state.partitions.commit(epoch, BitSet.valueOf(commit.touched()));
+        state.streams.commit(epoch, commit.input());
+    }
+}

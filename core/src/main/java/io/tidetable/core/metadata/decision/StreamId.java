@@ -1,0 +1,22 @@
+package io.tidetable.core.metadata.decision;
+
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.catalog.SinkState;
+
+/** A stream of one source. R4 folds streams in this order. */
+public record StreamId(int source, String name) implements Comparable<StreamId> {
+    /**
+     * Whether its batches free memory, and so are taken at the memory limit too. Dead letters that are sent again leave memory as
+     * they are taken, and a sink's dead letter lets that sink go on with its backlog.
+     */
+    public boolean freesMemory(Catalog catalog) {
+        return (name.startsWith(Catalog.RESEND_STREAM + "-") || SinkState.isStream(name))
+                && source == catalog.sourceIndex(Catalog.LETTER_SOURCE);
+    }
+
+    @Override
+    public int compareTo(StreamId other) {
+        int byName = name.compareTo(other.name);
+        return byName != 0 ? byName : Integer.compare(source, other.source);
+    }
+}

@@ -1,0 +1,68 @@
+package io.tidetable.core.metadata.upgrade;
+
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.JobVersion;
+import io.tidetable.core.spi.engine.Engine;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Deployment;
+import io.tidetable.wire.Restoring;
+import io.tidetable.wire.TimerDates;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Adds the facts that earlier releases did not record to the catalog of a job that they deployed. */
+public final class CatalogUpgrades {
+    private final ClusterState state;
+    private final Engine engine;
+
+    /** The number of the last job that was found to need no upgrade. */
+    private int checkedJob;
+
+    public CatalogUpgrades(ClusterState state, Engine engine) {
+        this.state = state;
+        this.engine = engine;
+    }
+
+    /** The deploy that gives the running job its {@link TimerDates} and judges its {@link UndatedWatches}, if it needs either. */
+    public Optional<Decision> due() {
+        JobVersion running = state.job();
+        if (checkedJob == running.number()) return Optional.empty();
+        Optional<Catalog> judged = UndatedWatches.judged(state);
+        Optional<Catalog> upgraded =
+                TimerDates.upgraded(judged.orElse(running.catalog())).or(() -> judged.map(Catalog::nextVersion));
+        if (upgraded.isEmpty()) checkedJob = running.number();
+        return upgraded.map(catalog -> new Decision.Deploy(running.spec(), catalog));
+    }
+
+    /** The running job's catalog as a deploy needs it, for a worker to get, since that may run the job's code. */
+    public Supplier<Catalog> runningCatalog(List<Deployment.ChangesSince> dates) {
+        JobVersion running = state.job();
+        Supplier<Catalog> named = withNamedChanges(running);
+        return () -> {
+            Catalog catalog = UndatedWatches.dated(named.get(), dates);
+            return running.catalog().duties().isEmpty()
+                    ? catalog.withDuties(engine.duties(running.spec(), running.catalog()))
+                    : catalog;
+        };
+    }
+
+    /**
+     * A deploy is the last moment at which the running job's {@code UnnamedChanges} can be named.
+     * They stay unnamed after a restore, because the dead letters that it brought may be
+     * another job's, and their epochs do not tell.
+     */
+    private Supplier<Catalog> withNamedChanges(JobVersion running) {
+        if (!running.catalog().declarations().order().isEmpty()
+                || state.streams().stream()
+                        .anyMatch(each -> each.stream().name().startsWith(Restoring.STREAM_PREFIX)))
+            return running::catalog;
+        long firstEpoch = state.jobs().reversed().stream()
+                .takeWhile(job -> job.spec().equals(running.spec()))
+                .toList()
+                .getLast()
+                .firstEpoch();
+        return () -> engine.nameChanges(running.spec(), running.catalog(), firstEpoch);
+    }
+}

@@ -1,2 +1,0 @@
-/** What the protocol needs from the world. The node has real implementations, and the simulator has faulty ones. */
-package io.tidetable.core.port;

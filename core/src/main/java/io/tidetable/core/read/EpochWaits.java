@@ -1,0 +1,54 @@
+package io.tidetable.core.read;
+
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.spi.Caller;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.function.BooleanSupplier;
+
+/** P4: tells a client when this node has an epoch, so that its callers are not shown one that another owner still lacks. */
+public final class EpochWaits {
+    private final ClusterState state;
+    private final Reads reads;
+    private long digestedRoutingVersion = -1;
+    private long ownersDigest;
+
+    public EpochWaits(ClusterState state, Reads reads) {
+        this.state = state;
+        this.reads = reads;
+    }
+
+    public void await(Request.AwaitEpoch request, Caller caller) {
+        // A client whose map is from before a node became an owner would not ask that node, and nothing else would tell
+        // it so.
+        BooleanSupplier otherOwners =
+                () -> request.owners() != Request.AwaitEpoch.ANY_OWNERS && request.owners() != ownersDigest();
+        reads.await(
+                request,
+                caller,
+                request.waitMillis(),
+                () -> otherOwners.getAsBoolean() || reached(request.epoch()),
+                () -> caller.reply(
+                        otherOwners.getAsBoolean()
+                                ? new Reply.Refused(request.id(), Refusal.NOT_OWNER, "this node knows of other owners")
+                                : new Reply.AtEpoch(
+                                        request.id(), reads.view().newest().epoch())));
+    }
+
+    /** An owner that has just been replaced may have missed the newest commit. It has lost its read lease once the layout has settled. */
+    private boolean reached(long epoch) {
+        long newest = reads.view().newest().epoch();
+        return newest > epoch || (newest == epoch && state.layout().settled());
+    }
+
+    private long ownersDigest() {
+        if (digestedRoutingVersion != state.routingVersion()) {
+            digestedRoutingVersion = state.routingVersion();
+            ownersDigest = Request.AwaitEpoch.digest(
+                    state.layout().owners().stream().map(Peer::address).toList());
+        }
+        return ownersDigest;
+    }
+}

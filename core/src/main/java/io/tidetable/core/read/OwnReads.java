@@ -1,0 +1,91 @@
+package io.tidetable.core.read;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.spi.Caller;
+import io.tidetable.core.wal.LogCopies;
+import io.tidetable.core.wal.OwnedLogs;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
+import java.util.OptionalLong;
+
+/**
+ * P4 for a client whose calls come through several nodes and carry no token: the owner, which has seen every update of the
+ * row, holds the read back until those of the client's account have committed.
+ */
+public final class OwnReads {
+    private final Context context;
+    private final Reads reads;
+    private final OwnedLogs logs;
+    private final LogCopies copies;
+
+    public OwnReads(Context context, Reads reads, OwnedLogs logs, LogCopies copies) {
+        this.context = context;
+        this.reads = reads;
+        this.logs = logs;
+        this.copies = copies;
+    }
+
+    /** Any thread. A row with no such update is read at once. */
+    public void read(Request.Read read, String account, Caller caller) {
+        // Another node may own the row by now, and have acknowledged updates that this one has not seen.
+        if (!read.exact() && !reads.holdsReadLease()) caller.reply(Reads.cutOff(read.id()));
+        else readAfterKnownUpdates(read, account, caller);
+    }
+
+    /** The answer is marked stale if this node cannot be sure that it knows of all updates. Any thread. */
+    public void readAfterKnownUpdates(Request.Read read, String account, Caller caller) {
+        View seen = reads.view();
+        int partition = Partitioning.of(read.table(), read.key(), seen.served().length);
+        long row = RowUpdate.rowHash(read.table(), read.key());
+        if (read.exact() || surelyHolds(seen.newest().epoch(), partition, account, row)) {
+            reads.read(read, caller);
+            return;
+        }
+        Runnable afterUpdates = () -> {
+            // A node that has no log knows of no updates, and might own the row by the time that the caller has room
+            // for it.
+            if (logs.owns(partition)) reads.read(atLeast(logs.lastStamp(account, row), read), caller);
+            else caller.reply(reads.view().unserved(read.id(), partition));
+        };
+        context.host()
+                .execute(() ->
+                        reads.await(read, caller, read.waitMillis(), () -> !logs.lacksTail(partition), afterUpdates));
+    }
+
+    /** True only if that epoch holds all the account's updates of the row. Any thread. */
+    boolean surelyHolds(long epoch, int partition, String account, long rowHash) {
+        return logs.surelyHolds(epoch, partition, account, rowHash);
+    }
+
+    /** An update is only acknowledged once the standby has it, in its copy of the log or in lineage, so a standby can hold the read back too. Any thread. */
+    public void readAnyCopy(Request.Read read, String account, Caller caller) {
+        int partition = Partitioning.of(read.table(), read.key(), reads.view().served().length);
+        if (reads.view().served()[partition] != null) read(read, account, caller);
+        else if (read.exact()) reads.readAnyCopy(read, caller);
+        else context.host().execute(() -> readAsStandby(read, partition, account, caller));
+    }
+
+    private void readAsStandby(Request.Read read, int partition, String account, Caller caller) {
+        // Without a recent lease, the log may have gone on without this node.
+        OptionalLong needed = reads.holdsReadLease()
+                ? copies.epochHolding(partition, account, RowUpdate.rowHash(read.table(), read.key()))
+                : OptionalLong.empty();
+        if (needed.isPresent()) reads.readAnyCopy(atLeast(needed.getAsLong(), read), caller);
+        else
+            caller.reply(new Reply.Refused(read.id(), Refusal.NOT_OWNER, "this node has no copy of the row's updates"));
+    }
+
+    private static Request.Read atLeast(long epoch, Request.Read read) {
+        return new Request.Read(
+                read.id(),
+                read.cluster(),
+                read.table(),
+                read.key(),
+                Math.max(epoch, read.epoch()),
+                false,
+                read.waitMillis());
+    }
+}

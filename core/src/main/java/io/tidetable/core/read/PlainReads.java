@@ -1,0 +1,65 @@
+package io.tidetable.core.read;
+
+import io.tidetable.core.metadata.decision.CommittedEpoch;
+import io.tidetable.core.spi.engine.Engine;
+import io.tidetable.core.spi.engine.Lookups;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.frame.ReadFrames;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers a batch's usual reads together: those of this node's own rows that its newest epoch satisfies. It never
+ * refuses or waits. What it leaves goes through {@code RequestRouter.handle}, which gives the same answers one by one.
+ */
+public final class PlainReads {
+    private final Engine engine;
+    private final Reads reads;
+    private final OwnReads ownReads;
+
+    public PlainReads(Engine engine, Reads reads, OwnReads ownReads) {
+        this.engine = engine;
+        this.reads = reads;
+        this.ownReads = ownReads;
+    }
+
+    /** Any thread. */
+    public void answer(Lookups batch) {
+        boolean holdsReadLease = reads.holdsReadLease();
+        View seen = reads.view();
+        CommittedEpoch newest = seen.newest();
+        direct(batch, select(batch, seen, newest.epoch(), holdsReadLease), seen.served(), newest.epoch());
+        batch.replies.begin(
+                newest.epoch(), reads.stale(seen, newest), seen.catalog().version());
+        engine.read(batch, newest.epoch(), newest.timeMillis());
+    }
+
+    /** Hashes the keys of the reads that the newest epoch may answer, and returns a bit for each of those reads. */
+    private long select(Lookups batch, View seen, long newest, boolean holdsReadLease) {
+        ReadFrames asked = batch.requests;
+        int tables = seen.catalog().tables().size();
+        long selected = 0;
+        for (int read = 0; read < batch.size(); read++) {
+            int table = asked.table(read);
+            // Table 0 has the dead letters, which are not placed by their hash.
+            if (table <= 0 || table >= tables || asked.cluster(read) != seen.cluster()) continue;
+            if (seen.replaced(table) || (asked.own(read) && !holdsReadLease)) continue;
+            if (asked.exact(read) ? asked.epoch(read) != newest : asked.epoch(read) > newest) continue;
+            long hash = batch.hashKey(read);
+            int partition = Partitioning.ofHash(hash, seen.served().length);
+            if (!asked.own(read)
+                    || ownReads.surelyHolds(newest, partition, asked.account(read), RowUpdate.rowHash(table, hash)))
+                selected |= 1L << read;
+        }
+        return selected;
+    }
+
+    /** Each read misses the cache three times here. The loop does nothing else, so that the misses of several overlap. */
+    private static void direct(Lookups batch, long selected, View.@Nullable Served[] served, long newest) {
+        for (long left = selected; left != 0; left &= left - 1) {
+            int read = Long.numberOfTrailingZeros(left);
+            View.Served here = served[Partitioning.ofHash(batch.hash(read), served.length)];
+            if (here != null && here.from() <= newest) batch.direct(read, here.rows());
+        }
+    }
+}

@@ -1,0 +1,234 @@
+package io.tidetable.core.read;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Lease;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.Layout;
+import io.tidetable.core.metadata.decision.CommittedEpoch;
+import io.tidetable.core.replica.Replica;
+import io.tidetable.core.replica.Replicas;
+import io.tidetable.core.spi.Caller;
+import io.tidetable.core.spi.engine.Rows;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Publishes committed epochs, and answers point reads from them on the caller's thread (R9, R10). */
+public final class Reads {
+    private static final byte[] NO_ROW = {};
+    private static final int MAX_WAITING = 50_000;
+    private static final int MAX_WAIT_MILLIS = 60_000;
+
+    private record Waiter(Request request, Caller caller, BooleanSupplier ready, Runnable then, long deadlineNanos) {}
+
+    private final Context context;
+    private final ClusterState state;
+    private final Lease lease;
+    private final Replicas replicas;
+    private List<Waiter> waiters = new ArrayList<>();
+    private List<Replica> serving = List.of();
+    private View.@Nullable Served[] served;
+    private List<Replica> standing = List.of();
+    private @Nullable Replica[] standbys;
+    private final StandbyReads standbyReads;
+    private volatile View view;
+
+    public Reads(Context context, Lease lease, Replicas replicas) {
+        this.context = context;
+        this.state = context.state();
+        this.lease = lease;
+        this.replicas = replicas;
+        served = new View.Served[state.partitions()];
+        standbys = new Replica[state.partitions()];
+        standbyReads = new StandbyReads(context, this);
+        view = current();
+        replicas.onLevel(this::wakeWaiters);
+    }
+
+    /**
+     * P4: whether this node holds a read lease, and so knows that the cluster has acknowledged nothing behind its back. Ask before taking the
+     * {@link #view}, which is then no older than the lease. Any thread.
+     */
+    public boolean holdsReadLease() {
+        return lease.holdsReadLease();
+    }
+
+    public static Reply.Refused cutOff(long id) {
+        return new Reply.Refused(id, Refusal.UNAVAILABLE, "this node is cut off, so it cannot tell what is current");
+    }
+
+    public View view() {
+        return view;
+    }
+
+    public int catalogVersion() {
+        return view().catalog().version();
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    public void publish() {
+        if (serving != replicas.serving()) {
+            serving = replicas.serving();
+            served = new View.Served[state.partitions()];
+            for (Replica replica : serving)
+                served[replica.partition()] = new View.Served(replica.rows(), replica.readableFrom());
+        }
+        if (standing != replicas.standbys()) {
+            standing = replicas.standbys();
+            standbys = new Replica[state.partitions()];
+            for (Replica replica : standing) standbys[replica.partition()] = replica;
+        }
+        context.ports().engine().learn(state.outputClock());
+        view = current();
+        wakeWaiters();
+    }
+
+    private void wakeWaiters() {
+        if (waiters.isEmpty()) return;
+        List<Waiter> waiting = waiters;
+        waiters = new ArrayList<>();
+        long now = context.now();
+        for (Waiter waiter : waiting) {
+            if (waiter.ready.getAsBoolean()) waiter.then.run();
+            else if (now < waiter.deadlineNanos) waiters.add(waiter);
+            else
+                waiter.caller.reply(new Reply.Refused(
+                        waiter.request.id(), Refusal.UNAVAILABLE, "this node is still at epoch " + state.wholeEpoch()));
+        }
+    }
+
+    private View current() {
+        Layout layout = state.layout();
+        return new View(
+                state.cluster(),
+                state.job().catalog(),
+                state.readable(context.tuning().readableEpochs()),
+                served,
+                standbys,
+                layout.routing().nodeOfPartition(),
+                layout.owners().indexOf(context.self()),
+                // However long the interval is, epochs may go on without a node once it has lost its read lease.
+                Math.min(lease.freshUntilNanos(), lease.readLeaseUntilNanos()),
+                state.job().spec().restoring().isPresent());
+    }
+
+    public long oldestReadable() {
+        return view.readable().getFirst().epoch();
+    }
+
+    /** Whether this node serves all that it owns. Any thread. */
+    public boolean complete() {
+        View now = view;
+        return IntStream.range(0, now.served().length)
+                .allMatch(p -> now.ownerOf()[p] >= 0 && (now.ownerOf()[p] != now.self() || now.served()[p] != null));
+    }
+
+    /** Any thread. */
+    public void read(Request.Read request, Caller caller) {
+        read(request, caller, false);
+    }
+
+    /** As the owner, or else as a standby. Any thread. */
+    public void readAnyCopy(Request.Read request, Caller caller) {
+        read(request, caller, true);
+    }
+
+    private void read(Request.Read request, Caller caller, boolean anyCopy) {
+        caller.whenRoom(() -> readNow(request, caller, anyCopy));
+    }
+
+    private void readNow(Request.Read request, Caller caller, boolean anyCopy) {
+        View seen = view;
+        int partition = Partitioning.of(request.table(), request.key(), seen.served().length);
+        View.Served rows = seen.served()[partition];
+        if (rows == null) {
+            // A standby that is taking over can be read while it still takes back the aborted epoch.
+            if (anyCopy || seen.ownerOf()[partition] == seen.self())
+                standbyReads.read(seen, partition, request, caller);
+            else caller.reply(seen.unserved(request.id(), partition));
+            return;
+        }
+        long needed = request.exact() ? request.epoch() : Math.max(request.epoch(), rows.from());
+        if (needed > seen.newest().epoch()) {
+            context.host()
+                    .execute(() -> whenAt(
+                            needed, request.waitMillis(), request, caller, () -> read(request, caller, anyCopy)));
+            return;
+        }
+        answer(seen, rows, request, caller);
+    }
+
+    /** Call once the view has reached the epoch that the read needs. */
+    void answer(View seen, View.Served rows, Request.Read request, Caller caller) {
+        long needed = request.epoch();
+        CommittedEpoch epoch = request.exact() ? seen.find(needed).orElse(null) : seen.newest();
+        if (epoch == null || epoch.epoch() < rows.from()) {
+            caller.reply(gone(request.id(), needed));
+            return;
+        }
+        try {
+            byte[] row = rows.rows().read(request.table(), request.key(), epoch.epoch(), epoch.timeMillis());
+            caller.reply(new Reply.Row(
+                    request.id(),
+                    epoch.epoch(),
+                    stale(seen, epoch),
+                    seen.catalog().version(),
+                    row != null,
+                    row == null ? NO_ROW : row));
+        } catch (Rows.GoneException overtaken) {
+            // This thread was held up while the epoch was freed or the partition left.
+            caller.reply(
+                    request.exact()
+                            ? gone(request.id(), needed)
+                            : new Reply.Refused(request.id(), Refusal.UNAVAILABLE, "the partition has moved on"));
+        }
+    }
+
+    /** The epoch before the newest is not stale for that alone: a read of several keys asks for the epoch that another node has just given as its newest. */
+    public boolean stale(View seen, CommittedEpoch epoch) {
+        int behind = seen.readable().size() - 1 - seen.readable().lastIndexOf(epoch);
+        return behind > 1 || context.now() > seen.freshUntilNanos();
+    }
+
+    public static Reply.Refused gone(long id, long epoch) {
+        return new Reply.Refused(id, Refusal.EPOCH_GONE, "epoch " + epoch + " is not readable on this node");
+    }
+
+    /** Whatever was acknowledged before now had reached the cluster, so it is in the first epoch whose closed timestamp is later. */
+    public void sync(Request.Sync request, Caller caller) {
+        long asked = context.now();
+        await(
+                request,
+                caller,
+                request.waitMillis(),
+                () -> lease.closedTimestampNanos() > asked,
+                () -> caller.reply(new Reply.AtEpoch(request.id(), state.wholeEpoch())));
+    }
+
+    /** R10: a node that is behind waits, then refuses. */
+    public void whenAt(long epoch, int waitMillis, Request request, Caller caller, Runnable then) {
+        await(request, caller, waitMillis, () -> view.newest().epoch() >= epoch, then);
+    }
+
+    void await(Request request, Caller caller, int waitMillis, BooleanSupplier ready, Runnable then) {
+        if (ready.getAsBoolean()) {
+            then.run();
+        } else if (waiters.size() >= MAX_WAITING) {
+            caller.reply(new Reply.Refused(request.id(), Refusal.BUSY, "too many reads are waiting for an epoch"));
+        } else {
+            waiters.add(new Waiter(
+                    request,
+                    caller,
+                    ready,
+                    then,
+                    context.now() + TimeUnit.MILLISECONDS.toNanos(Math.clamp(waitMillis, 0, MAX_WAIT_MILLIS))));
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.tidetable.core.read;
+
+import io.tidetable.core.metadata.decision.CommittedEpoch;
+import io.tidetable.core.replica.Replica;
+import io.tidetable.core.spi.engine.Rows;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a network thread needs to answer a read. Publishing an epoch is storing a new view.
+ *
+ * @param readable the committed epochs that can be read, oldest first
+ * @param served by partition; null where this node serves none
+ * @param standbys by partition; null where this node has none that can be read
+ * @param freshUntilNanos R11: after this, its reads are stale
+ * @param beingRestored whether a restore is loading the tables, which would write over whatever else came in
+ */
+public record View(
+        long cluster,
+        Catalog catalog,
+        List<CommittedEpoch> readable,
+        @Nullable Served[] served,
+        @Nullable Replica[] standbys,
+        int[] ownerOf,
+        int self,
+        long freshUntilNanos,
+        boolean beingRestored) {
+    /** @param from the first epoch that these rows hold */
+    public record Served(Rows rows, long from) {}
+
+    public CommittedEpoch newest() {
+        return readable.getLast();
+    }
+
+    public Optional<CommittedEpoch> find(long epoch) {
+        return readable.stream().filter(e -> e.epoch() == epoch).findFirst();
+    }
+
+    /** Whether a restore has given the table's name, and so its rows, to another number. */
+    public boolean replaced(int table) {
+        return Catalog.isReplaced(catalog.tables().get(table).name());
+    }
+
+    /** Why that partition is not served here. */
+    public Reply.Refused unserved(long id, int partition) {
+        return self >= 0 && ownerOf[partition] == self
+                ? new Reply.Refused(id, Refusal.UNAVAILABLE, "partition " + partition + " is recovering")
+                : new Reply.Refused(id, Refusal.NOT_OWNER, "another node owns partition " + partition);
+    }
+}

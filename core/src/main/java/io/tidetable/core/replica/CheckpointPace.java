@@ -1,0 +1,135 @@
+package io.tidetable.core.replica;
+
+import io.tidetable.core.config.Tuning;
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Lease;
+import io.tidetable.core.metadata.ClusterState;
+import java.util.List;
+
+/**
+ * Decides how fast this node's checkpoints go, as one share of the bulk rate, and when they give way. Updates wait for the
+ * disk behind one, and a later one covers more lineage for the same bytes. So only a large repair, a debt far over its
+ * limit, or a shortage of memory gets the full pace.
+ */
+final class CheckpointPace {
+
+    /** The replay debt, as a multiple of its limit, that gets the full pace. */
+    private static final double FULL_PACE_PRESSURE = 3;
+
+    private static final double MIN_PACE = 1.0 / 32;
+    private static final double MIN_REPAIR_PACE = 1.0 / 8;
+
+    /** A repair keeps to the one pace that ends it in this time. */
+    private static final double REPAIR_SECONDS = 60;
+
+    /** A recovery and its backlog go first for this many stall limits. Then a stuck partition or overload holds nothing back. */
+    private static final int GIVE_WAY_STALLS = 4;
+
+    record Pace(int chunkBytes, double bytesPerSecond) {}
+
+    private final Context context;
+    private final ClusterState state;
+    private final Tuning tuning;
+    private final Lease lease;
+    private final Replicas replicas;
+    private double forDebt = MIN_PACE;
+    private double forRepair;
+    private long seenNanos;
+    private long calmNanos;
+
+    CheckpointPace(Context context, Lease lease, Replicas replicas) {
+        this.context = context;
+        this.lease = lease;
+        this.replicas = replicas;
+        state = context.state();
+        tuning = context.tuning();
+        calmNanos = context.now();
+        seenNanos = Lease.never(calmNanos);
+    }
+
+    /**
+     * Call often. Debt that is inherited must not slow its own recovery, so the pace stands while checkpoints give way.
+     *
+     * @param writingAgeNanos the age of the oldest lineage that a checkpoint under way is to cover. It counts until that
+     *     is recorded, or a large partition would be written at the least pace, however long overdue it was.
+     */
+    void watch(long writingAgeNanos) {
+        long now = context.now();
+        if (calm()) calmNanos = now;
+        if (now - seenNanos < state.intervalNanos() || givesWay()) return;
+        seenNanos = now;
+        List<Replica> serving = replicas.serving();
+        double pressure = Math.max(
+                ReplayDebt.total(serving, now).pressure(tuning),
+                new ReplayDebt.Total(0, 0, writingAgeNanos).pressure(tuning));
+        double haste = Math.clamp((pressure - 1) / (FULL_PACE_PRESSURE - 1), 0, 1);
+        forDebt = Math.max(MIN_PACE, haste * haste);
+
+        long unrepaired = serving.stream()
+                .filter(replica -> state.needsRepair(replica.partition()))
+                .count();
+        if (unrepaired == 0) {
+            forRepair = 0;
+            return;
+        }
+        long meanBytes = context.ports().engine().memoryBytes()
+                / (serving.size() + replicas.standbys().size());
+        double needed = unrepaired * meanBytes / REPAIR_SECONDS / tuning.bulkBytesPerSecond();
+        forRepair = Math.clamp(Math.max(forRepair, needed), MIN_REPAIR_PACE, 1);
+    }
+
+    /** Whether epochs are on time, with no recovery under way. */
+    boolean calm() {
+        return calm(context, lease);
+    }
+
+    static boolean calm(Context context, Lease lease) {
+        ClusterState state = context.state();
+        return state.layout().settled() && context.now() - lease.closedTimestampNanos() < 2 * state.intervalNanos();
+    }
+
+    /** A full node stops the input, so there is no backlog being worked off to give way to. */
+    boolean givesWay() {
+        return !calm()
+                && !(context.memoryFull() && state.layout().settled())
+                && context.now() - calmNanos
+                        < GIVE_WAY_STALLS * tuning.stallAfter().toNanos();
+    }
+
+    /** Whether parts can wait for the end of an epoch, since the {@link Pacer} can make up for it within the bulk rate. */
+    boolean patient() {
+        return share() * Pacer.CATCH_UP_SPEED <= 1 && calm();
+    }
+
+    /** In bytes a second, or 0 while no repair is to be made. */
+    double ofRepair() {
+        return givesWay() ? 0 : forRepair * tuning.bulkBytesPerSecond();
+    }
+
+    Pace full() {
+        return atShare(1);
+    }
+
+    Pace next() {
+        return atShare(share());
+    }
+
+    /**
+     * A checkpoint keeps the old version of each row that changes while it is written, which can double a partition's memory.
+     * Only its end frees them. Input stops when memory is full, so a slow pace would then protect nothing.
+     */
+    boolean shortOfMemory() {
+        return new StandbyBudget(context, lease).isShort();
+    }
+
+    /** Repairs wait behind the checkpoints that are under way, so those take on their pace. */
+    private double share() {
+        if (shortOfMemory()) return 1;
+        return givesWay() ? forDebt : Math.max(forDebt, forRepair);
+    }
+
+    /** A part is sent in one burst, which requests wait behind. So a slower pace has smaller parts as well as fewer. */
+    private Pace atShare(double share) {
+        return new Pace((int) Math.ceil(tuning.chunkBytes() * Math.sqrt(share)), share * tuning.bulkBytesPerSecond());
+    }
+}

@@ -1,0 +1,86 @@
+package io.tidetable.core.replica;
+
+import io.tidetable.core.idempotency.Fingerprints;
+import io.tidetable.core.idempotency.IdempotencyTable;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.spi.engine.Rows;
+import io.tidetable.core.spi.storage.ChunkId;
+import io.tidetable.core.spi.storage.HistoryChunk;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.frame.FingerprintPage;
+import java.io.ByteArrayOutputStream;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Cuts one checkpoint into chunks, each with three sections: request ids, rows, and in a base a {@link FingerprintPage}. The chunks
+ * of 0.6.0 and earlier releases have only the first two.
+ */
+final class CheckpointWriter {
+    private final Decision.Checkpoint checkpoint;
+    private final long since;
+    private final Rows.Cursor rows;
+    private final Iterator<IdempotencyTable.Slice> requests;
+    private final Fingerprints fingerprints;
+    private long position;
+    private int part;
+
+    /** Call once the replica has pinned an epoch at which it is as of its head. */
+    CheckpointWriter(Replica replica, Decision.Checkpoint checkpoint, long since) {
+        this.checkpoint = checkpoint;
+        this.since = since;
+        rows = replica.rows.checkpoint(since, replica.pinned);
+        requests = replica.idempotency().slices().iterator();
+        fingerprints = replica.idempotency.fingerprints();
+        position = checkpoint.base() ? 0 : FingerprintPage.END;
+        if (checkpoint.base()) replica.idempotency.baseBegins();
+    }
+
+    /**
+     * Call on the protocol thread, which is the only one to read fingerprints. The task is for a worker, and must end before the next
+     * call. It gives nothing if the replica has been closed.
+     */
+    Supplier<Optional<HistoryChunk>> next(int bytes) {
+        if (position == FingerprintPage.END) return () -> part(bytes, new byte[0]);
+        FingerprintPage page = fingerprints.page(position);
+        position = page.next();
+        return () -> part(bytes, page.bytes());
+    }
+
+    private Optional<HistoryChunk> part(int bytes, byte[] page) {
+        try {
+            var ids = new ByteArrayOutputStream();
+            while (requests.hasNext() && ids.size() < bytes)
+                ids.writeBytes(requests.next().encode(since));
+            byte[] chunk = rows.done() ? new byte[0] : rows.next(bytes);
+            var id = new ChunkId(
+                    checkpoint.partition(),
+                    checkpoint.term(),
+                    ChunkId.Kind.CHECKPOINT,
+                    since,
+                    checkpoint.epoch(),
+                    part++,
+                    rows.done() && !requests.hasNext() && position == FingerprintPage.END);
+            return Optional.of(new HistoryChunk(id, List.of(ids.toByteArray(), chunk, page)));
+        } catch (Rows.GoneException closed) {
+            return Optional.empty();
+        }
+    }
+
+    static void restoreRequestIds(HistoryChunk part, Replica replica, long nowMillis) {
+        List<byte[]> sections = part.sections();
+        if (sections.size() == 2) {
+            replica.idempotency.restoreReleased(sections.get(0), nowMillis);
+            return;
+        }
+        if (sections.get(2).length > 0) replica.idempotency.fingerprints().restore(sections.get(2));
+        replica.idempotency.restore(sections.get(0));
+    }
+
+    static void restoreRows(HistoryChunk part, Replica replica, Catalog catalog) {
+        byte[] chunk = part.sections().get(1);
+        if (chunk.length > 0) replica.rows.restore(catalog, part.id().to(), chunk);
+    }
+}

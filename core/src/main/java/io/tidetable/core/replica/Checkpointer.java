@@ -1,0 +1,287 @@
+package io.tidetable.core.replica;
+
+import io.tidetable.core.config.Tuning;
+import io.tidetable.core.history.HistoryReplicator;
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Lease;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.metadata.Checkpoints;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.Placement;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.spi.engine.Workers;
+import io.tidetable.core.spi.storage.HistoryChunk;
+import io.tidetable.wire.Status;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Checkpoints this node's partitions in the background, at a bounded pace. A base also repairs: once it is on the
+ * replica set, all three hold the whole history. Taking the deepest debt first staggers the partitions by itself.
+ */
+public final class Checkpointer {
+    private static final int MAX_WRITING = 4;
+
+    /** Every node holds the old jars several times over. Past this size, the lineage that names them is checkpointed at once. */
+    private static final long MAX_OLD_JAR_BYTES = 32 << 20;
+
+    private static final class Job {
+        final Replica replica;
+        final Decision.Checkpoint checkpoint;
+        final CheckpointWriter writer;
+        final ReplayDebt.Amount covered;
+
+        /** A delta picks request ids by their stamps, so one that followed a partial epoch would lack the rest of them. */
+        final boolean partial;
+
+        long bytes;
+        boolean written;
+
+        Job(Replica replica, Decision.Checkpoint checkpoint, long since, boolean partial) {
+            this.replica = replica;
+            this.partial = partial;
+            this.checkpoint = checkpoint;
+            writer = new CheckpointWriter(replica, checkpoint, since);
+            covered = replica.debt.clear();
+        }
+    }
+
+    private final Context context;
+    private final ClusterState state;
+    private final Replicas replicas;
+    private final HistoryReplicator replicator;
+    private final Map<Integer, Job> jobs = new LinkedHashMap<>();
+    private final CheckpointPace pace;
+    private final Pacer pacer;
+    private long toldTakeover;
+    private long noneDueAt = -1;
+    private long noneDueNanos;
+    private long written;
+    private long writtenBytes;
+
+    public Checkpointer(Context context, Lease lease, Replicas replicas, HistoryReplicator replicator) {
+        this.context = context;
+        this.state = context.state();
+        this.replicas = replicas;
+        this.replicator = replicator;
+        toldTakeover = state.takeovers();
+        pacer = new Pacer(context);
+        pace = new CheckpointPace(context, lease, replicas);
+    }
+
+    /** Call before the replicas look at a new state, since an accepted replay moves a head. */
+    public void reconcile() {
+        jobs.values().removeIf(this::ended);
+        pacer.advance();
+        if (toldTakeover == state.takeovers()) return;
+        toldTakeover = state.takeovers();
+        jobs.values().stream().filter(job -> job.written).forEach(this::tell);
+    }
+
+    private boolean ended(Job job) {
+        Replica replica = job.replica;
+        Checkpoints recorded = state.checkpoints(replica.partition());
+        boolean done = job.written
+                && recorded.newest() == job.checkpoint.epoch()
+                && recorded.newestTerm() == job.checkpoint.term()
+                // A purge may want a base of the very epoch that a recorded delta reaches.
+                && (!job.checkpoint.base() || recorded.base() == job.checkpoint.epoch());
+        if (!done && state.placement(replica.partition()).assigned().term() == job.checkpoint.term()) return false;
+        replica.pinned = 0;
+        replica.deltaFrom = done && !replica.diverged && !job.partial ? job.checkpoint.epoch() : 0;
+        if (!done) {
+            replica.debt.owe(job.covered);
+            return true;
+        }
+        written++;
+        if (job.checkpoint.base()) replica.peak.baseRecorded();
+        replica.debt.wrote(job.checkpoint.base(), job.bytes);
+        if (replica.diverged) {
+            replica.diverged = false;
+            replica.problem = "";
+            replica.head = job.checkpoint.epoch();
+        }
+        return true;
+    }
+
+    public void startDue() {
+        pace.watch(writingAgeNanos());
+        pacer.keepAtLeast(pace.ofRepair());
+        pacer.advance();
+        // Between decisions, only the passing of time makes one due.
+        if (state.version() == noneDueAt && context.now() - noneDueNanos < state.intervalNanos()) return;
+        int most = pace.shortOfMemory() ? 1 : MAX_WRITING;
+        while (jobs.values().stream().filter(job -> !job.written).count() < most) {
+            Optional<Replica> due = mostDue();
+            if (due.isEmpty()) {
+                noneDueAt = pace.calm() && state.acceptedEpoch() <= state.committed() ? state.version() : -1;
+                noneDueNanos = context.now();
+                return;
+            }
+            start(due.get());
+        }
+    }
+
+    private Optional<Replica> mostDue() {
+        if (state.acceptedEpoch() > state.committed()) {
+            Optional<Replica> accepted = replicas.all().filter(this::accepted).findFirst();
+            if (accepted.isPresent()) return accepted;
+        }
+        if (pace.givesWay()) return Optional.empty();
+        Tuning tuning = context.tuning();
+        long now = context.now();
+        boolean settled = state.layout().settled();
+        long lastOldJarEpoch =
+                state.oldJarBytes() > MAX_OLD_JAR_BYTES ? state.job().firstEpoch() - 1 : 0;
+        Replica costliest = null;
+        Replica largest = null;
+        Replica aged = null;
+        Replica unpurged = null;
+        Replica shrunk = null;
+        for (Replica replica : replicas.serving()) {
+            int partition = replica.partition();
+            Placement placement = state.placement(partition);
+            // An accepted replay's head is above every committed epoch, and has its base already.
+            if (replica.head == 0 || replica.head > state.committed() || jobs.containsKey(partition)) continue;
+            if (state.needsRepair(partition) && state.settled(partition)) return Optional.of(replica);
+            // Whoever loads a partial epoch's checkpoint has no rows for the one epoch that can be read.
+            if (!settled || replica.head > state.wholeEpoch()) continue;
+            if (state.purgeAwaits(partition)
+                    && !placement.hasTransferTarget()
+                    && (unpurged == null || replica.debt.nanos() > unpurged.debt.nanos())) unpurged = replica;
+            if (hasShrunk(replica) && !placement.hasTransferTarget()) shrunk = replica;
+            long newest = state.checkpoints(partition).newest();
+            if (replica.head == newest) continue;
+            if (placement.hasTransferTarget()) {
+                // A transfer target that is loading needs the lineage that a checkpoint would cover, unless that may
+                // replay
+                // to other rows.
+                if (newest < state.acceptedEpoch()) return Optional.of(replica);
+                continue;
+            }
+            if (replica.debt.ageNanos(now) > tuning.checkpointAge().toNanos() || newest < lastOldJarEpoch)
+                aged = replica;
+            if (costliest == null || replica.debt.nanos() > costliest.debt.nanos()) costliest = replica;
+            if (largest == null || replica.debt.bytes() > largest.debt.bytes()) largest = replica;
+        }
+        if (unpurged != null) return Optional.of(unpurged);
+        if (shrunk != null) return Optional.of(shrunk);
+        ReplayDebt.Total debt = ReplayDebt.total(replicas.serving(), now);
+        if (debt.nanos() > tuning.replayDebt().toNanos()) return Optional.ofNullable(costliest);
+        return Optional.ofNullable(debt.bytes() > tuning.lineageBytes() ? largest : aged);
+    }
+
+    /** Whether a new base is worth writing for the memory that it would spare a load. A head has only one base in a term. */
+    private boolean hasShrunk(Replica replica) {
+        return replica.peak.excessBytes() > context.tuning().chunkBytes()
+                && replica.head > state.checkpoints(replica.partition()).base()
+                && (replica.peak.hasHalved() || pace.shortOfMemory());
+    }
+
+    private boolean accepted(Replica replica) {
+        int partition = replica.partition();
+        return replica.diverged
+                && !replica.loading
+                && replica.head == state.head(partition)
+                && !jobs.containsKey(partition)
+                && state.placement(partition).assigned().ownedBy(context.self());
+    }
+
+    private void start(Replica replica) {
+        int partition = replica.partition();
+        Placement placement = state.placement(partition);
+        boolean base = replica.deltaFrom == 0
+                || replica.diverged
+                || state.needsRepair(partition)
+                || state.purgeAwaits(partition)
+                || replica.idempotency().needsBase(replica.deltaFrom)
+                || hasShrunk(replica)
+                || replica.debt.wantsBase();
+        long epoch = replica.diverged ? state.acceptedEpoch() : replica.head;
+        boolean partial = replica.head > state.wholeEpoch();
+        // Read at a partial epoch, it would lack rows that readers of the last whole one still see.
+        replica.pinned = partial || replica.diverged ? state.committed() : state.wholeEpoch();
+        if (base) {
+            replicas.leaveExpiredOutOfBase(replica);
+            replica.peak.baseBegun();
+        }
+        Job job = new Job(
+                replica,
+                new Decision.Checkpoint(partition, placement.assigned().term(), epoch, base),
+                base ? 0 : replica.deltaFrom,
+                partial);
+        jobs.put(partition, job);
+        if (base) replica.deltaFrom = replica.head;
+        writeNext(job);
+    }
+
+    private void writeNext(Job job) {
+        if (!current(job)) return;
+        CheckpointPace.Pace speed = job.replica.diverged ? pace.full() : pace.next();
+        context.workers().run(Workers.Urgency.BACKGROUND, job.writer.next(speed.chunkBytes()), next -> {
+            if (!current(job)) return;
+            HistoryChunk chunk = next.orElseThrow(() -> new IllegalStateException("a pinned epoch was freed"));
+            job.bytes += chunk.bytes();
+            writtenBytes += chunk.bytes();
+            pacer.add(chunk.bytes(), speed.bytesPerSecond(), () -> waitsForEpoch(job), () -> {
+                if (current(job))
+                    replicator.replicate(
+                            List.of(chunk), () -> stored(job, chunk.id().last()));
+            });
+        });
+    }
+
+    private boolean waitsForEpoch(Job job) {
+        return job.replica.inEpoch && pace.patient();
+    }
+
+    private void stored(Job job, boolean last) {
+        if (!last) {
+            writeNext(job);
+        } else if (current(job)) {
+            job.written = true;
+            job.replica.pinned = 0;
+            tell(job);
+            startDue();
+        }
+    }
+
+    private boolean current(Job job) {
+        return job.equals(jobs.get(job.replica.partition()));
+    }
+
+    private void tell(Job job) {
+        context.tellController(new ToController.Checkpointed(job.checkpoint));
+    }
+
+    private long writingAgeNanos() {
+        long oldest = 0;
+        for (Job job : jobs.values())
+            if (job.covered.bytes() > 0) oldest = Math.max(oldest, context.now() - job.covered.sinceNanos());
+        return oldest;
+    }
+
+    public Status.NodeLoad load(long backlogBytes) {
+        long now = context.now();
+        long rows = replicas.serving().stream()
+                .mapToLong(replica -> replica.rows.rowCount())
+                .sum();
+        ReplayDebt.Total debt = ReplayDebt.total(replicas.serving(), now);
+        long debtNanos = debt.nanos();
+        for (Job job : jobs.values()) debtNanos += job.covered.nanos();
+        long oldestNanos = Math.max(debt.oldestNanos(), writingAgeNanos());
+        return new Status.NodeLoad(
+                rows,
+                context.ports().engine().memoryBytes(),
+                context.ports().chunks().diskBytes(),
+                backlogBytes,
+                TimeUnit.NANOSECONDS.toMillis(debtNanos),
+                written,
+                writtenBytes,
+                TimeUnit.NANOSECONDS.toMillis(oldestNanos),
+                replicas.keysKnownSinceMillis());
+    }
+}

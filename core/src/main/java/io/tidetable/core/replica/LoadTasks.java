@@ -1,0 +1,102 @@
+package io.tidetable.core.replica;
+
+import io.tidetable.core.spi.storage.ChunkId;
+import io.tidetable.core.spi.storage.HistoryChunk;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/**
+ * Cuts one load's chunks into tasks for the workers. The chunks of one checkpoint share no key, so several workers apply
+ * them at once. Lineage is one worker's, since a digest depends on the order of the records.
+ */
+final class LoadTasks {
+
+    /** @param differing the first epoch whose digests differ */
+    record Outcome(Load.Cost cost, Optional<Replay.Folded> differing) {}
+
+    private final Replica replica;
+    private final Replay replay;
+    private final int width;
+
+    /** A replica that goes on from its head may have readers. */
+    private final boolean continues;
+
+    /** The parts of an epoch's lineage that have come so far. */
+    private final List<HistoryChunk> parts = new ArrayList<>();
+
+    /** What is still to be freed. That must come before the rows have readers or older versions. */
+    private Optional<Expired> expired;
+
+    /** @param width the most workers to use */
+    LoadTasks(Replica replica, Replay replay, Optional<Expired> expired, int width) {
+        this.replica = replica;
+        this.replay = replay;
+        this.width = width;
+        continues = replica.head > 0;
+        this.expired = continues ? Optional.empty() : expired;
+    }
+
+    /**
+     * Takes the first chunks. Their tasks may run side by side, once all earlier ones have ended.
+     *
+     * @param all whether no others are to come
+     */
+    List<Supplier<Outcome>> next(Deque<HistoryChunk> chunks, boolean all) {
+        ChunkId first = chunks.getFirst().id();
+        boolean shared = width > 1 && first.kind() == ChunkId.Kind.CHECKPOINT;
+        List<HistoryChunk> taken = new ArrayList<>();
+        while (!chunks.isEmpty() && (!shared || chunks.getFirst().id().to() == first.to()))
+            taken.add(chunks.removeFirst());
+        int count = shared ? Math.min(width, taken.size()) : 1;
+        boolean last = all && chunks.isEmpty();
+        var unfinished = new AtomicInteger(count);
+        List<Supplier<Outcome>> tasks = new ArrayList<>(count);
+        for (int i = 0; i < count; i++) {
+            List<HistoryChunk> share = taken.subList(i * taken.size() / count, (i + 1) * taken.size() / count);
+            // The idempotency table has one writer, and takes request ids in their order.
+            List<HistoryChunk> withIds = i == 0 ? taken : List.of();
+            tasks.add(() -> {
+                Outcome outcome = apply(share, withIds);
+                if (last && unfinished.decrementAndGet() == 0) freeExpired();
+                return outcome;
+            });
+        }
+        return tasks;
+    }
+
+    private void freeExpired() {
+        expired.ifPresent(rows -> rows.free(replica));
+        expired = Optional.empty();
+    }
+
+    private Outcome apply(List<HistoryChunk> chunks, List<HistoryChunk> withIds) {
+        for (HistoryChunk chunk : withIds) {
+            if (chunk.id().kind() == ChunkId.Kind.CHECKPOINT)
+                CheckpointWriter.restoreRequestIds(chunk, replica, replay.host().wallMillis());
+        }
+        Load.Cost spent = Load.Cost.NONE;
+        Optional<Replay.Folded> differing = Optional.empty();
+        for (HistoryChunk chunk : chunks) {
+            if (chunk.id().kind() == ChunkId.Kind.CHECKPOINT) {
+                long start = replay.host().nanos();
+                CheckpointWriter.restoreRows(chunk, replica, replay.catalog());
+                spent = spent.plus(new Load.Cost(chunk.bytes(), replay.host().nanos() - start, 0, 0));
+                continue;
+            }
+            parts.add(chunk);
+            if (!chunk.id().last()) continue;
+            boolean keepVersions = continues || chunk.id().to() > replay.wholeEpoch();
+            if (keepVersions) freeExpired();
+            Replay.Folded folded = replay.fold(replica, parts, keepVersions);
+            parts.clear();
+            replica.idempotency.add(folded.requestIds());
+            spent = spent.plus(new Load.Cost(0, 0, folded.bytes(), folded.nanos()));
+            if (differing.isEmpty() && !folded.divergence().isEmpty()) differing = Optional.of(folded);
+        }
+        return new Outcome(spent, differing);
+    }
+}

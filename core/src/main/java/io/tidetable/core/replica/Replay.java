@@ -1,0 +1,80 @@
+package io.tidetable.core.replica;
+
+import io.tidetable.core.idempotency.IdempotencyTable;
+import io.tidetable.core.lineage.Lineage;
+import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.metadata.UncountedEpochs;
+import io.tidetable.core.spi.Host;
+import io.tidetable.core.spi.engine.Program;
+import io.tidetable.core.spi.storage.HistoryChunk;
+import io.tidetable.wire.Catalog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/**
+ * Runs a partition's epochs again from their lineage, on a worker, for a load or for a standby.
+ *
+ * @param programs by job version
+ * @param wholeEpoch the newest readable one. Clients know no later one, so request ids do not age past it.
+ */
+record Replay(Catalog catalog, Map<Integer, Program> programs, long wholeEpoch, UncountedEpochs uncounted, Host host) {
+
+    /**
+     * One epoch that has run again. Its request ids are not in the idempotency table yet, since they could not be taken back.
+     *
+     * @param divergence R15: what differs from the first run, or empty
+     */
+    record Folded(long epoch, IdempotencyTable.Applied requestIds, long bytes, long nanos, String divergence) {}
+
+    /**
+     * @param parts all of one epoch's lineage, which follows the replica's last
+     * @param keepVersions whether the rows may have readers, or the epoch may yet be aborted
+     */
+    Folded fold(Replica replica, List<HistoryChunk> parts, boolean keepVersions) {
+        long start = host.nanos();
+        long epoch = parts.getLast().id().to();
+        List<byte[]> inputs = new ArrayList<>();
+        long bytes = 0;
+        for (HistoryChunk part : parts) {
+            inputs.addAll(Lineage.inputs(part));
+            bytes += part.bytes();
+        }
+        Lineage lineage = Lineage.of(parts.getLast());
+        replica.idempotency()
+                .expire(Math.min(parts.getLast().id().from(), wholeEpoch), lineage.timeMillis(), uncounted);
+        List<byte[]> updates = new ArrayList<>(lineage.updates().size());
+        for (LogEntry entry : lineage.updates()) updates.add(entry.body());
+        var task = new Program.Task(replica.rows, updates);
+        Program program = Objects.requireNonNull(programs.get(lineage.jobVersion()));
+        List<Long> digests = keepVersions
+                ? program.follow(epoch, lineage.timeMillis(), task, inputs)
+                : program.replay(epoch, lineage.timeMillis(), task, inputs);
+
+        String divergence = "";
+        for (int table = 0; table < lineage.digests().size() && divergence.isEmpty(); table++) {
+            if (!lineage.digests().get(table).equals(digests.get(table)))
+                divergence = describe(program, table, replica.partition(), epoch);
+        }
+        return new Folded(
+                epoch,
+                IdempotencyTable.Applied.of(lineage.updates(), lineage.timeMillis()),
+                bytes,
+                host.nanos() - start,
+                divergence);
+    }
+
+    private String describe(Program program, int table, int partition, long epoch) {
+        String stages = program.stagesWriting(table).stream()
+                .map(stage -> "'" + stage + "'")
+                .collect(Collectors.joining(" or "));
+        return "the job is not deterministic: table '%s', partition %d, epoch %d replayed to another digest%s"
+                .formatted(
+                        catalog.tables().get(table).name(),
+                        partition,
+                        epoch,
+                        stages.isEmpty() ? "" : " in stage " + stages);
+    }
+}

@@ -1,0 +1,306 @@
+package io.tidetable.core.replica;
+
+import io.tidetable.core.history.Batches;
+import io.tidetable.core.history.HistoryReplicator;
+import io.tidetable.core.idempotency.FingerprintBudget;
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Lease;
+import io.tidetable.core.member.Programs;
+import io.tidetable.core.message.RowBudget;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.Placement;
+import io.tidetable.core.metadata.decision.CommittedEpoch;
+import io.tidetable.core.spi.engine.Rows;
+import io.tidetable.core.spi.engine.Workers;
+import io.tidetable.core.spi.storage.HistoryChunk;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The partitions in this node's memory, each for its {@link Duty}. {@link Loads} builds them, and {@link StandbyApplier} keeps standbys level. */
+public final class Replicas {
+
+    /** @param unbuilt the replicas that wait for a load, or for room */
+    public record StandbyCount(int ready, int unbuilt) {
+        public static final StandbyCount NONE = new StandbyCount(0, 0);
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+
+    /** Enough for each to be short, since an epoch cannot interrupt one. */
+    private static final int TIDYING_TASKS = 32;
+
+    private final Context context;
+    private final ClusterState state;
+    private final Runnable changed;
+    private final StandbyBudget room;
+    private final Loads loads;
+    private final StandbyApplier standbyApplier;
+    private final Programs programs;
+    private final Lifecycle lifecycle;
+    private final @Nullable Replica[] replicas;
+    private final @Nullable Placement[] reconciledIn;
+    private final List<Replica> unserved = new ArrayList<>();
+    private final List<Rows> departed = new ArrayList<>();
+    private List<Replica> serving = List.of();
+    private List<Replica> standbys = List.of();
+    private volatile StandbyCount standbyCount = StandbyCount.NONE;
+    private Runnable levelled = () -> {};
+    private long changeDueNanos = Long.MAX_VALUE;
+
+    /** @param changed asks for {@link #reconcile}, because a worker has finished with a replica */
+    public Replicas(Context context, Lease lease, HistoryReplicator replicator, Programs programs, Runnable changed) {
+        this.context = context;
+        this.state = context.state();
+        this.changed = changed;
+        this.programs = programs;
+        room = new StandbyBudget(context, lease);
+        loads = new Loads(context, replicator, programs, room, this::loaded);
+        standbyApplier = new StandbyApplier(context, programs, this::stepped);
+        lifecycle = new Lifecycle(context, loads, standbyApplier, departed::add);
+        replicas = new Replica[state.partitions()];
+        reconciledIn = new Placement[state.partitions()];
+        replicator.onLineage(this::arrived);
+    }
+
+    /** @param levelled runs when standbys may have become readable at a later epoch */
+    public void onLevel(Runnable levelled) {
+        this.levelled = levelled;
+    }
+
+    /** Standbys fold that epoch only after {@link #prepared}. */
+    public void preparing(long epoch) {
+        standbyApplier.giveWayTo(epoch);
+    }
+
+    /** Call also when the epoch is aborted. */
+    public void prepared() {
+        standbyApplier.giveWayTo(Replica.NO_EPOCH);
+    }
+
+    public void reconcile() {
+        unserved.clear();
+        loads.clear();
+        for (int partition = 0; partition < replicas.length; partition++) {
+            if (unchanged(partition)) continue;
+            reconciledIn[partition] = state.placement(partition);
+            Replica replica = lifecycle.next(partition, replicas[partition]);
+            replicas[partition] = replica;
+            if (replica != null && !replica.serving) unserved.add(replica);
+        }
+        if (lifecycle.rolesChanged) {
+            serving = all().filter(replica -> replica.serving).toList();
+            standbys = unserved.stream().filter(replica -> replica.readable).toList();
+        }
+        lifecycle.rolesChanged = false;
+        standbyCount = new StandbyCount(standbys.size(), unserved.size() - standbys.size());
+        standbyApplier.start();
+        loads.start();
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Spares each decision some cache misses for every partition.
+    private boolean unchanged(int partition) {
+        Replica replica = replicas[partition];
+        return reconciledIn[partition] == state.placement(partition)
+                && (replica == null || (replica.serving && replica.head == state.head(partition)));
+    }
+
+    private void arrived(List<HistoryChunk> lineage) {
+        for (HistoryChunk chunk : lineage) {
+            Replica replica = replicas[chunk.id().partition()];
+            if (replica == null || replica.serving || replica.spoiled) continue;
+            standbyApplier.arrived(replica, chunk);
+            if (chunk.id().last()) lifecycle.step(replica);
+        }
+        standbyApplier.start();
+    }
+
+    private void loaded(Replica replica) {
+        if (replica.diverged && !replica.readable && replica.duty(context) == Duty.OWNER) LOG.error(problem(replica));
+        stepped(List.of(replica));
+    }
+
+    private void stepped(List<Replica> finished) {
+        boolean due = false;
+        for (Replica replica : finished) due |= !lifecycle.step(replica);
+        standbyApplier.start();
+        levelled.run();
+        if (due || lifecycle.rolesChanged) changeSoon();
+    }
+
+    /** Many replicas get ready at about the same time, and each pass over the partitions costs every node a decision. */
+    private void changeSoon() {
+        long wait =
+                TimeUnit.MILLISECONDS.toNanos(loads.underWay() || state.layout().settled() ? 100 : 5);
+        if (context.now() + wait >= changeDueNanos) return;
+        changeDueNanos = context.now() + wait;
+        context.host().after(wait, () -> {
+            changeDueNanos = Long.MAX_VALUE;
+            changed.run();
+        });
+    }
+
+    /** Call several times a second. It builds standbys when there is room again, and drops some when memory is short. */
+    public void tend() {
+        dropOldFingerprints();
+        // Short of room, a node loads one partition at a time, so only the largest excess must fit beside all the rows.
+        context.host()
+                .reserveMemory(serving.stream()
+                        .mapToLong(replica -> replica.peak.excessBytes())
+                        .max()
+                        .orElse(0));
+        loads.makeRoom();
+        loads.start();
+        if (!room.isShort()) return;
+        List<Replica> dropped = room.toDrop(unserved.stream()
+                .filter(replica -> replica.head > 0 || replica.loading)
+                .filter(replica -> !replica.spoiled && replica.duty(context) == Duty.STANDBY)
+                .toList());
+        dropped.forEach(replica -> replica.spoiled = true);
+        if (dropped.isEmpty()) return;
+        LOG.info("memory is short, so {} standbys are dropped", dropped.size());
+        changed.run();
+    }
+
+    /** Fingerprints have a share of memory of their own, which does not count against input. */
+    private void dropOldFingerprints() {
+        long used = context.ports().engine().keyMemory().usedBytes();
+        long most = context.host().keyMemoryBytes();
+        if (!FingerprintBudget.isExceeded(used, most)) return;
+        FingerprintBudget.enforce(
+                all().filter(replica -> !replica.loading && !replica.folding)
+                        .map(replica -> replica.idempotency.fingerprints())
+                        .toList(),
+                used,
+                most);
+    }
+
+    /** How far back all the partitions that it serves know callers' keys, or 0 if they have forgotten none. */
+    long keysKnownSinceMillis() {
+        return serving.stream()
+                .mapToLong(replica -> replica.idempotency.knownSinceMillis(context))
+                .max()
+                .orElse(0);
+    }
+
+    public RowBudget rowBudget() {
+        return room.forOwned(serving.size() + loads.running(), standbys().size(), loads.lackRoom());
+    }
+
+    /** R9: the replica, if this incarnation owns the partition and has run or replayed it through its head. */
+    public @Nullable Replica serving(int partition) {
+        Replica replica = replicas[partition];
+        return replica != null && replica.serving ? replica : null;
+    }
+
+    /** The same list for as long as it holds. */
+    public List<Replica> serving() {
+        return serving;
+    }
+
+    /** Those that can be read and are not serving. The same list for as long as it holds. */
+    public List<Replica> standbys() {
+        return standbys;
+    }
+
+    /** Any thread. */
+    public StandbyCount standbyCount() {
+        return standbyCount;
+    }
+
+    /** Call before a base is begun: the replica may not have run an epoch since its rows expired. */
+    void leaveExpiredOutOfBase(Replica replica) {
+        Expired.now(state, programs).ifPresent(rows -> rows.leaveOutOfBase(replica));
+    }
+
+    Stream<Replica> all() {
+        return Arrays.stream(replicas).filter(Objects::nonNull);
+    }
+
+    /** Frees what no reader, scan or checkpoint can ask for any more. */
+    public void retain(long oldest, long[] scans) {
+        CommittedEpoch newest = state.recent(1).getFirst();
+        for (Replica replica : serving) {
+            long[] pinned = scans;
+            if (replica.pinned != 0) {
+                pinned = Arrays.copyOf(scans, scans.length + 1);
+                pinned[scans.length] = replica.pinned;
+            }
+            replica.rows.retain(oldest, pinned, replica.deltaFrom != 0 ? replica.deltaFrom : replica.head);
+            replica.idempotency.expire(state.wholeEpoch(), newest.timeMillis(), state.uncounted());
+        }
+        for (Replica replica : unserved) replica.rows.retain(oldest, scans, replica.head);
+        if (scans.length > 0) tidy();
+    }
+
+    /**
+     * Keeping the versions that a scan has pinned costs about as much as an epoch, so it is done before the next tick. It
+     * goes ahead of the standbys' folds, since the next epoch has to do whatever is left of it.
+     */
+    private void tidy() {
+        long committed = state.committed();
+        List<Rows> rows = serving.stream().map(Replica::rows).toList();
+        for (List<Rows> batch : Batches.of(rows, _ -> 1, Math.ceilDiv(rows.size(), TIDYING_TASKS))) {
+            context.workers()
+                    .run(
+                            Workers.Urgency.INPUT,
+                            () -> {
+                                batch.forEach(partition -> partition.tidy(committed));
+                                return batch;
+                            },
+                            _ -> {});
+        }
+    }
+
+    /**
+     * Frees the rows of partitions that have left, once no scan reads them. A worker does that, since a node that is fenced frees all it has, while the new terms wait to hear from it.
+     */
+    public void closeDeparted(Predicate<Rows> scanned) {
+        List<Rows> unread = new ArrayList<>();
+        departed.removeIf(rows -> !scanned.test(rows) && unread.add(rows));
+        if (unread.isEmpty()) return;
+        context.workers()
+                .run(
+                        Workers.Urgency.INPUT,
+                        () -> {
+                            unread.forEach(Rows::close);
+                            return unread;
+                        },
+                        _ -> {});
+    }
+
+    /** The partitions that this node is the transfer target of, and follows closely enough to take over. */
+    public List<Integer> warm() {
+        if (!programs.ready()) return List.of();
+        long lately = state.recent(3).getFirst().epoch();
+        return standbys.stream()
+                .filter(r -> r.duty(context) == Duty.TRANSFER_TARGET && !r.spoiled && r.readableThrough() >= lately)
+                .map(Replica::partition)
+                .toList();
+    }
+
+    public List<String> problems() {
+        Stream<String> ofMemory = loads.lackRoom()
+                ? Stream.of(
+                        "memory has no room for all its partitions, so epochs wait. Bring lost nodes back, add nodes,"
+                                + " or raise " + (context.host().heapExhausted() ? "-Xmx" : "memory-limit"))
+                : Stream.empty();
+        Stream<String> ofReplicas = unserved.stream()
+                .filter(replica -> !replica.problem.isEmpty())
+                .limit(8)
+                .map(Replicas::problem);
+        return Stream.concat(ofMemory, ofReplicas).toList();
+    }
+
+    private static String problem(Replica replica) {
+        return replica.problem
+                + (replica.diverged && !replica.spoiled ? "; run accept-replay to go on with the replayed rows" : "");
+    }
+}

@@ -1,0 +1,187 @@
+package io.tidetable.core.replica;
+
+import io.tidetable.core.history.Batches;
+import io.tidetable.core.lineage.Lineage;
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Programs;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.spi.engine.Workers;
+import io.tidetable.core.spi.storage.HistoryChunk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps standbys level, by folding lineage from the messages that bring it to this disk. That is mostly before the
+ * epoch commits, so a standby runs one epoch ahead of its head, in versions that nobody reads yet.
+ *
+ * <pre>
+ * at its head -> folding -> ahead -> at the next head, if the epoch commits and the digests matched
+ *                           ahead -> undoing -> at its head, if the epoch is aborted
+ * </pre>
+ */
+final class StandbyApplier {
+
+    /** A task is not interrupted, so it takes only this part of a chunk: an epoch waits a few milliseconds for it at most. */
+    private static final int TASK_DIVISOR = 4;
+
+    private enum Fate {
+        OPEN,
+        COMMITTED,
+        ABORTED,
+        /** It is older than the commits that the state remembers. */
+        FORGOTTEN
+    }
+
+    /** @param lineage what to fold; if there is none, the epoch that the replica is ahead by is taken back */
+    private record Step(Replica replica, List<HistoryChunk> lineage, long bytes) {}
+
+    private final Context context;
+    private final ClusterState state;
+    private final Programs programs;
+    private final Consumer<List<Replica>> stepped;
+    private final List<Step> forOwners = new ArrayList<>();
+    private final List<Step> forStandbys = new ArrayList<>();
+    private long heldBytes;
+    private long ownEpoch = Replica.NO_EPOCH;
+
+    /** @param stepped gets replicas that a worker has finished with */
+    StandbyApplier(Context context, Programs programs, Consumer<List<Replica>> stepped) {
+        this.context = context;
+        this.state = context.state();
+        this.programs = programs;
+        this.stepped = stepped;
+    }
+
+    /** What does not fit is on the disk all the same, and a load finds it there. */
+    void arrived(Replica replica, HistoryChunk chunk) {
+        if (heldBytes >= context.tuning().backlogBytes()) return;
+        heldBytes += chunk.bytes();
+        replica.arrivals.add(chunk);
+    }
+
+    void forget(Replica replica) {
+        heldBytes -= replica.arrivals.drop(_ -> true);
+    }
+
+    /**
+     * Moves a replica's head as far as commits allow, and plans its next step for {@link #start}.
+     *
+     * @return false if it lacks committed lineage, which only a load can bring
+     */
+    boolean advance(Replica replica, boolean owned) {
+        heldBytes -= replica.arrivals.drop(epoch -> switch (fate(epoch)) {
+            case OPEN -> false;
+            // The job that an older epoch ran may no longer be loaded.
+            case COMMITTED ->
+                epoch <= replica.head || epoch < state.jobs().getFirst().firstEpoch();
+            case ABORTED, FORGOTTEN -> true;
+        });
+        if (replica.busy()) return true;
+        Replay.Folded ahead = replica.ahead;
+        if (ahead != null) {
+            switch (fate(ahead.epoch())) {
+                case OPEN -> {}
+                case COMMITTED -> commit(replica, ahead);
+                case ABORTED -> plan(new Step(replica, List.of(), ahead.bytes()), owned);
+                case FORGOTTEN -> replica.spoiled = true;
+            }
+        }
+        if (replica.ahead != null || replica.spoiled) return true;
+        List<HistoryChunk> next = replica.arrivals.after(replica.head);
+        if (!next.isEmpty()) {
+            // Lineage can come before this node has loaded its job, or has even heard of the deploy.
+            if (programs.has(Lineage.jobVersion(next.getLast()))) fold(replica, next, owned);
+            return true;
+        }
+        if (replica.head == state.head(replica.partition())) return true;
+        // The load will end at the head, and the open epoch's lineage is then needed from memory.
+        heldBytes -= replica.arrivals.drop(epoch -> fate(epoch) != Fate.OPEN);
+        return false;
+    }
+
+    private Fate fate(long epoch) {
+        if (epoch >= state.nextEpoch()) return Fate.OPEN;
+        if (epoch == state.committed() || state.recentlyCommitted(epoch)) return Fate.COMMITTED;
+        return epoch > state.oldestRecent() ? Fate.ABORTED : Fate.FORGOTTEN;
+    }
+
+    private void commit(Replica replica, Replay.Folded folded) {
+        replica.ahead = null;
+        if (!folded.divergence().isEmpty()) {
+            replica.spoiled = true;
+            replica.differedAt = folded.epoch();
+            replica.problem = folded.divergence();
+            return;
+        }
+        replica.head = folded.epoch();
+        replica.unsettledEpoch = Replica.NO_EPOCH;
+        replica.unfiled = folded.requestIds();
+        replica.debt.follow(state.checkpoints(replica.partition()).newest());
+        replica.debt.add(folded.nanos(), folded.bytes(), context.now());
+    }
+
+    private void fold(Replica replica, List<HistoryChunk> lineage, boolean owned) {
+        long epoch = lineage.getFirst().id().to();
+        long bytes = replica.arrivals.drop(other -> other == epoch);
+        heldBytes -= bytes;
+        replica.unsettledEpoch = epoch;
+        plan(new Step(replica, lineage, bytes), owned);
+    }
+
+    private void plan(Step step, boolean owned) {
+        step.replica.folding = true;
+        (owned ? forOwners : forStandbys).add(step);
+    }
+
+    /**
+     * Standbys leave an epoch alone until this node has prepared it. Other owners' lineage comes while it is still at work,
+     * and its last tasks, which the commit waits for, would queue behind folds that cannot be interrupted.
+     *
+     * @param epoch the one that this node has yet to prepare, or none
+     */
+    void giveWayTo(long epoch) {
+        ownEpoch = epoch;
+        start();
+    }
+
+    /** Hands the planned steps to the workers, many partitions to a task. */
+    void start() {
+        start(forOwners, Workers.Urgency.BARRIER);
+        if (forStandbys.stream().anyMatch(step -> step.replica.unsettledEpoch != ownEpoch))
+            start(forStandbys, Workers.Urgency.STANDBY);
+    }
+
+    private void start(List<Step> steps, Workers.Urgency urgency) {
+        if (steps.isEmpty()) return;
+        var replay = new Replay(
+                state.job().catalog(), programs.all(), state.wholeEpoch(), state.uncounted(), context.host());
+        for (List<Step> batch : Batches.of(steps, Step::bytes, context.tuning().chunkBytes() / TASK_DIVISOR))
+            context.workers().run(urgency, () -> take(batch, replay), results -> ended(batch, results));
+        steps.clear();
+    }
+
+    /** On a worker. */
+    private static List<Replay.@Nullable Folded> take(List<Step> batch, Replay replay) {
+        List<Replay.@Nullable Folded> results = new ArrayList<>(batch.size());
+        for (Step step : batch) {
+            Replay.Folded ahead = step.replica.ahead;
+            if (ahead != null) step.replica.rows.abort(ahead.epoch());
+            results.add(ahead != null ? null : replay.fold(step.replica, step.lineage, true));
+        }
+        return results;
+    }
+
+    private void ended(List<Step> batch, List<Replay.@Nullable Folded> results) {
+        List<Replica> replicas = new ArrayList<>(batch.size());
+        for (int i = 0; i < batch.size(); i++) {
+            Replica replica = batch.get(i).replica;
+            replica.folding = false;
+            replica.ahead = results.get(i);
+            if (replica.ahead == null) replica.unsettledEpoch = Replica.NO_EPOCH;
+            replicas.add(replica);
+        }
+        stepped.accept(replicas);
+    }
+}

@@ -1,0 +1,55 @@
+package io.tidetable.core.replica;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Lease;
+import io.tidetable.core.message.RowBudget;
+import java.util.List;
+
+/** Decides whether this node can afford standbys. They go well before its memory is full, when it would refuse input. */
+record StandbyBudget(Context context, Lease lease) {
+
+    /** Levels of the memory pressure. They lie apart, or each standby that is built would have another dropped. */
+    private static final double BUILD_BELOW = 0.8;
+
+    private static final double KEEP_BELOW = 0.9;
+
+    /** Memory is only seen to be free after a while, so each look drops no more than this part of the standbys. */
+    private static final int DROP_DIVISOR = 16;
+
+    private static final long MAX_ROOM_BYTES = 1L << 44;
+
+    boolean mayBuild() {
+        return CheckpointPace.calm(context, lease) && used() < BUILD_BELOW;
+    }
+
+    /** One that is larger than the gap between the levels would be built and dropped by turns. */
+    boolean wouldKeep(long bytes) {
+        return context.host().memoryPressureWith(bytes) < KEEP_BELOW;
+    }
+
+    /** What is left for owned partitions below the level at which standbys go, and so with a margin to where input stops. */
+    RowBudget forOwned(int owned, int standbys, boolean loadsWait) {
+        long rowBytes = context.ports().engine().memoryBytes();
+        long partitionBytes = rowBytes / Math.max(1, owned + standbys);
+        long leftBytes = context.host().memoryLeftBytes();
+        if (leftBytes > 0) leftBytes = Math.min(leftBytes, MAX_ROOM_BYTES) + standbys * partitionBytes;
+        // Something else fills it, so handing on its partitions would not help.
+        if (context.host().memoryPressureWith(-rowBytes) >= KEEP_BELOW)
+            return new RowBudget(0, partitionBytes, leftBytes, loadsWait);
+        long fits = -rowBytes;
+        for (long step = MAX_ROOM_BYTES; step > 0; step /= 2) if (wouldKeep(fits + step)) fits += step;
+        return new RowBudget(fits + standbys * partitionBytes, partitionBytes, leftBytes, loadsWait);
+    }
+
+    boolean isShort() {
+        return used() >= KEEP_BELOW;
+    }
+
+    List<Replica> toDrop(List<Replica> standbys) {
+        return context.memoryFull() ? standbys : standbys.subList(0, Math.ceilDiv(standbys.size(), DROP_DIVISOR));
+    }
+
+    private double used() {
+        return context.host().memoryPressure();
+    }
+}

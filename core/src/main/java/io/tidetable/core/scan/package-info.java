@@ -1,0 +1,2 @@
+/** Reads whole tables and outputs at one committed epoch. */
+package io.tidetable.core.scan;

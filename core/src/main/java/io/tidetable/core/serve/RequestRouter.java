@@ -1,0 +1,236 @@
+package io.tidetable.core.serve;
+
+import io.tidetable.core.ingest.IngestService;
+import io.tidetable.core.member.Context;
+import io.tidetable.core.metadata.decision.Span;
+import io.tidetable.core.metadata.upgrade.ReleasedCommands;
+import io.tidetable.core.read.EpochWaits;
+import io.tidetable.core.read.HotRowCache;
+import io.tidetable.core.read.OwnReads;
+import io.tidetable.core.read.PlainReads;
+import io.tidetable.core.read.Reads;
+import io.tidetable.core.read.StandbyMap;
+import io.tidetable.core.read.View;
+import io.tidetable.core.scan.OutputReads;
+import io.tidetable.core.scan.Scans;
+import io.tidetable.core.spi.Caller;
+import io.tidetable.core.spi.engine.Lookups;
+import io.tidetable.core.wal.Updates;
+import io.tidetable.wire.ReadOptions;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.codec.MalformedException;
+import java.util.List;
+import java.util.Optional;
+
+/** Routes a client's request. It is checked on the caller's thread, a read is answered there, and the rest goes to the protocol thread. */
+public final class RequestRouter {
+    private final Context context;
+    private final Reads reads;
+    private final OwnReads ownReads;
+    private final PlainReads plainReads;
+    private final HotRowCache hotRowCache;
+    private final Scans scans;
+    private final OutputReads outputs;
+    private final Updates updates;
+    private final IngestService ingest;
+    private final StandbyMap standbys;
+    private final EpochWaits epochWaits;
+    private final KeyTransfers keys;
+    private final ClusterMaps maps;
+
+    public RequestRouter(
+            Context context,
+            Reads reads,
+            OwnReads ownReads,
+            HotRowCache hotRowCache,
+            Scans scans,
+            Updates updates,
+            IngestService ingest) {
+        this.context = context;
+        this.reads = reads;
+        this.ownReads = ownReads;
+        plainReads = new PlainReads(context.ports().engine(), reads, ownReads);
+        this.hotRowCache = hotRowCache;
+        this.scans = scans;
+        outputs = new OutputReads(context, reads);
+        this.updates = updates;
+        this.ingest = ingest;
+        keys = new KeyTransfers(context, reads, updates);
+        maps = new ClusterMaps(context.state(), reads);
+        standbys = new StandbyMap(context);
+        epochWaits = new EpochWaits(context.state(), reads);
+    }
+
+    public void read(Lookups batch) {
+        plainReads.answer(batch);
+    }
+
+    public void handle(Request request, Caller caller) {
+        boolean holdsReadLease = reads.holdsReadLease();
+        View view = reads.view();
+        long cluster = switch (request) {
+            case Request.Read read -> read.cluster();
+            case Request.ReadOutput read -> read.cluster();
+            case Request.Update update -> update.cluster();
+            case Request.Produce produce -> produce.cluster();
+            case Request.RestoreStream restore -> restore.cluster();
+            case Request.ProgressReport mark -> mark.cluster();
+            default -> caller.cluster();
+        };
+        if (cluster != 0 && cluster != view.cluster()) {
+            caller.reply(otherCluster(request.id(), view.cluster(), cluster));
+            return;
+        }
+        try {
+            if (request instanceof Request.Read read) {
+                RowUpdate.checkKey(view.catalog(), read.table(), read.key());
+                read(read, caller);
+            } else if (request instanceof Request.ReadOutput read) {
+                RequestChecks.table(read.table(), view);
+                RestoreGate.passTable(read.table(), view);
+                OutputReads.check(read, view.catalog());
+                outputs.read(read, caller);
+            } else if (request instanceof Request.Update update) {
+                submit(check(update, view, caller));
+            } else if (request instanceof Request.Produce || request instanceof Request.ProgressReport) {
+                // Producers send hundreds of these a second, and each only waits for the next tick.
+                context.host().executeSoon(checked(request, view, caller));
+            } else {
+                context.host().execute(checked(request, view, caller));
+            }
+        } catch (RestoreGate.Closed closed) {
+            caller.reply(closed.refusal(request.id()));
+        } catch (MalformedException e) {
+            // A node that is cut off may have missed the deploy that makes the request valid.
+            caller.reply(
+                    holdsReadLease
+                            ? new Reply.Refused(request.id(), Refusal.INVALID, String.valueOf(e.getMessage()))
+                            : Reads.cutOff(request.id()));
+        }
+    }
+
+    private void read(Request.Read read, Caller caller) {
+        ReadOptions options = read.options();
+        boolean anyUpdates = options.updates() == ReadOptions.Updates.ANY;
+        switch (options.copy()) {
+            case OWNER -> {
+                if (anyUpdates) reads.read(read, caller);
+                else if (options.updates() == ReadOptions.Updates.OWN) ownReads.read(read, options.account(), caller);
+                else ownReads.readAfterKnownUpdates(read, options.account(), caller);
+            }
+            case STANDBY -> {
+                if (anyUpdates) reads.readAnyCopy(read, caller);
+                else ownReads.readAnyCopy(read, options.account(), caller);
+            }
+            case BORROWED -> {
+                RequestChecks.require(anyUpdates, "a borrowed copy cannot show an account's own updates");
+                hotRowCache.read(read, caller);
+            }
+        }
+    }
+
+    static Reply.Refused otherCluster(long id, long own, long meant) {
+        return new Reply.Refused(id, Refusal.OTHER_CLUSTER, "this is cluster %x, not %x".formatted(own, meant));
+    }
+
+    private Runnable checked(Request request, View view, Caller caller) {
+        return switch (request) {
+            case Request.Produce produce -> {
+                RequestChecks.batch(produce, view.catalog());
+                if (!RestoreGate.restoresOutput(produce, view))
+                    RequestChecks.liveSource(produce.source(), view.catalog());
+                RestoreGate.passBatch(produce, view);
+                Optional<String> forbidden = caller.forbids(
+                        produce, view.catalog().sources().get(produce.source()).name());
+                if (forbidden.isPresent())
+                    yield () -> caller.reply(new Reply.Refused(produce.id(), Refusal.FORBIDDEN, forbidden.get()));
+                // P6 counts from now, however long the protocol thread takes to get to it.
+                long arrivalNanos = context.now();
+                Runnable submit = () -> ingest.submit(produce, List.of(), caller, arrivalNanos);
+                if (!caller.isOfEarlierRelease() || !ReleasedCommands.asksForFile(produce)) yield submit;
+                yield () -> ReleasedCommands.refusalOfFile(
+                                produce, context.state().streams())
+                        .ifPresentOrElse(caller::reply, submit);
+            }
+            case Request.ProgressReport mark -> {
+                RequestChecks.stream(mark.source(), mark.stream(), view.catalog());
+                RequestChecks.liveSource(mark.source(), view.catalog());
+                yield () -> ingest.progressReport(mark, caller);
+            }
+            case Request.Leave leave -> () -> ingest.leave(leave, caller);
+            case Request.ScanFrom scan -> {
+                RequestChecks.place(scan.table(), scan.partition(), view);
+                RequestChecks.require(scan.rank() >>> Integer.SIZE == 0, "a rank has 32 bits");
+                yield () -> scans.slice(scan, caller);
+            }
+            case Request.Scan scan -> {
+                RequestChecks.place(scan.table(), scan.partition(), view);
+                yield () -> scans.page(scan, caller);
+            }
+            case Request.ScanKeys scan -> {
+                RequestChecks.place(0, scan.partition(), view);
+                yield () -> keys.list(scan, caller);
+            }
+            case Request.GetErasedIds get -> {
+                RequestChecks.place(0, get.partition(), view);
+                yield () -> keys.erased(get, caller);
+            }
+            case Request.RestoreKeys restore -> {
+                RequestChecks.place(0, restore.used().partition(), view);
+                KeyTransfers.check(restore.used());
+                yield () -> keys.restore(restore, caller);
+            }
+            case Request.RestoreStream restore -> restoring(restore, view, caller);
+            case Request.ScanChecksums page -> () -> scans.scanChecksums(page, caller);
+            case Request.Pin pin -> () -> scans.pin(pin, caller);
+            case Request.ScanStreams page -> () -> scans.scanStreams(page, caller);
+            case Request.Sync sync -> () -> reads.sync(sync, caller);
+            case Request.AwaitEpoch wait -> () -> epochWaits.await(wait, caller);
+            case Request.GetEpoch get -> () -> caller.reply(maps.epoch(get));
+            case Request.GetStandbys get -> () -> caller.reply(standbys.answer(get.id()));
+            case Request.GetMap get -> () -> caller.reply(maps.map(get.id()));
+            case Request.Hello _,
+                    Request.MeantFor _,
+                    Request.GetUsage _,
+                    Request.Read _,
+                    Request.ReadOutput _,
+                    Request.Update _,
+                    Request.ForController _ ->
+                throw new MalformedException("unexpected " + request.getClass().getSimpleName());
+        };
+    }
+
+    private void submit(Updates.Checked update) {
+        if (!update.conditional() || update.caller().mayRead()) updates.submit(update);
+        else
+            update.caller()
+                    .reply(new Reply.Refused(
+                            update.request().id(),
+                            Refusal.FORBIDDEN,
+                            "a condition tells what the row holds, so it needs the read right too"));
+    }
+
+    private Updates.Checked check(Request.Update update, View view, Caller caller) {
+        RowUpdate change = RequestChecks.update(update, view.catalog());
+        RestoreGate.passUpdate(change.table(), view);
+        return new Updates.Checked(
+                update,
+                change,
+                view.served().length,
+                LifetimeInIntervals.of(caller, context.tuning().commitsPerInterval()));
+    }
+
+    /** A batch that covers offsets but holds no events moves its stream on. */
+    private Runnable restoring(Request.RestoreStream restore, View view, Caller caller) {
+        Reply.StreamOffset at = restore.stream().position();
+        var skip = new Request.Produce(
+                restore.id(), 0, at.source(), at.stream(), 0, at.nextOffset(), 0, new byte[0], 0, at.state());
+        RequestChecks.batch(skip, view.catalog());
+        List<Span> spans = restore.stream().checksums().stream().map(Span::of).toList();
+        RequestChecks.checksums(spans, skip.to());
+        return () -> ingest.submit(skip, spans, caller, context.now());
+    }
+}

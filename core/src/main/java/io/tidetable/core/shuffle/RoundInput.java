@@ -1,0 +1,154 @@
+package io.tidetable.core.shuffle;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.message.Parcel;
+import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.metadata.decision.StoredBatch;
+import io.tidetable.core.spi.cluster.TrafficClass;
+import io.tidetable.core.spi.engine.ShuffleBudget;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+
+/**
+ * Brings together one round's input on one owner. The round's tasks are known in advance: the manifest's attempts, or
+ * every owner. So each node can tell what it has to wait for.
+ *
+ * <pre>
+ * awaiting the tasks that it relays for -> awaiting its column's relays -> awaiting large blocks -> complete
+ * </pre>
+ */
+public final class RoundInput {
+    /** A task whose blocks are input to the round. */
+    private record Task(long node, Staging.Key key) {}
+
+    private final Context context;
+    private final Grid grid;
+    private final long epoch;
+    private final int round;
+    private final List<Task> tasks;
+    private final int self;
+    private final Queue<Integer> awaitedTasks = new ArrayDeque<>();
+    private final BitSet awaitedRelays = new BitSet();
+    private final Queue<Integer> awaitedLarge = new ArrayDeque<>();
+    /** By the owner's place. */
+    private final Map<Integer, Parcel> toPassOn = new HashMap<>();
+    /** By the task's index, which is the order of R4. */
+    private final byte[][] blocks;
+
+    private boolean passedOn;
+    private long passedOnNanos;
+
+    /** R2: the first round takes the admitted attempts, or a piece of the stored batch, and nothing else. */
+    public static RoundInput first(Context context, Grid grid, ToExecutor.Open open) {
+        long epoch = open.epoch().epoch();
+        if (open.shuffleBudget().work() == ShuffleBudget.Work.PIECE) {
+            long reader = context.state()
+                    .placement(StoredBatch.PARTITION)
+                    .assigned()
+                    .owner()
+                    .incarnation();
+            return new RoundInput(
+                    context, grid, epoch, 0, List.of(new Task(reader, new Staging.OfRound(reader, epoch, 0))));
+        }
+        List<Task> tasks = open.manifest().stream()
+                .map(id -> new Task(id.reader(), new Staging.OfAttempt(id)))
+                .toList();
+        return new RoundInput(context, grid, epoch, 0, tasks);
+    }
+
+    public RoundInput next() {
+        List<Task> all = grid.owners().stream()
+                .map(owner -> new Task(owner.incarnation(), new Staging.OfRound(owner.incarnation(), epoch, round + 1)))
+                .toList();
+        return new RoundInput(context, grid, epoch, round + 1, all);
+    }
+
+    private RoundInput(Context context, Grid grid, long epoch, int round, List<Task> tasks) {
+        this.context = context;
+        this.grid = grid;
+        this.epoch = epoch;
+        this.round = round;
+        this.tasks = tasks;
+        blocks = new byte[tasks.size()][];
+        Arrays.fill(blocks, new byte[0]);
+        self = grid.placeOf(context.self().incarnation());
+        for (int task = 0; task < tasks.size(); task++) {
+            int relay = grid.relay(grid.placeOf(tasks.get(task).node), grid.columnOf(self));
+            awaitedRelays.set(relay);
+            if (relay == self) awaitedTasks.add(task);
+        }
+    }
+
+    /** Takes what has arrived. Gives a block for each task, once none is still to come. */
+    public Optional<List<byte[]>> take(Staging staging) {
+        return relay(staging) && hearRelays(staging) && takeLarge(staging)
+                ? Optional.of(Arrays.asList(blocks))
+                : Optional.empty();
+    }
+
+    /** For how long this node has had nothing to do but wait for other owners. */
+    public long waitedNanos() {
+        return context.now() - passedOnNanos;
+    }
+
+    private boolean relay(Staging staging) {
+        if (passedOn) return true;
+        for (; !awaitedTasks.isEmpty(); awaitedTasks.remove()) {
+            int task = awaitedTasks.element();
+            Parcel parcel = staging.takeToRelay(tasks.get(task).key);
+            if (parcel == null) return false;
+            for (Parcel.Block block : parcel.blocks())
+                parcelFor(block.index()).blocks().add(new Parcel.Block(task, block.records()));
+            for (int owner : parcel.direct()) parcelFor(owner).direct().add(task);
+        }
+        if (awaitedRelays.get(self)) {
+            for (int owner : grid.column(grid.columnOf(self), self)) {
+                if (owner == self) unpack(self, parcelFor(self));
+                else
+                    context.send(
+                            grid.owners().get(owner),
+                            TrafficClass.EPOCH,
+                            new ToExecutor.Relayed(epoch, round, parcelFor(owner)));
+            }
+        }
+        passedOn = true;
+        passedOnNanos = context.now();
+        return true;
+    }
+
+    private boolean hearRelays(Staging staging) {
+        for (int relay; (relay = awaitedRelays.nextSetBit(0)) >= 0; ) {
+            long sender = grid.owners().get(relay).incarnation();
+            Parcel parcel = staging.takeRelayed(new Staging.OfRound(sender, epoch, round));
+            if (parcel == null) return false;
+            unpack(relay, parcel);
+        }
+        return true;
+    }
+
+    private boolean takeLarge(Staging staging) {
+        for (; !awaitedLarge.isEmpty(); awaitedLarge.remove()) {
+            int task = awaitedLarge.element();
+            byte[] records = staging.takeDirect(tasks.get(task).key);
+            if (records == null) return false;
+            blocks[task] = records;
+        }
+        return true;
+    }
+
+    private void unpack(int relay, Parcel parcel) {
+        for (Parcel.Block block : parcel.blocks()) blocks[block.index()] = block.records();
+        awaitedLarge.addAll(parcel.direct());
+        awaitedRelays.clear(relay);
+    }
+
+    private Parcel parcelFor(int owner) {
+        return toPassOn.computeIfAbsent(owner, _ -> Parcel.empty());
+    }
+}

@@ -1,0 +1,121 @@
+package io.tidetable.core.shuffle;
+
+import io.tidetable.core.message.Parcel;
+import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.spi.cluster.Peer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Blocks that have arrived in this routing version, and wait for their round. */
+public final class Staging {
+    /** Names the blocks that one task made, or that one relay passed on. */
+    sealed interface Key {}
+
+    record OfAttempt(ToExecutor.AttemptId id) implements Key {}
+
+    record OfRound(long sender, long epoch, int round) implements Key {}
+
+    /** @param origin null in later rounds */
+    private record Staged<T>(ToExecutor.@Nullable Origin origin, T content) {}
+
+    private final Map<Key, Staged<byte[]>> direct = new HashMap<>();
+    private final Map<Key, Staged<Parcel>> toRelay = new HashMap<>();
+    private final Map<Key, Staged<Parcel>> relayed = new HashMap<>();
+
+    /** The sizes of all blocks that have come for the later rounds, by epoch and round. */
+    private final Map<Round, Long> shuffled = new HashMap<>();
+
+    private record Round(long epoch, int round) {}
+
+    /** The most that has come for one of that epoch's rounds. The first round's blocks are bounded by their senders. */
+    public long peakBytes(long epoch) {
+        return shuffled.entrySet().stream()
+                .filter(round -> round.getKey().epoch == epoch)
+                .mapToLong(Map.Entry::getValue)
+                .max()
+                .orElse(0);
+    }
+
+    private void count(ToExecutor.Records message) {
+        switch (message) {
+            case ToExecutor.Block _, ToExecutor.Blocks _, ToExecutor.Withdrawal _ -> {}
+            case ToExecutor.Shuffle(long epoch, int round, byte[] records) -> count(epoch, round, records.length);
+            case ToExecutor.Shuffles(long epoch, int round, Parcel parcel) -> count(epoch, round, parcel.bytes());
+            case ToExecutor.Relayed(long epoch, int round, Parcel parcel) -> count(epoch, round, parcel.bytes());
+        }
+    }
+
+    private void count(long epoch, int round, long bytes) {
+        shuffled.merge(new Round(epoch, round), bytes, Long::sum);
+    }
+
+    public void add(Peer sender, ToExecutor.Records message) {
+        count(message);
+        long from = sender.incarnation();
+        switch (message) {
+            case ToExecutor.Block(ToExecutor.Origin origin, byte[] records) ->
+                direct.put(key(from, origin), new Staged<>(origin, records));
+            case ToExecutor.Blocks blocks -> {
+                for (ToExecutor.TaskParcel sent : blocks.parcels())
+                    toRelay.put(key(from, sent.origin()), new Staged<>(sent.origin(), sent.parcel()));
+            }
+            case ToExecutor.Withdrawal(List<Long> attempts) -> {
+                for (long attempt : attempts) {
+                    var key = new OfAttempt(new ToExecutor.AttemptId(from, attempt));
+                    direct.remove(key);
+                    toRelay.remove(key);
+                }
+            }
+            case ToExecutor.Shuffle(long epoch, int round, byte[] records) ->
+                direct.put(new OfRound(from, epoch, round), new Staged<>(null, records));
+            case ToExecutor.Shuffles(long epoch, int round, Parcel parcel) ->
+                toRelay.put(new OfRound(from, epoch, round), new Staged<>(null, parcel));
+            case ToExecutor.Relayed(long epoch, int round, Parcel parcel) ->
+                relayed.put(new OfRound(from, epoch, round), new Staged<>(null, parcel));
+        }
+    }
+
+    byte @Nullable [] takeDirect(Key key) {
+        return take(direct, key);
+    }
+
+    @Nullable
+    Parcel takeToRelay(Key key) {
+        return take(toRelay, key);
+    }
+
+    @Nullable
+    Parcel takeRelayed(Key key) {
+        return take(relayed, key);
+    }
+
+    /** R1: drops the attempts that can no longer continue their streams. */
+    public void dropOvertaken(ClusterState state) {
+        shuffled.keySet().removeIf(round -> round.epoch <= state.committed());
+        direct.values().removeIf(staged -> overtaken(staged.origin, state));
+        toRelay.values().removeIf(staged -> overtaken(staged.origin, state));
+    }
+
+    public void clear() {
+        shuffled.clear();
+        direct.clear();
+        toRelay.clear();
+        relayed.clear();
+    }
+
+    private static boolean overtaken(ToExecutor.@Nullable Origin origin, ClusterState state) {
+        return origin != null && origin.from() < state.stream(origin.stream()).next();
+    }
+
+    private static Key key(long reader, ToExecutor.Origin origin) {
+        return new OfAttempt(new ToExecutor.AttemptId(reader, origin.attempt()));
+    }
+
+    private static <T> @Nullable T take(Map<Key, Staged<T>> from, Key key) {
+        Staged<T> staged = from.remove(key);
+        return staged == null ? null : staged.content;
+    }
+}

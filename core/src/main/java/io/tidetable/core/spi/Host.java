@@ -1,0 +1,76 @@
+package io.tidetable.core.spi;
+
+import java.util.concurrent.TimeUnit;
+
+/** The protocol thread of one incarnation. All protocol code, and every callback of every port, runs on it. */
+public interface Host {
+    /** Monotonic time. Any thread. */
+    long nanos();
+
+    /** Calendar time, which may jump. It decides nothing but batch time and the phase of commit groups. */
+    long wallMillis();
+
+    /** The same, as finely as the clock allows. */
+    default long wallNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(wallMillis());
+    }
+
+    long randomLong();
+
+    /** Runs a task on the protocol thread, in order of submission. Any thread. */
+    void execute(Runnable task);
+
+    /** The same, in the same order, but it wakes nobody: the task waits until the thread next runs, some milliseconds at most. */
+    default void executeSoon(Runnable task) {
+        execute(task);
+    }
+
+    void after(long delayNanos, Runnable task);
+
+    /** If this process was kept from running until moments ago, how long ago that began; else 0. Input may be unread since. */
+    default long stalledNanos() {
+        return 0;
+    }
+
+    /** How full this process's memory is, as a share of the level at which input is pushed back on. Any thread. */
+    default double memoryPressure() {
+        return memoryPressureWith(0);
+    }
+
+    /** What that would be with so many more bytes of rows. */
+    double memoryPressureWith(long rowBytes);
+
+    /** Has so many bytes count towards the pressure as if they were rows, in place of the last such amount. A restart would need them. */
+    void reserveMemory(long bytes);
+
+    /** Whether the heap is so full that a little more on it would end the process. */
+    boolean heapExhausted();
+
+    /**
+     * How many more bytes of rows this process can take before it passes its memory limit, well above the level at which
+     * input stops. The system may end it there. It is 0 or less while the heap is exhausted. Any thread.
+     */
+    long memoryLeftBytes();
+
+    /** How much the fingerprints of idempotency keys may take. They do not count in {@link #memoryPressure}. */
+    long keyMemoryBytes();
+
+    /** The sum of the times for which this thread stood still with its process or machine. Waiting for a core is no pause. */
+    default long pausedNanos() {
+        return 0;
+    }
+
+    /** The sum of the times by which this thread has been late, for whatever reason. */
+    default long delayedNanos() {
+        return pausedNanos();
+    }
+
+    /**
+     * Ends this incarnation: no later task or callback of it runs, and its client connections close. A new one starts on
+     * the same disk and control log. An exception on the protocol thread, a worker or the disk has the same effect.
+     */
+    void restart(String reason);
+
+    /** Stops the node for good, because only an operator can help. */
+    void halt(String reason);
+}

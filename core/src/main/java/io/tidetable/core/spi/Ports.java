@@ -1,0 +1,26 @@
+package io.tidetable.core.spi;
+
+import io.tidetable.core.spi.cluster.ControlLog;
+import io.tidetable.core.spi.engine.Engine;
+import io.tidetable.core.spi.engine.Workers;
+import io.tidetable.core.spi.input.Sources;
+import io.tidetable.core.spi.storage.ChunkStore;
+import io.tidetable.core.spi.storage.ClusterIdStore;
+import io.tidetable.core.spi.storage.DamageLog;
+import io.tidetable.core.spi.storage.Journal;
+import io.tidetable.core.spi.storage.Scrubber;
+
+/** Everything that an incarnation needs from the outside. A real node and the simulator each supply their own. */
+public record Ports(
+        Host host,
+        Workers workers,
+        Links links,
+        ControlLog controlLog,
+        Journal journal,
+        ChunkStore chunks,
+        ClusterIdStore mark,
+        Scrubber scrubber,
+        DamageLog damage,
+        Engine engine,
+        Sources sources,
+        Stopwatch stopwatch) {}

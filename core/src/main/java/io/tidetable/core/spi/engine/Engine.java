@@ -1,0 +1,55 @@
+package io.tidetable.core.spi.engine;
+
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Duty;
+import io.tidetable.wire.JobSpec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Rows and user code. One engine serves one incarnation. */
+public interface Engine {
+    /**
+     * Loads a job and gives the catalog with its additions, as the next version. Any thread.
+     *
+     * @throws IllegalArgumentException with the cause, if the job is wired wrongly or does not fit the catalog
+     */
+    Catalog describe(JobSpec job, @Nullable Catalog previous);
+
+    /** The duties of a running job whose catalog does not list them. A job that cannot be loaded has none. Any thread. */
+    List<Duty> duties(JobSpec job, Catalog catalog);
+
+    /**
+     * The catalog of a running job of an earlier release, with its {@link io.tidetable.wire.catalog.UnnamedChanges}. It is unchanged if the
+     * job cannot be loaded, since a deploy may be the cure for that. Any thread.
+     */
+    Catalog nameChanges(JobSpec job, Catalog catalog, long firstEpoch);
+
+    /**
+     * Loads a job that {@link #describe} accepted, with the catalog that it gave. Rows can be restored under that catalog
+     * afterwards, whatever the outcome. Any thread.
+     *
+     * @throws IllegalArgumentException with the cause, if the job fails here, or declares other things than it did then
+     */
+    Program load(JobSpec job, Catalog catalog, int partitions);
+
+    /** Call with each commit, before its epoch is read. */
+    void learn(OutputClock clock);
+
+    /** An empty partition, which costs next to nothing until it has rows. Any thread. */
+    Rows create(int partition);
+
+    /**
+     * Answers the directed reads of a batch as {@link Rows#read} would, which costs far less than one by one. It leaves
+     * those whose epoch has gone, or whose row does not fit. Any thread.
+     */
+    void read(Lookups batch, long epoch, long timeMillis);
+
+    /** Off-heap bytes in use. Any thread. */
+    long memoryBytes();
+
+    /** For the fingerprints of idempotency keys, which {@link #memoryBytes} leaves out. Any thread. */
+    OffHeap keyMemory();
+
+    /** Where user code has been stuck on one record for a second or more (stage and key), or was seen not to be deterministic. */
+    List<String> problems();
+}

@@ -1,0 +1,113 @@
+package io.tidetable.core.spi.engine;
+
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Status;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One epoch on one node. It is driven from the protocol thread and works on the workers. */
+public interface EpochRun {
+    /**
+     * What it takes to run one partition's task again.
+     *
+     * @param digests for each table by number, a digest of what the task wrote
+     * @param updates how many of the task's first updates it took; fewer than all only under {@link ShuffleBudget#updatesOnly}
+     * @param unapplied the places among the task's updates of those that a condition or an overflow kept from applying
+     * @param busyNanos the time that went on work which a replay does too
+     */
+    record Outcome(
+            int partition,
+            List<byte[]> inputs,
+            List<Long> digests,
+            int updates,
+            List<Integer> unapplied,
+            long records,
+            long busyNanos) {}
+
+    /**
+     * @param outcomes for each partition that had an update or a record; the others did not change
+     * @param dueLeft whether {@link ShuffleBudget#dueRecords} has held back a timer, or a record in event time
+     */
+    record Result(
+            List<Outcome> outcomes, long deadLetters, Timers timers, List<Status.HotKey> hotKeys, boolean dueLeft) {}
+
+    /**
+     * @param overdueMillis for how long the oldest work that is left to the next epoch has been due, on its own clock
+     * @param notes for the status, which shows once what several nodes say
+     * @param heldTables the numbers of the tables in which records wait for the watermark on this node, after the epoch
+     * @param clocks the sources' watermarks, if this node has the clocks
+     * @param keepsDeadLetters whether the job has a watermark, and this node's partitions hold a dead letter
+     */
+    record Timers(
+            long fired,
+            long overdueMillis,
+            List<String> notes,
+            Waiting waiting,
+            List<WatermarkPosition> clocks,
+            boolean keepsDeadLetters,
+            List<Integer> heldTables) {}
+
+    /**
+     * The records that wait for the watermark on one node.
+     *
+     * @param bytes the memory that their tables take
+     * @param keyCrowded whether a key's records have come near their limit in this epoch
+     * @param ahead the streams that are well ahead of their clock, if this node has the clocks. No slowest stream is among them.
+     * @param slowest the streams that stages in event time wait for, if this node has the clocks
+     */
+    record Waiting(long bytes, boolean keyCrowded, List<StreamHash> ahead, List<StreamHash> slowest) {}
+
+    /** Names a stream to its source's watermark. It has a hash for the name, since a replay may have thousands in each epoch. */
+    record StreamHash(int source, long stream) {
+        public static StreamHash of(int source, String stream) {
+            return new StreamHash(source, hash(stream));
+        }
+
+        public static long hash(String stream) {
+            byte[] name = stream.getBytes(StandardCharsets.UTF_8);
+            return Partitioning.hash(name, 0, name.length);
+        }
+    }
+
+    interface InputListener {
+        /** On a worker, before the round's own callback: the first of the partition's {@link Outcome#inputs}. */
+        void ran(int partition, byte[] input);
+    }
+
+    /** Before the first round. */
+    void listen(InputListener listener);
+
+    /** Before the first round. Without this call there is no limit. */
+    void limit(ShuffleBudget shuffleBudget);
+
+    /**
+     * Between rounds: the most that any of them has made. If that is over {@link ShuffleBudget#mostBytes}, the last round
+     * was left unfinished, and the epoch must be aborted.
+     */
+    long peakBytes();
+
+    /** Before the first round. */
+    void inform(TimeNews news);
+
+    /**
+     * Before the first round: the batch time of the last epoch that committed. Updates meet the rows that were live then, which
+     * are those that their senders could read. So a row cannot expire under a saved update, however late this epoch is.
+     */
+    void succeed(long parentMillis);
+
+    /**
+     * Runs the next round. The first round's blocks come from {@link Program#route}, in the order that their records must
+     * be folded. Empty ones must be there too, since a block's place ranks its records on every node (R4). Later rounds get
+     * the nodes' blocks in any order.
+     *
+     * @param then gets a block for each node for the next round; none after the last
+     */
+    void round(List<byte[]> blocks, Consumer<List<byte[]>> then);
+
+    /** After the last round. The new versions stay unless {@link #abort} is called, so a commit needs no call. */
+    Result result();
+
+    /** At any point. Waits for running work, drops this epoch's versions, and calls back. A round under way never does. */
+    void abort(Runnable done);
+}

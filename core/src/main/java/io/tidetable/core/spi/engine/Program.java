@@ -1,0 +1,129 @@
+package io.tidetable.core.spi.engine;
+
+import io.tidetable.wire.BatchKind;
+import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.erasure.KeyField;
+import java.util.List;
+import java.util.Optional;
+
+/** One version of the job, ready to run. */
+public interface Program {
+    /** One read task's input: {@link Packed} batches that follow one another in a stream, from the given offset. */
+    record Input(int source, String stream, long offset, BatchKind kind, List<byte[]> batches) {
+        public Input(int source, String stream, long offset, List<byte[]> batches) {
+            this(source, stream, offset, BatchKind.EVENTS, batches);
+        }
+    }
+
+    /** One partition's share of an epoch: its rows, and the encoded {@link RowUpdate}s to apply first, in order. */
+    record Task(Rows rows, List<byte[]> updates) {}
+
+    /** The number of shuffles in an epoch, one at least. Read tasks feed the first. */
+    int rounds();
+
+    /** Decides how far a read task goes. Each question tells it about how many bytes the task has made for each node. */
+    interface Budget {
+        Budget UNLIMITED = new Budget() {
+            @Override
+            public long stepBytes() {
+                return Long.MAX_VALUE;
+            }
+
+            @Override
+            public boolean allowsMore(long[] bytesByNode) {
+                return true;
+            }
+        };
+
+        long stepBytes();
+
+        /** Asked before each batch. */
+        default boolean allowsBatch(long[] bytesByNode) {
+            return true;
+        }
+
+        /** Asked inside a batch, after each {@link #stepBytes}. The blocks of a task that stops there must not be used. */
+        boolean allowsMore(long[] bytesByNode);
+    }
+
+    /**
+     * Some events of the batch that has been {@linkplain #store stored}.
+     *
+     * @param offset that of the batch's first event
+     * @param kind none if 0.6.0 stored the batch
+     * @param last whether the batch is to be removed with them
+     * @param givenUp whether they are to become dead letters, since they make more than any epoch can hold
+     */
+    record Piece(
+            int source,
+            String stream,
+            long offset,
+            Optional<BatchKind> kind,
+            int skipped,
+            int events,
+            boolean last,
+            boolean givenUp) {}
+
+    /**
+     * A block for each node, made of so many of the input's first events.
+     *
+     * @param times for each batch that was read, the times of its events. There are none unless a stage waits for the source's clock.
+     */
+    record Routed(List<byte[]> blocks, int events, List<long[]> times) {}
+
+    /** A read task: decodes, maps, combines and splits input into a block for each node. Bad records travel as dead letters. Any thread. */
+    Routed route(Input input, Routing routing, Budget room);
+
+    /** The blocks of all the input. */
+    default List<byte[]> route(Input input, Routing routing) {
+        return route(input, routing, Budget.UNLIMITED).blocks();
+    }
+
+    /** In place of a read task: blocks that only put the input's one batch into rows of the first partition, and so take no event. Any thread. */
+    Routed store(Input batch, Routing routing);
+
+    /** A read task for a piece of that batch, which it finds in the partition's rows as of a committed epoch. Any thread. */
+    List<byte[]> route(Piece piece, Rows rows, long epoch, long timeMillis, Routing routing, Budget room);
+
+    /** Starts an epoch over all of this node's partitions. Nothing runs until its first round. */
+    EpochRun begin(long epoch, long timeMillis, List<Task> tasks, Routing routing, Workers workers);
+
+    /**
+     * Runs a committed epoch again on this thread, from the inputs of its {@link EpochRun.Outcome}, and emits nothing.
+     * Nobody is reading the rows, and earlier epochs need not stay readable.
+     *
+     * @return the digest of each table, comparable with the outcome's
+     */
+    List<Long> replay(long epoch, long timeMillis, Task task, List<byte[]> inputs);
+
+    /**
+     * As {@link #replay}, but into new versions, as the epoch's first run did. So the rows may have readers, and the epoch
+     * need not have committed: {@link Rows#abort} takes it back.
+     */
+    List<Long> follow(long epoch, long timeMillis, Task task, List<byte[]> inputs);
+
+    /**
+     * Ends a load: frees the rows that are deleted, and those that had expired at that batch time and need no report. This job
+     * ran the epoch of that time, and no earlier one will be read or replayed. The rows have not yet had a reader or
+     * {@linkplain #follow followed} an epoch, and their next checkpoint is a base.
+     */
+    void sweep(Rows rows, long timeMillis);
+
+    /** Has bases leave out the rows that had expired in that committed epoch of this job, and need no report. Any thread. */
+    void noteExpired(Rows rows, long epoch, long timeMillis);
+
+    /** Whether the update may give the job a change. No other update makes an epoch send anything. */
+    boolean watches(RowUpdate update);
+
+    /**
+     * About how large the change is that such an update makes of its row at that committed epoch. It is 0 if the job's
+     * schemas keep every such change small. May throw {@link Rows.GoneException}.
+     */
+    long changeBytes(Rows rows, RowUpdate update, long epoch, long timeMillis);
+
+    /** The names of the stages that write the table of that number. */
+    List<String> stagesWriting(int table);
+
+    /** The fields of its sources and stages that hold the keys of its tables. */
+    List<KeyField> keyFields();
+}

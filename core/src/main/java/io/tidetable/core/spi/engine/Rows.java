@@ -1,0 +1,89 @@
+package io.tidetable.core.spi.engine;
+
+import io.tidetable.wire.Catalog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All tables' versioned rows of one partition. One writer at a time: an epoch, a replay or a restore. Reads and cursors
+ * may run beside an epoch, on any thread, and take no lock.
+ */
+public interface Rows {
+    /** The epoch asked for has been freed, or the partition closed. */
+    final class GoneException extends RuntimeException {
+        public GoneException() {
+            super("that epoch is no longer held", null, false, false);
+        }
+    }
+
+    /** Walks rows as of one epoch, which must stay retained. One thread at a time. */
+    interface Cursor {
+        /** About that many bytes of whole rows; maybe none. May throw {@link GoneException}. */
+        byte[] next(int bytes);
+
+        boolean done();
+    }
+
+    /** As in {@link Reply.Slice}. */
+    record Slice(byte[] rows, long next) {}
+
+    int partition();
+
+    /**
+     * The {@link Packed} row as of a committed epoch with that batch time, or null if it is missing or expired.
+     *
+     * @throws GoneException rather than ever giving another epoch's row
+     */
+    byte @Nullable [] read(int table, byte[] key, long epoch, long timeMillis);
+
+    /** A table's rows, in the form of {@link Reply.Page}. */
+    default Cursor scan(int table, long epoch, long timeMillis) {
+        return scan(table, epoch, timeMillis, false);
+    }
+
+    /** @param deadlines whether each row starts with the time at which it expires */
+    default Cursor scan(int table, long epoch, long timeMillis, boolean deadlines) {
+        return scan(table, epoch, timeMillis, deadlines, Long.MAX_VALUE);
+    }
+
+    /** @param expiredAfter expired rows are given too, if their deadline is later than this */
+    Cursor scan(int table, long epoch, long timeMillis, boolean deadlines, long expiredAfter);
+
+    /** About that many bytes of the same, from a key's rank on. It keeps no state, and may throw {@link GoneException}. */
+    Slice scanFrom(int table, long epoch, long timeMillis, long rank, int bytes);
+
+    /** All tables' changes after epoch {@code since}, deletions too, up to {@code epoch}. Since 0, it gives every row. */
+    Cursor checkpoint(long since, long epoch);
+
+    /** Applies one chunk of a checkpoint made at that epoch: the base's chunks first, then each delta's. Those of one checkpoint may be applied on several threads at once. */
+    void restore(Catalog catalog, long epoch, byte[] chunk);
+
+    /**
+     * Says what must stay readable: every epoch from {@code oldest} on, and the pinned ones. No checkpoint will ask for
+     * changes since an epoch below {@code checkpointed}, except since 0. Cheap, and from the protocol thread at any time:
+     * the next writer does the freeing.
+     */
+    void retain(long oldest, long[] pinned, long checkpointed);
+
+    /**
+     * Does that freeing now, so that the next epoch need not. It does nothing once an epoch after the committed one has
+     * begun to write. Any worker, beside a writer too.
+     */
+    void tidy(long committed);
+
+    /** Drops the versions that {@link Program#follow} wrote for that epoch, which must be the last one written. For the writer. */
+    void abort(long epoch);
+
+    /** Any thread. */
+    long rowCount();
+
+    /** The memory of the rows' pages, as the last writer left it. Any thread. */
+    long bytes();
+
+    /** The most that {@link #bytes} has been since the last {@link #resetPeak}, in a load too. Any thread. */
+    long peakBytes();
+
+    void resetPeak();
+
+    /** Frees everything, once readers and cursors under way have left. No writer is running. */
+    void close();
+}

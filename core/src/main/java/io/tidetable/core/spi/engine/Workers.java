@@ -1,0 +1,49 @@
+package io.tidetable.core.spi.engine;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Threads for batch work, kept away from reads and updates. */
+public interface Workers {
+    enum Urgency {
+        /** The loading of partitions that nobody serves meanwhile. All epochs wait for it, so it yields to nothing. */
+        RECOVERY,
+        /** An epoch waits for it. */
+        BARRIER,
+        /** Read tasks, and other work that the next epoch would wait for. */
+        INPUT,
+        /**
+         * Pages of scans and backups. Under overload the work below never ends, and a page behind it would time out.
+         * That work still gets some turns, however many pages wait.
+         */
+        SCAN,
+        /** Standbys that fold an epoch. Only a read whose owner is late waits for it. */
+        STANDBY,
+        /** Checkpoints, bulk input, and the loading of standbys. */
+        BACKGROUND
+    }
+
+    /** Whether workers may yield to reads and updates, as they do unless told otherwise. */
+    default void mayYield(boolean may) {}
+
+    int count();
+
+    /** Runs {@code work} on a worker, the most urgent first, and then {@code then} on the protocol thread. */
+    <T> void run(Urgency urgency, Supplier<T> work, Consumer<T> then);
+
+    /**
+     * For some seconds, keeps the workers from waiting for cores that nobody else wants. After a loss there are none, since
+     * the compiler takes them all.
+     */
+    default void hurry() {}
+
+    /** The same as {@link #run}, for the one task of a round that will take far longer than the others. */
+    default <T> void runLongest(Supplier<T> work, Consumer<T> then) {
+        run(Urgency.BARRIER, work, then);
+    }
+
+    /** The same, for rare work that touches no rows, and must run even while user code hangs on every worker. */
+    default <T> void runApart(Supplier<T> work, Consumer<T> then) {
+        run(Urgency.BARRIER, work, then);
+    }
+}

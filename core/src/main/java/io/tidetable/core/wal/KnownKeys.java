@@ -1,0 +1,37 @@
+package io.tidetable.core.wal;
+
+import io.tidetable.core.idempotency.Fingerprints;
+import io.tidetable.core.idempotency.IdempotencyTable;
+import io.tidetable.core.idempotency.RowTag;
+import io.tidetable.core.member.Context;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
+
+/** R7: decides whether a caller's key that has no answer in the idempotency table is new, or must be refused as a late retry. */
+record KnownKeys(Context context) {
+    private static final String ADVICE = "; read the row to see whether an earlier try was applied";
+
+    /** How far back the partition knows its keys, or 0 if it has forgotten none. */
+    long sinceMillis(IdempotencyTable idempotency) {
+        return idempotency.knownSinceMillis(context);
+    }
+
+    /** Empty if the update may be logged. */
+    Optional<String> whyExpired(Updates.Checked update, IdempotencyTable idempotency) {
+        Fingerprints fingerprints = idempotency.fingerprints();
+        if (fingerprints.contains(update.id().fingerprint()))
+            return Optional.of("this key was used for this row before, and its answer has expired" + ADVICE);
+        long madeMillis = update.request().keyMillis();
+        if (madeMillis == 0 || madeMillis > IdempotencyTable.answersSinceMillis(context)) return Optional.empty();
+        long since = fingerprints.knownSinceMillis(RowTag.of(update.change().key()));
+        if (madeMillis > since) return Optional.empty();
+        return Optional.of("this key was made at %s, and keys are known only since %s%s"
+                .formatted(
+                        time(madeMillis), time(Math.min(since, IdempotencyTable.answersSinceMillis(context))), ADVICE));
+    }
+
+    private static Instant time(long millis) {
+        return Instant.ofEpochMilli(millis).truncatedTo(ChronoUnit.SECONDS);
+    }
+}

@@ -1,0 +1,249 @@
+package io.tidetable.core.wal;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.DiskWatch;
+import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.message.Tail;
+import io.tidetable.core.message.ToLog;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.Layout;
+import io.tidetable.core.metadata.Placement;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.cluster.TrafficClass;
+import io.tidetable.core.spi.storage.HistoryChunk;
+import io.tidetable.core.spi.storage.Journal;
+import io.tidetable.wire.RowUpdate;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copies of update logs, as a member of replica sets, its own included. A copy answers only for the entries that no
+ * committed epoch is known to hold, since lineage keeps the rest.
+ *
+ * <p>Appends go to the journal as they came, and nearly all are committed before anyone asks for them. So they are sorted
+ * into their segments only on demand. A segment's end may then trail its log's, but only by committed entries.
+ */
+public final class LogCopies {
+    private record SegmentId(int partition, long term) {}
+
+    private static final class Segment {
+        final Deque<LogEntry> entries;
+        long end;
+
+        Segment(Tail tail) {
+            entries = new ArrayDeque<>(tail.entries());
+            end = tail.end();
+        }
+
+        void append(LogEntry entry) {
+            entries.add(entry);
+            end = entry.position() + 1;
+        }
+
+        void dropUpTo(long committed) {
+            while (!entries.isEmpty() && entries.getFirst().stamp() <= committed) entries.removeFirst();
+        }
+
+        Tail uncommitted(SegmentId id, long committed) {
+            dropUpTo(committed);
+            return new Tail(id.partition, id.term, end, List.copyOf(entries));
+        }
+    }
+
+    private static final ToLog.Synced NONE_FENCED = new ToLog.Synced(List.of());
+
+    private final Context context;
+    private final ClusterState state;
+    private final Journal journal;
+    private final JournalGate gate;
+    private final IntPredicate holdsWhole;
+    private final DiskWatch disk;
+    private final Map<SegmentId, Segment> segments = new LinkedHashMap<>();
+    private final List<ToLog.Append> unsorted = new ArrayList<>();
+    private final LineageUpdates inLineage = new LineageUpdates();
+    private long trimmedFor = -1;
+    private @Nullable Layout droppedFor;
+
+    /** @param holdsWhole whether this disk has a partition's whole history */
+    public LogCopies(Context context, IntPredicate holdsWhole) {
+        this.context = context;
+        this.holdsWhole = holdsWhole;
+        state = context.state();
+        journal = context.ports().journal();
+        gate = new JournalGate(context);
+        disk = new DiskWatch(context);
+        // R12: these segments get no more appends, which are addressed to the incarnation that began them.
+        journal.recover().forEach(record -> take(JournalRecord.CODEC.decode(record)));
+    }
+
+    private void take(JournalRecord record) {
+        switch (record) {
+            case JournalRecord.Segments(List<Tail> tails) ->
+                tails.forEach(tail -> segments.put(new SegmentId(tail.partition(), tail.term()), new Segment(tail)));
+            case JournalRecord.Summary(List<byte[]> records) ->
+                records.forEach(part -> take(JournalRecord.CODEC.decode(part)));
+            case JournalRecord.Entries(List<ToLog.Appended> entries) -> {
+                for (ToLog.Appended appended : entries) {
+                    Objects.requireNonNull(
+                                    segments.get(new SegmentId(appended.entry().partition(), appended.term())))
+                            .append(appended.entry());
+                }
+            }
+        }
+    }
+
+    public static List<ToLog.Appended> entriesOf(ToLog.Append append) {
+        return ((JournalRecord.Entries) JournalRecord.CODEC.decode(append.record())).entries();
+    }
+
+    private void sort() {
+        unsorted.forEach(append -> take(JournalRecord.CODEC.decode(append.record())));
+        unsorted.clear();
+    }
+
+    /** @param routingVersion the sender's, which every new term raises */
+    public void receive(Peer from, long routingVersion, ToLog.ToCopy message) {
+        if (message instanceof ToLog.Append append
+                && routingVersion == state.routingVersion()
+                && !purged(append.newestStamp())) {
+            unsorted.add(append);
+            write(append.record(), from, append.commitGroupNanos(), NONE_FENCED);
+            return;
+        }
+        sort();
+        switch (message) {
+            case ToLog.Append append -> append(from, entriesOf(append));
+            case ToLog.Start start -> start(from, start.segments());
+            case ToLog.Fence fence -> fence(from, fence.takeovers());
+        }
+    }
+
+    /**
+     * The fence is the control log's term. A message is held back until this node knows its sender's routing version, so
+     * by the time that it answers a new owner it refuses the old one.
+     */
+    private boolean fenced(int partition, long term) {
+        return term < state.placement(partition).assigned().term();
+    }
+
+    /** An entry that comes this late is committed, and writing it would bring back the bytes that a purge has removed. */
+    private boolean purged(long stamp) {
+        return stamp <= Math.min(state.purges().rebased(), state.wholeEpoch());
+    }
+
+    private void append(Peer from, List<ToLog.Appended> entries) {
+        List<ToLog.Appended> accepted = new ArrayList<>(entries.size());
+        List<Integer> refused = new ArrayList<>(0);
+        for (ToLog.Appended appended : entries) {
+            if (fenced(appended.entry().partition(), appended.term()))
+                refused.add(appended.entry().partition());
+            else if (!purged(appended.entry().stamp())) accepted.add(appended);
+        }
+        write(new JournalRecord.Entries(accepted), from, new ToLog.Synced(refused));
+    }
+
+    private void start(Peer from, List<Tail> tails) {
+        List<Tail> accepted = tails.stream()
+                .filter(tail -> !fenced(tail.partition(), tail.term()))
+                .toList();
+        List<ToLog.Ready> ready = accepted.stream()
+                .map(tail -> new ToLog.Ready(tail.partition(), tail.term(), holdsWhole.test(tail.partition())))
+                .toList();
+        write(new JournalRecord.Segments(accepted), from, new ToLog.Started(ready));
+    }
+
+    private void write(JournalRecord record, Peer owner, ToLog.ToOwner answer) {
+        take(record);
+        write(JournalRecord.CODEC.encode(record), owner, 0, answer);
+    }
+
+    private void write(byte[] record, Peer owner, long commitGroupNanos, ToLog.ToOwner answer) {
+        gate.append(
+                owner, commitGroupNanos, record, disk.watching(() -> context.send(owner, TrafficClass.PROMPT, answer)));
+    }
+
+    /** An epoch that holds all the account's acknowledged updates of the row, if this node has the partition's active segment. */
+    public OptionalLong epochHolding(int partition, String account, long rowHash) {
+        Placement placement = state.placement(partition);
+        Segment segment =
+                segments.get(new SegmentId(partition, placement.active().term()));
+        if (segment == null
+                || !placement.activated()
+                || !placement.active().peers().contains(context.self())) return OptionalLong.empty();
+        sort();
+        segment.dropUpTo(state.wholeEpoch());
+        Predicate<LogEntry> wanted =
+                entry -> entry.account().equals(account) && RowUpdate.rowHash(entry.body()) == rowHash;
+        long needed = Math.max(state.wholeEpoch(), inLineage.lastStamp(partition, wanted));
+        for (LogEntry entry : segment.entries.reversed()) {
+            if (wanted.test(entry)) return OptionalLong.of(Math.max(needed, entry.stamp()));
+        }
+        return OptionalLong.of(needed);
+    }
+
+    /** Call with all lineage that reaches this node. */
+    public void lineageArrived(List<HistoryChunk> lineage) {
+        inLineage.arrived(lineage);
+    }
+
+    /** R12: the answer covers every append accepted, synced yet or not. */
+    private void fence(Peer from, List<ToLog.Takeover> takeovers) {
+        List<ToLog.Held> held = new ArrayList<>();
+        List<ToLog.Takeover> lacking = new ArrayList<>();
+        for (ToLog.Takeover takeover : takeovers) {
+            SegmentId id = new SegmentId(takeover.partition(), takeover.activeTerm());
+            Segment segment = segments.get(id);
+            if (segment == null) lacking.add(takeover);
+            else held.add(new ToLog.Held(takeover, segment.uncommitted(id, state.wholeEpoch())));
+        }
+        context.send(from, TrafficClass.PROMPT, new ToLog.Fenced(held, lacking));
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    public void reconcile() {
+        if (droppedFor != state.layout()) {
+            droppedFor = state.layout();
+            sort();
+            segments.keySet()
+                    .removeIf(id ->
+                            id.term < state.placement(id.partition).active().term());
+        }
+        long committed = state.wholeEpoch();
+        if (trimmedFor == committed) return;
+        trimmedFor = committed;
+        unsorted.removeIf(append -> append.newestStamp() <= committed);
+        inLineage.dropUpTo(committed);
+        // Just after a commit the tails are at their shortest.
+        if (journal.wantsSnapshot() && !state.spares(context.self().name())) snapshot();
+    }
+
+    /** Replaces the journal with what it should hold. */
+    public void snapshot() {
+        List<byte[]> records = new ArrayList<>();
+        records.add(JournalRecord.CODEC.encode(new JournalRecord.Segments(segments.entrySet().stream()
+                .map(e -> e.getValue().uncommitted(e.getKey(), state.wholeEpoch()))
+                .toList())));
+        unsorted.forEach(append -> records.add(append.record()));
+        gate.snapshot(JournalRecord.CODEC.encode(new JournalRecord.Summary(records)));
+    }
+
+    /** Leaves no committed update in the journal's files. */
+    public void purge(Runnable done) {
+        sort();
+        journal.purgeAtNextSnapshot(done);
+        snapshot();
+    }
+
+    public long diskWaitNanos() {
+        return disk.waitNanos();
+    }
+}

@@ -1,0 +1,101 @@
+package io.tidetable.core.controller.context;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.decision.Span;
+import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.core.metadata.decision.StreamTime;
+import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.wire.BatchKind;
+import io.tidetable.wire.StreamState;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ManifestTest {
+    private static final Peer A = new Peer("a", 1, "a:1");
+    private static final Peer B = new Peer("b", 2, "b:1");
+
+    private static ToController.Range range(String stream, long from, long to, long attempt) {
+        return new ToController.Range(
+                new StreamId(0, stream),
+                new Span(from, to, 0),
+                List.of(),
+                List.of(),
+                attempt,
+                (int) (to - from),
+                0,
+                1000 + attempt,
+                1,
+                false,
+                BatchKind.EVENTS,
+                StreamState.NONE,
+                StreamTime.NONE);
+    }
+
+    private static ToController.Report report(List<ToController.Range> ranges) {
+        return new ToController.Report(
+                1,
+                new ToController.Input(ranges, List.of(), List.of(), List.of()),
+                new ToController.InputAge(0, 0, ToController.Outside.NONE),
+                false,
+                new ToController.Memory(false, false, true, false),
+                new ToController.Clocks(0, 0, ToController.Clocks.UNMEASURED));
+    }
+
+    private static Manifest manifest(List<ToController.Range> fromA, List<ToController.Range> fromB) {
+        Map<Peer, ToController.Report> reports = new LinkedHashMap<>();
+        reports.put(A, report(fromA));
+        reports.put(B, report(fromB));
+        return Manifest.of(reports, new ClusterState(), true);
+    }
+
+    @Test
+    void ofTwoFinishedAttemptsOnlyTheFirstToReportCounts() {
+        Manifest manifest = manifest(List.of(range("s", 0, 10, 7)), List.of(range("s", 0, 10, 8)));
+
+        assertThat(manifest.attempts()).containsExactly(new ToExecutor.AttemptId(1, 7));
+        assertThat(manifest.events()).isEqualTo(10);
+        assertThat(manifest.discarded()).isEqualTo(1);
+        assertThat(manifest.leftBehindNanos()).containsEntry(B, 0L);
+    }
+
+    @Test
+    void ofAttemptsAtOneOffsetTheOneThatLeadsFurthestCounts() {
+        var shortOne = List.of(range("s", 0, 2, 1));
+        var longOne = List.of(range("s", 0, 10, 2));
+        var chain = List.of(range("s", 0, 2, 1), range("s", 2, 12, 3));
+
+        assertThat(manifest(shortOne, longOne).events()).isEqualTo(10);
+        assertThat(manifest(longOne, chain).events()).isEqualTo(12);
+    }
+
+    @Test
+    void anOverlapOrAGapIsLeftBehindAndHoldsTheClosedTimestamp() {
+        Manifest manifest = manifest(List.of(range("s", 0, 10, 1), range("t", 5, 6, 2)), List.of(range("s", 4, 20, 3)));
+
+        assertThat(manifest.attempts()).containsExactly(new ToExecutor.AttemptId(1, 1));
+        assertThat(manifest.leftBehindNanos()).containsEntry(A, 1002L).containsEntry(B, 1003L);
+    }
+
+    @Test
+    void ordersByStreamAndOffsetWhateverTheOrderOfArrival() {
+        Manifest manifest = manifest(List.of(range("z", 0, 1, 1)), List.of(range("m", 5, 9, 2), range("m", 0, 5, 3)));
+
+        assertThat(manifest.attempts())
+                .containsExactly(
+                        new ToExecutor.AttemptId(2, 3), new ToExecutor.AttemptId(2, 2), new ToExecutor.AttemptId(1, 1));
+    }
+
+    @Test
+    void oneNodesRangeNeverContinuesAnothers() {
+        Manifest manifest = manifest(List.of(range("s", 0, 5, 1)), List.of(range("s", 5, 9, 2)));
+
+        assertThat(manifest.attempts()).containsExactly(new ToExecutor.AttemptId(1, 1));
+        assertThat(manifest.leftBehindNanos()).containsEntry(B, 1002L);
+    }
+}

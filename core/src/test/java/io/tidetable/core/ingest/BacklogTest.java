@@ -1,0 +1,60 @@
+package io.tidetable.core.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.metadata.StreamPosition;
+import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.core.metadata.decision.StreamTime;
+import io.tidetable.core.spi.Caller;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BacklogTest {
+    private static final Caller NOBODY = new Caller() {
+        @Override
+        public void reply(Reply reply) {}
+
+        @Override
+        public String account() {
+            return "";
+        }
+    };
+
+    @Test
+    void inputKeepsItsAgeWhenALaterResendTakesItsPlace() {
+        var position = new StreamPosition(
+                new StreamId(0, "s"), 31, List.of(), List.of(), List.of(), StreamTime.NONE, List.of());
+        Backlog backlog = new Backlog(position, 1 << 20, _ -> Long.MAX_VALUE);
+        Submission resend = batch(30, 36, 600);
+        resend.overlap.exhausted(31);
+        backlog.add(batch(31, 34, 100));
+        backlog.add(resend);
+
+        backlog.follow(position, true, new Resends());
+
+        assertThat(backlog.unofferedSinceNanos(700)).isEqualTo(100);
+        assertThat(backlog.seal(true).arrivalNanos).isEqualTo(100);
+    }
+
+    @Test
+    void batchesBeyondTheWindowWaitAndKeepTheirAge() {
+        var position = new StreamPosition(
+                new StreamId(0, "s"), 0, List.of(), List.of(), List.of(), StreamTime.NONE, List.of());
+        Backlog backlog = new Backlog(position, 1 << 20, _ -> 4);
+        backlog.add(batch(10, 15, 100));
+        backlog.add(batch(0, 5, 200));
+        backlog.add(batch(5, 10, 300));
+
+        assertThat(backlog.seal(true).to).isEqualTo(5);
+        assertThat(backlog.seal(true)).isNull();
+        assertThat(backlog.unofferedSinceNanos(700)).isEqualTo(100);
+    }
+
+    /** Each event is empty: a length of zero. */
+    private static Submission batch(int from, int to, long arrivalNanos) {
+        var request = new Request.Produce(1, 0, 0, "s", from, to, to - from, new byte[to - from]);
+        return new Submission(request, NOBODY, new Sequence(from), arrivalNanos, 0);
+    }
+}

@@ -1,0 +1,88 @@
+package io.tidetable.engine.deadletter;
+
+import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.plan.Catalogs;
+import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.task.TaskState;
+import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.codec.MalformedException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.regex.Pattern;
+
+/** Makes the dead letter for a record that failed (R5). Each call reuses the one that it returns. */
+public final class DeadLetters {
+    private static final int MAX_CAUSE_CHARS = Catalogs.CAUSE_BYTES / 3;
+    private static final Pattern ENGINE_CLASS = Pattern.compile("io\\.tidetable\\.engine\\.[a-z]");
+
+    /**
+     * Until a letter is kept, and so in lineage, its time field holds the version of its key. A key of version 0 lacks
+     * the batch time, and so may be that of a letter from another cluster, whose epochs had the same numbers.
+     */
+    private static final int KEY_VERSION = 1;
+
+    private final Slots letter;
+    private final Buffer packed = new Buffer();
+
+    public DeadLetters(Plan plan) {
+        letter = new Slots(plan.stages().get(Plan.DEAD_LETTER_STAGE).input());
+    }
+
+    /**
+     * Says what was thrown, and where in the job's own code.
+     *
+     * @throws VirtualMachineError if that is what it was, since the machine is then at fault and not the record
+     */
+    public static String describe(Throwable cause) {
+        throwIfMachineFault(cause);
+        if (cause instanceof MalformedException) return String.valueOf(cause.getMessage());
+        try {
+            return cause
+                    + Arrays.stream(cause.getStackTrace())
+                            .filter(frame -> frame.getModuleName() == null
+                                    && !ENGINE_CLASS
+                                            .matcher(frame.getClassName())
+                                            .lookingAt())
+                            .findFirst()
+                            .map(frame -> " at " + frame.getFileName() + ":" + frame.getLineNumber())
+                            .orElse("");
+        } catch (RuntimeException | StackOverflowError brokenToo) {
+            return cause.getClass().getName();
+        }
+    }
+
+    public static void throwIfMachineFault(Throwable cause) {
+        if (cause instanceof VirtualMachineError fault && !(cause instanceof StackOverflowError)) throw fault;
+    }
+
+    /** Gives a letter its time, and returns its key. */
+    public static byte[] stamp(Slots letter, TaskState task) {
+        int time = letter.shape().slot(Catalogs.TIME);
+        String key = task.partition.partition() + "-" + task.epoch + "-" + task.deadLetters++;
+        if (letter.number(time) == KEY_VERSION) key += "-" + task.timeMillis;
+        letter.setNumber(time, task.timeMillis);
+        return key.getBytes(StandardCharsets.UTF_8);
+    }
+
+    public Slots of(Plan.Stage stage, Slots record, Throwable cause) {
+        packed.truncate(0);
+        record.encode(packed);
+        return of(describe(cause), stage.name(), stage.retrySource(), packed.toArray(), 0, packed.size());
+    }
+
+    public Slots of(String cause, String stage, String source, byte[] record, int at, int length) {
+        letter.clear();
+        setText(Catalogs.CAUSE, cause.substring(0, Math.min(cause.length(), MAX_CAUSE_CHARS)));
+        setText(Catalogs.STAGE, stage);
+        setText(Catalogs.SOURCE, source);
+        letter.setNumber(letter.shape().slot(Catalogs.TIME), KEY_VERSION);
+        letter.setRun(letter.shape().slot(Catalogs.RECORD), record, at, Math.min(length, Limits.EVENT_BYTES));
+        return letter;
+    }
+
+    private void setText(int position, String text) {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        letter.setRun(letter.shape().slot(position), bytes, 0, bytes.length);
+    }
+}

@@ -1,0 +1,206 @@
+package io.tidetable.engine.exec;
+
+import io.tidetable.core.spi.engine.EpochRun;
+import io.tidetable.core.spi.engine.Program;
+import io.tidetable.core.spi.engine.Routing;
+import io.tidetable.core.spi.engine.Rows;
+import io.tidetable.core.spi.engine.Workers;
+import io.tidetable.engine.guard.Watchdog;
+import io.tidetable.engine.input.RecordedInput;
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.output.ChangeSizes;
+import io.tidetable.engine.plan.KeyFields;
+import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.plan.Timing;
+import io.tidetable.engine.read.BatchRows;
+import io.tidetable.engine.store.Store;
+import io.tidetable.engine.store.UnfiredTimers;
+import io.tidetable.engine.task.TaskState;
+import io.tidetable.engine.time.TimerCounts;
+import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.TimerDates;
+import io.tidetable.wire.erasure.KeyField;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+
+/** A planned job on one engine. */
+public final class CompiledProgram implements Program {
+    public final Plan plan;
+    final int partitions;
+
+    /** While a restore loads the tables, no timer fires and no expiry is reported, since the job would meet missing rows. */
+    final boolean beingRestored;
+
+    final Store store;
+    final Watchdog watchdog;
+    final TimerCounts timerCounts;
+
+    /** The batch time of the last epoch that this has begun, or 0. */
+    volatile long lastTimeMillis;
+
+    final ExpiryRules expiry;
+    private final IdleScratch idleScratch = new IdleScratch();
+
+    public CompiledProgram(
+            Plan plan, int partitions, boolean beingRestored, Store store, Watchdog watchdog, TimerCounts timerCounts) {
+        this.plan = plan;
+        this.partitions = partitions;
+        this.beingRestored = beingRestored;
+        this.store = store;
+        this.watchdog = watchdog;
+        this.timerCounts = timerCounts;
+        List<UnfiredTimers> unfired =
+                new ArrayList<>(Collections.nCopies(plan.tables().size(), UnfiredTimers.NONE));
+        TimerDates.Gap gap = plan.timing().gap();
+        for (Timing.Timer timer : plan.timing().timers()) {
+            if (!timer.keepsRow()) continue;
+            int table = timer.table();
+            unfired.set(table, unfired.get(table).and(store, table, timer.field(), timer.sinceMillis(), gap));
+        }
+        store.learnTimers(plan.version(), plan.timing().deployedMillis(), unfired);
+        expiry = new ExpiryRules(plan, unfired);
+    }
+
+    UnfiredTimers unfired(int table) {
+        return expiry.unfired(table);
+    }
+
+    @Override
+    public int rounds() {
+        return plan.rounds();
+    }
+
+    @Override
+    public Routed route(Input input, Routing routing, Budget room) {
+        return inScratch(scratch -> scratch.reader.route(input, routing, room));
+    }
+
+    @Override
+    public Routed store(Input batch, Routing routing) {
+        return inScratch(scratch -> scratch.reader.store(batch, routing));
+    }
+
+    @Override
+    public List<byte[]> route(Piece piece, Rows rows, long epoch, long timeMillis, Routing routing, Budget room) {
+        List<byte[]> parts = BatchRows.parts(rows, epoch, timeMillis);
+        return inScratch(scratch -> scratch.reader.route(piece, parts, routing, room));
+    }
+
+    @Override
+    public EpochRun begin(long epoch, long timeMillis, List<Task> tasks, Routing routing, Workers workers) {
+        watchdog.nowRunning(plan.version());
+        lastTimeMillis = timeMillis;
+        List<TaskState> states = tasks.stream()
+                .map(task -> new TaskState(
+                        task,
+                        epoch,
+                        timeMillis,
+                        TaskState.Mode.LIVE,
+                        plan.tables().size()))
+                .sorted(Comparator.comparingInt(task -> task.partition.partition()))
+                .toList();
+        return new RunningEpoch(this, epoch, states, routing, workers);
+    }
+
+    @Override
+    public List<Long> replay(long epoch, long timeMillis, Task task, List<byte[]> inputs) {
+        var state = new TaskState(
+                task, epoch, timeMillis, TaskState.Mode.REPLAY, plan.tables().size());
+        return inScratch(scratch -> {
+            state.partition.overwrite(epoch, () -> {
+                if (state.partition.hasOutgrownSweep())
+                    state.partition.sweepAll(
+                            updatesMillis(inputs, timeMillis), false, plan::reportedAfter, this::unfired);
+                foldAgain(scratch, state, inputs);
+            });
+            return state.digests();
+        });
+    }
+
+    @Override
+    public List<Long> follow(long epoch, long timeMillis, Task task, List<byte[]> inputs) {
+        var state = new TaskState(
+                task, epoch, timeMillis, TaskState.Mode.FOLLOW, plan.tables().size());
+        return inScratch(scratch -> {
+            boolean open = state.partition.write(() -> {
+                state.partition.dropTimers();
+                state.partition.prepareFor(
+                        epoch, updatesMillis(inputs, timeMillis), plan::reportedAfter, this::unfired);
+                foldAgain(scratch, state, inputs);
+            });
+            if (!open) throw new Rows.GoneException();
+            state.partition.noteRecords(state.records);
+            return state.digests();
+        });
+    }
+
+    @Override
+    public void sweep(Rows rows, long timeMillis) {
+        expiry.sweep(rows, timeMillis);
+    }
+
+    @Override
+    public void noteExpired(Rows rows, long epoch, long timeMillis) {
+        expiry.noteExpired(rows, epoch, timeMillis);
+    }
+
+    private static long updatesMillis(List<byte[]> inputs, long timeMillis) {
+        return inputs.isEmpty()
+                ? timeMillis
+                : RecordedInput.Preface.of(inputs.getFirst(), timeMillis).updatesMillis();
+    }
+
+    private void foldAgain(WorkerScratch scratch, TaskState state, List<byte[]> inputs) {
+        for (int round = 0; round < rounds(); round++)
+            scratch.foldExecutor.runAgain(state, round, round < inputs.size() ? inputs.get(round) : new byte[0]);
+    }
+
+    @Override
+    public boolean watches(RowUpdate update) {
+        return plan.isWatched(update.table());
+    }
+
+    @Override
+    public long changeBytes(Rows rows, RowUpdate update, long epoch, long timeMillis) {
+        return new ChangeSizes(plan).of(rows, update, epoch, timeMillis);
+    }
+
+    @Override
+    public List<String> stagesWriting(int table) {
+        return plan.stages().stream()
+                .filter(stage -> stage.table() == table && stage.fold() != null)
+                .map(Plan.Stage::name)
+                .distinct()
+                .toList();
+    }
+
+    /** As {@link IdleScratch#shrink}. */
+    public boolean shrinkBuffers() {
+        return idleScratch.shrink();
+    }
+
+    @Override
+    public List<KeyField> keyFields() {
+        return KeyFields.of(plan);
+    }
+
+    /** A scratch space whose work throws is in no known state, and is not used again. */
+    <T> T inScratch(Function<WorkerScratch, T> work) {
+        WorkerScratch scratch = Objects.requireNonNullElseGet(idleScratch.take(), () -> new WorkerScratch(this));
+        watchdog.watch(scratch.activity);
+        long allocated = Memory.allocatedByThread();
+        T result;
+        try {
+            result = work.apply(scratch);
+        } finally {
+            watchdog.forget(scratch.activity);
+        }
+        scratch.grownBytes += Memory.allocatedByThread() - allocated;
+        idleScratch.giveBack(scratch);
+        return result;
+    }
+}

@@ -1,0 +1,316 @@
+package io.tidetable.engine.exec;
+
+import io.tidetable.api.Changes;
+import io.tidetable.engine.buffer.EventTimeBufferQueue;
+import io.tidetable.engine.deadletter.DeadLetters;
+import io.tidetable.engine.deadletter.FailedUpdates;
+import io.tidetable.engine.flow.Shuffle;
+import io.tidetable.engine.guard.Activity;
+import io.tidetable.engine.guard.DeepStack;
+import io.tidetable.engine.guard.Watchdog;
+import io.tidetable.engine.input.RecordBatch;
+import io.tidetable.engine.input.RecordedInput;
+import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Warmer;
+import io.tidetable.engine.output.Appender;
+import io.tidetable.engine.output.ChangeFeed;
+import io.tidetable.engine.output.ChangeFeeds;
+import io.tidetable.engine.plan.EventTimeBuffer;
+import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.plan.Timing;
+import io.tidetable.engine.plan.step.OutputLog;
+import io.tidetable.engine.shuffle.HotKeys;
+import io.tidetable.engine.store.ProbeBatch;
+import io.tidetable.engine.store.RowEditor;
+import io.tidetable.engine.task.Editors;
+import io.tidetable.engine.task.Expiries;
+import io.tidetable.engine.task.TaskState;
+import io.tidetable.engine.time.TimerService;
+import io.tidetable.engine.tuple.Slots;
+import io.tidetable.engine.tuple.Sums;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.RowUpdate;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a partition's updates and input against its rows, on one thread. Epochs and replays both come through here.
+ *
+ * <p>A record that fails is replaced in the input by its dead letter. So a replay does not depend on failing in the same
+ * way again, which a stack overflow or the text of an exception need not. Every other record in lineage is known to have
+ * succeeded, so a replay never makes a dead letter of its own.
+ */
+final class FoldExecutor {
+    private final Plan plan;
+    private final Shuffle shuffle;
+    private final DeadLetters letters;
+    private final Activity activity;
+    private final Watchdog watchdog;
+    private final int version;
+    private final int firstRestoringStage;
+    private final boolean beingRestored;
+    private final boolean timersKeepRows;
+    private final Sums sums = new Sums();
+    private final Editors editors;
+    private final FailedUpdates failedUpdates;
+    private final Appender appender;
+    private final ChangeFeeds changes;
+    private final Expiries expiries = new Expiries();
+    private final RecordBatch batch;
+    private final ProbeBatch probes;
+    private final StageContext[] contexts;
+    private final Plan.Stage deadLetterStage;
+    private final RecordedInput recorded = new RecordedInput();
+    private final Buffer again = new Buffer();
+    private final Buffer key = new Buffer();
+    private final Warmer warmer = new Warmer(0);
+    private final TimerService timerService;
+    private int untilCheck;
+
+    FoldExecutor(CompiledProgram program, Shuffle shuffle, DeadLetters letters, HotKeys hotKeys, Activity activity) {
+        plan = program.plan;
+        this.shuffle = shuffle;
+        this.letters = letters;
+        this.activity = activity;
+        watchdog = program.watchdog;
+        version = plan.version();
+        firstRestoringStage = plan.restoring(0).id();
+        beingRestored = program.beingRestored;
+        editors = new Editors(program.plan, program.store, program::unfired, sums);
+        timersKeepRows = plan.timing().timers().stream().anyMatch(Timing.Timer::keepsRow);
+        timerService = new TimerService(program.plan, program.partitions, editors, letters, this::foldRecords);
+        failedUpdates = new FailedUpdates(plan, letters);
+        appender = new Appender(plan, editors);
+        changes = new ChangeFeeds(plan, watch -> new ChangeFeed(watch, plan, shuffle, letters, activity));
+        deadLetterStage = plan.stages().get(Plan.DEAD_LETTER_STAGE);
+        batch = new RecordBatch(plan, hotKeys);
+        probes = batch.probes;
+        contexts = plan.stages().stream()
+                .map(stage -> new StageContext(stage, plan, shuffle, sums))
+                .toArray(StageContext[]::new);
+    }
+
+    /** Runs a round for the first time, and returns its input as a replay must get it. */
+    byte[] run(TaskState task, int round, Buffer input) {
+        task.timersKeepRows = timersKeepRows;
+        if (timersKeepRows) recorded.markTimersKeepRows();
+        if (round == 0 && task.updatesMillis != task.timeMillis) recorded.markUpdatesAt(task.updatesMillis);
+        foldAll(task, round, input);
+        return recorded.take();
+    }
+
+    void runAgain(TaskState task, int round, byte[] input) {
+        var preface = RecordedInput.Preface.of(input, task.timeMillis);
+        task.timersKeepRows = preface.timersKeepRows();
+        task.updatesMillis = preface.updatesMillis();
+        int rest = preface.end();
+        if (preface.earlyBytes() > 0) {
+            again.fill(input, rest - preface.earlyBytes(), preface.earlyBytes());
+            foldRecords(task, round, again);
+        }
+        again.fill(input, rest, input.length - rest);
+        foldAll(task, round, again);
+    }
+
+    private void foldAll(TaskState task, int round, Buffer input) {
+        shuffle.sendFrom(task.partition.partition(), round + 1);
+        sums.replaying(task.replaying);
+        if (round == 0) {
+            // Earlier releases let an update saturate. One that fails now leaves a dead letter, and so a recorded
+            // input.
+            boolean saturating = task.replaying && !RecordedInput.isOne(input);
+            editors.forUpdates(task, () -> {
+                for (int from = 0; from < task.updates.size() && from == task.takenUpdates; from += ProbeBatch.SIZE)
+                    update(task, from, saturating);
+            });
+            if (failedUpdates.letters.size() > 0) foldRecords(task, round, failedUpdates.letters);
+            failedUpdates.letters.truncate(0);
+            if (!beingRestored)
+                for (ChangeFeed feed : changes.all(task)) foldRecords(task, round, expiries.of(task, feed.watch));
+            shuffle.order.startFolding(task.partition.partition()); // None of those records is in the gathered input.
+        }
+        foldRecords(task, round, input);
+        if (task.timers != null && !beingRestored) timerService.run(task, task.timers, round);
+        appender.flush(task);
+        for (ChangeFeed feed : changes.all(task)) feed.endRound(task, round);
+        editors.release(task);
+    }
+
+    private void foldRecords(TaskState task, int round, Buffer records) {
+        batch.open(records);
+        while (!shuffle.overflowed() && batch.advance()) runBatch(task, round);
+        batch.reportLeader();
+    }
+
+    /** Has the next record folded twice, so that even a trickle of input is checked. */
+    void checkNext() {
+        untilCheck = 0;
+    }
+
+    private void update(TaskState task, int from, boolean saturating) {
+        RowUpdate[] updates = new RowUpdate[Math.min(ProbeBatch.SIZE, task.updates.size() - from)];
+        List<byte[]> encoded = task.updates.subList(from, from + updates.length);
+        warmer.load(encoded);
+        for (int i = 0; i < updates.length; i++) {
+            updates[i] = RowUpdate.CODEC.decode(encoded.get(i));
+            probes.set(i, updates[i].table(), Partitioning.hash(updates[i].key(), 0, updates[i].key().length));
+        }
+        editors.prefetch(task, probes, updates.length, true);
+        for (int i = 0; i < updates.length; i++) {
+            ChangeFeed feed = changes.of(task, updates[i].table());
+            if (feed != null && (shuffle.overflowed() || shuffle.hasEnoughChanges())) return;
+            task.takenUpdates++;
+            RowEditor row = open(task, probes.probe(i), updates[i].key());
+            if (feed != null) feed.opening(row, probes.probe(i), key.start(), key.size());
+            EventTimeBufferQueue dropped =
+                    updates[i].delete() && plan.isHeld(updates[i].table()) ? new EventTimeBufferQueue(row) : null;
+            try {
+                if (!row.apply(updates[i], saturating)) task.unapplied.add(from + i);
+                if (feed != null) feed.written(row, Changes.Cause.UPDATE);
+                boolean written = row.isWritten();
+                row.commit();
+                if (dropped != null && written) dropped.deletePages();
+            } catch (ArithmeticException overflow) {
+                row.rollBack();
+                task.unapplied.add(from + i);
+                if (!task.replaying) failedUpdates.add(updates[i], overflow);
+            }
+        }
+    }
+
+    private void runBatch(TaskState task, int round) {
+        activity.progress();
+        editors.prefetch(task, probes, batch.size, batch.mixed);
+        for (int from = 0; from < batch.size; from = batch.runEnd(from)) {
+            Plan.Stage stage = batch.stage(from);
+            int end = batch.runEnd(from);
+            if (stage.round() == round && stage.fold() != null && !(stage.fold() instanceof OutputLog)) {
+                fold(task, stage, from, end);
+            } else {
+                // First, since keeping a dead letter changes it.
+                record(task, stage, from, end);
+                for (int i = from; i < end; i++) applyBuiltIn(task, stage, round, i);
+            }
+        }
+        if (task.replaying) return;
+        batch.vote();
+        task.busyNanos -= shuffle.combine();
+    }
+
+    private void fold(TaskState task, Plan.Stage stage, int from, int end) {
+        RowEditor row = editors.of(task, stage.table());
+        Slots record = batch.view(stage);
+        StageContext context = contexts[stage.id()].in(task);
+        ChangeFeed feed = changes.of(task, stage.table());
+        boolean checked = !task.replaying && !(stage.fold() instanceof EventTimeBuffer.PagingFold);
+        int unrecorded = from;
+        for (int i = from; i < end; i++) {
+            long probe = probes.probe(i);
+            shuffle.order.nextRecord();
+            activity.at(stage.id(), record.point(batch.slots(i)), stage.key());
+            long seed = ProbeBatch.hash(probe) + ++task.records * 0xd1342543de82ef95L;
+            if (checked && untilCheck-- == 0) check(stage, record, row, context, probe, seed);
+            if (feed != null) feed.opening(row, probe, record.address(stage.key()), record.length(stage.key()));
+            Throwable failure = context.attempt(record, row, probe, seed);
+            if (failure != null && task.replaying) failure = attemptOnDeepStack(context, record, row, probe, seed);
+            if (failure == null) {
+                if (feed != null) feed.written(row, Changes.Cause.FOLD);
+                row.commit();
+            } else if (task.replaying) {
+                undo(row);
+                DeadLetters.throwIfMachineFault(failure);
+                watchdog.notDeterministic(version, activity.describe(), stage, task.epoch);
+            } else {
+                record(task, stage, unrecorded, i);
+                unrecorded = i + 1;
+                reject(task, stage, record, failure);
+            }
+        }
+        record(task, stage, unrecorded, end);
+    }
+
+    /** A fold may wrap a stack overflow in an exception of its own, so any failure in a replay gets this second try. */
+    private @Nullable Throwable attemptOnDeepStack(
+            StageContext context, Slots record, RowEditor row, long probe, long seed) {
+        undo(row);
+        return DeepStack.attempt(() -> context.attempt(record, row, probe, seed));
+    }
+
+    private void record(TaskState task, Plan.Stage stage, int from, int end) {
+        if (task.replaying) return;
+        long start = System.nanoTime();
+        recorded.add(stage, batch.slots(from), batch.slotBytes, end - from);
+        task.busyNanos -= System.nanoTime() - start;
+    }
+
+    /** Folds a record twice, to no effect, and reports it if the two wrote different values (R15). */
+    private void check(Plan.Stage stage, Slots record, RowEditor row, StageContext context, long probe, long seed) {
+        untilCheck = watchdog.checkEvery - 1;
+        long[] digests = new long[2];
+        for (int run = 0; run < digests.length; run++) {
+            digests[run] = context.attempt(record, row, probe, seed) == null ? row.digest() : 0;
+            undo(row);
+        }
+        if (digests[0] != digests[1]) watchdog.notDeterministic(version, activity.describe(), stage, context.epoch());
+    }
+
+    private void reject(TaskState task, Plan.Stage stage, Slots record, Throwable failure) {
+        undo(editors.of(task, stage.table()));
+        Slots letter = letters.of(stage, record, failure);
+        recorded.add(deadLetterStage, letter);
+        timerService.made.failed(stage, record);
+        keep(task, letter);
+    }
+
+    private void undo(RowEditor row) {
+        row.rollBack();
+        shuffle.rollBack();
+    }
+
+    private void applyBuiltIn(TaskState task, Plan.Stage stage, int round, int index) {
+        Slots record = batch.view(stage).point(batch.slots(index));
+        task.records++;
+        shuffle.order.nextRecord();
+        if (stage.id() == Plan.DEAD_LETTER_STAGE) {
+            keep(task, record);
+        } else if (stage.fold() == null) {
+            importRow(task, stage, record, probes.probe(index));
+        } else if (stage.round() == round) {
+            appender.append(task, stage.table(), record);
+        } else if (!task.replaying) {
+            shuffle.send(stage, record); // For a later round: a retried dead letter, or part of a union.
+        }
+    }
+
+    /**
+     * An import is a change, as an update is. A restore is none, and nor is a row in the form of a backup, since the tables
+     * that derive from it are loaded too. The row that either replaces may have expired, and that is still to be reported.
+     */
+    private void importRow(TaskState task, Plan.Stage stage, Slots record, long probe) {
+        RowEditor row = editors.of(task, stage.table());
+        ChangeFeed feed = changes.of(task, stage.table());
+        if (feed == null) row.open(probe, record.address(stage.key()), record.length(stage.key()));
+        else feed.opening(row, probe, record.address(stage.key()), record.length(stage.key()));
+        boolean imported = stage.id() < firstRestoringStage;
+        if (imported) row.replace(record, 1);
+        else row.restore(record);
+        if (feed != null) {
+            if (imported && !beingRestored) feed.written(row, Changes.Cause.UPDATE);
+            else feed.noteExpiry();
+        }
+        row.commit();
+    }
+
+    private void keep(TaskState task, Slots letter) {
+        byte[] name = DeadLetters.stamp(letter, task);
+        RowEditor row = open(task, probes.set(ProbeBatch.SIZE, 0, Partitioning.hash(name, 0, name.length)), name);
+        row.replace(letter, 0);
+        row.commit();
+    }
+
+    private RowEditor open(TaskState task, long probe, byte[] bytes) {
+        RowEditor row = editors.of(task, ProbeBatch.table(probe));
+        row.open(probe, key.fill(bytes, 0, bytes.length), bytes.length);
+        return row;
+    }
+}

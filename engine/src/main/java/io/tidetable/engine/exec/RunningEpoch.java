@@ -1,0 +1,238 @@
+package io.tidetable.engine.exec;
+
+import io.tidetable.core.spi.engine.EpochRun;
+import io.tidetable.core.spi.engine.Routing;
+import io.tidetable.core.spi.engine.ShuffleBudget;
+import io.tidetable.core.spi.engine.TimeNews;
+import io.tidetable.core.spi.engine.Workers;
+import io.tidetable.engine.input.Slices;
+import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.shuffle.HotKeys;
+import io.tidetable.engine.shuffle.Inbox;
+import io.tidetable.engine.shuffle.RoundBudget;
+import io.tidetable.engine.task.DueWorkBudget;
+import io.tidetable.engine.task.EpochTimers;
+import io.tidetable.engine.task.TaskState;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/**
+ * One epoch on one node. In each round every worker takes slices until none is left, combining over all that it takes.
+ * Apart from {@link #work}, all of this belongs to the protocol thread.
+ */
+final class RunningEpoch implements EpochRun {
+    /** What one worker made in a round. */
+    private record WorkerOutput(List<byte[]> segments, HotKeys hotKeys) {}
+
+    private final CompiledProgram program;
+    private final long epoch;
+    private final List<TaskState> tasks;
+    private final List<Slices.Slice> slices;
+    private final Routing routing;
+    private final Workers workers;
+    private final HotKeys hotKeys;
+    private final EpochTimers timers;
+    private final List<Runnable> waitingForAbort = new ArrayList<>();
+    private InputListener listener = (_, _) -> {};
+    private ShuffleBudget shuffleBudget = ShuffleBudget.UNLIMITED;
+    private RoundBudget latest = RoundBudget.unlimited();
+    private long peakBytes;
+    private int rounds;
+    private int running;
+    private boolean aborted;
+
+    RunningEpoch(CompiledProgram program, long epoch, List<TaskState> tasks, Routing routing, Workers workers) {
+        this.program = program;
+        this.epoch = epoch;
+        this.tasks = tasks;
+        this.routing = routing;
+        this.workers = workers;
+        timers = new EpochTimers(program.plan, tasks.size());
+        slices = Slices.of(tasks, workers.count());
+        hotKeys = new HotKeys(program.plan.tables().size());
+    }
+
+    @Override
+    public void listen(InputListener listener) {
+        this.listener = listener;
+    }
+
+    @Override
+    public void limit(ShuffleBudget shuffleBudget) {
+        this.shuffleBudget = shuffleBudget;
+    }
+
+    @Override
+    public long peakBytes() {
+        return peakBytes;
+    }
+
+    @Override
+    public void inform(TimeNews news) {
+        timers.news = news;
+    }
+
+    @Override
+    public void succeed(long parentMillis) {
+        if (!program.plan.rowsMayExpire()) return;
+        for (TaskState task : tasks)
+            if (!task.updates.isEmpty()) task.updatesMillis = Math.min(parentMillis, task.timeMillis);
+    }
+
+    @Override
+    public void round(List<byte[]> blocks, Consumer<List<byte[]>> then) {
+        if (aborted) return;
+        if (running > 0 || rounds == program.rounds()) throw new IllegalStateException("no round is due");
+        int round = rounds++;
+        if (round == 0) dealBudgets();
+        RoundBudget budget = new RoundBudget(shuffleBudget);
+        latest = budget;
+        Inbox inbox = new Inbox(blocks, program.plan.version());
+        timers.watermarks.hear(inbox);
+        Queue<Slices.Slice> waiting = new ConcurrentLinkedQueue<>(slices);
+        int count = Math.min(workers.count(), slices.size());
+        List<WorkerOutput> outputs = new ArrayList<>();
+        running = count;
+        Consumer<WorkerOutput> collect = output -> {
+            outputs.add(output);
+            if (--running > 0) return;
+            peakBytes = Math.max(peakBytes, budget.peakBytes());
+            if (aborted) dropVersions();
+            else if (budget.overflowed()) then.accept(List.of());
+            else then.accept(timers.watermarks.addTo(round, join(outputs)));
+        };
+        if (count > 1 && Slices.firstDominates(slices)) {
+            Queue<Slices.Slice> longest = new ArrayDeque<>(List.of(waiting.remove()));
+            workers.runLongest(
+                    () -> program.inScratch(scratch -> work(scratch, round, inbox, longest, budget)), collect);
+            count--;
+        }
+        for (int i = 0; i < count; i++)
+            workers.run(
+                    Workers.Urgency.BARRIER,
+                    () -> program.inScratch(scratch -> work(scratch, round, inbox, waiting, budget)),
+                    collect);
+    }
+
+    private void dealBudgets() {
+        timers.limit(shuffleBudget);
+        DueWorkBudget expiries = new DueWorkBudget(shuffleBudget);
+        for (TaskState task : tasks) task.expiries = expiries;
+    }
+
+    @Override
+    public Result result() {
+        if (aborted || running > 0 || rounds < program.rounds())
+            throw new IllegalStateException("the epoch has not finished");
+        List<Outcome> outcomes = new ArrayList<>();
+        long deadLetters = 0;
+        for (TaskState task : tasks) {
+            task.partition.noteRecords(task.records);
+            deadLetters += task.deadLetters;
+            if (task.records > 0 || task.takenUpdates > 0)
+                outcomes.add(new Outcome(
+                        task.partition.partition(),
+                        task.inputs,
+                        task.digests(),
+                        task.takenUpdates,
+                        task.unapplied,
+                        task.records,
+                        task.busyNanos));
+        }
+        Timers timed = timers.report(tasks.isEmpty() ? 0 : tasks.getFirst().timeMillis);
+        program.timerCounts.add(timed);
+        return new Result(
+                outcomes,
+                deadLetters,
+                timed,
+                hotKeys.report(program.plan, (double) tasks.size() / program.partitions),
+                timers.dueKeys.heldAnyBack() || timers.sequenced.heldAnyBack());
+    }
+
+    @Override
+    public void abort(Runnable done) {
+        aborted = true;
+        latest.end();
+        waitingForAbort.add(done);
+        if (running == 0) dropVersions();
+    }
+
+    private WorkerOutput work(
+            WorkerScratch scratch, int round, Inbox inbox, Queue<Slices.Slice> waiting, RoundBudget budget) {
+        scratch.foldExecutor.checkNext();
+        scratch.shuffle.spend(budget);
+        while (!budget.overflowed()) {
+            Slices.Slice slice = waiting.poll();
+            if (slice == null) break;
+            for (Inbox.Runs runs : scratch.runs) runs.clear();
+            inbox.pick(
+                    slice.firstBucket(),
+                    slice.bucketLimit(),
+                    bucket -> scratch.runs[slice.placeOf(bucket)],
+                    scratch.warmer);
+            for (int i = 0; i < slice.tasks().size(); i++)
+                run(scratch, slice.tasks().get(i), round, inbox, i);
+        }
+        HotKeys found = new HotKeys(program.plan.tables().size());
+        scratch.hotKeys.moveTo(found);
+        if (round + 1 < program.rounds()) return new WorkerOutput(scratch.shuffle.seal(routing), found);
+        scratch.shuffle.endRound();
+        return new WorkerOutput(List.of(), found);
+    }
+
+    private void run(WorkerScratch scratch, TaskState task, int round, Inbox inbox, int place) {
+        scratch.activity.progress();
+        Buffer input = scratch.gatherer.gather(inbox, round, scratch.runs[2 * place], scratch.runs[2 * place + 1]);
+        long start = System.nanoTime();
+        task.partition.write(() -> {
+            if (round == 0) timers.prepare(task, program::unfired);
+            if (round == 0)
+                task.partition.prepareFor(epoch, task.updatesMillis, program.plan::reportedAfter, program::unfired);
+            task.inputs.add(scratch.foldExecutor.run(task, round, input));
+            if (round + 1 == program.rounds()) timers.finish(task);
+        });
+        task.busyNanos += System.nanoTime() - start;
+        if (round == 0 && task.records > 0) listener.ran(task.partition.partition(), task.inputs.getFirst());
+    }
+
+    /** One block for each node, out of every worker's segments. */
+    private List<byte[]> join(List<WorkerOutput> outputs) {
+        for (WorkerOutput output : outputs) output.hotKeys.moveTo(hotKeys);
+        List<byte[]> blocks = new ArrayList<>();
+        for (int node = 0; node < outputs.getFirst().segments.size(); node++) {
+            int bytes = 0;
+            for (WorkerOutput output : outputs) bytes += output.segments.get(node).length;
+            ByteBuffer block = ByteBuffer.allocate(bytes);
+            for (WorkerOutput output : outputs) block.put(output.segments.get(node));
+            blocks.add(block.array());
+        }
+        return blocks;
+    }
+
+    private void dropVersions() {
+        AtomicInteger next = new AtomicInteger();
+        int count = workers.count();
+        running = count;
+        for (int i = 0; i < count; i++) {
+            workers.run(
+                    Workers.Urgency.BARRIER,
+                    () -> {
+                        for (int task; (task = next.getAndIncrement()) < tasks.size(); )
+                            tasks.get(task).partition.abort(epoch);
+                        return true;
+                    },
+                    _ -> {
+                        if (--running > 0) return;
+                        List<Runnable> waiting = List.copyOf(waitingForAbort);
+                        waitingForAbort.clear();
+                        waiting.forEach(Runnable::run);
+                    });
+        }
+    }
+}

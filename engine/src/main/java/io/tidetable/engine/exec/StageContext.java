@@ -1,0 +1,112 @@
+package io.tidetable.engine.exec;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.tidetable.api.Context;
+import io.tidetable.api.KeyedFlow;
+import io.tidetable.api.Tuple;
+import io.tidetable.engine.flow.Pipe;
+import io.tidetable.engine.flow.Shuffle;
+import io.tidetable.engine.plan.EventTimeBuffer;
+import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.store.RowEditor;
+import io.tidetable.engine.task.TaskState;
+import io.tidetable.engine.task.TaskTimers;
+import io.tidetable.engine.tuple.Slots;
+import io.tidetable.engine.tuple.Sums;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a stage's fold on one thread, and is what the fold sees of its epoch. */
+final class StageContext extends Pipe implements Context, EventTimeBuffer.Lateness {
+    private final KeyedFlow.@Nullable Fold fold;
+    private final int key;
+    private final Shuffle shuffle;
+    private final Sums sums;
+    private final Random random = new Random();
+    private long epoch;
+    private long timeMillis;
+    private boolean replaying;
+    private @Nullable TaskTimers timers;
+    private long seed;
+    private @Nullable Throwable failure;
+
+    StageContext(Plan.Stage stage, Plan plan, Shuffle shuffle, Sums sums) {
+        super(new Slots(stage.emits(), sums), stage.then(), plan, shuffle);
+        this.fold = stage.fold();
+        this.key = stage.key();
+        this.shuffle = shuffle;
+        this.sums = sums;
+    }
+
+    StageContext in(TaskState task) {
+        epoch = task.epoch;
+        timeMillis = task.timeMillis;
+        replaying = task.replaying;
+        timers = task.timers;
+        return this;
+    }
+
+    /** Folds a record into the probe's row, and returns the first thing thrown. The caller commits or undoes it. */
+    @Nullable
+    Throwable attempt(Slots record, RowEditor row, long probe, long seed) {
+        this.seed = seed;
+        shuffle.mark();
+        row.open(probe, record.address(key), record.length(key));
+        try {
+            Objects.requireNonNull(fold).apply(record, row, this);
+        } catch (Throwable e) {
+            if (failure == null) failure = e;
+        }
+        Throwable overflow = sums.takeOverflow();
+        Throwable thrown = failure;
+        if (thrown == null) return overflow;
+        failure = null;
+        return thrown;
+    }
+
+    @Override
+    public long epoch() {
+        return epoch;
+    }
+
+    @Override
+    public long timeMillis() {
+        return timeMillis;
+    }
+
+    @Override
+    public long lateBefore(int number) {
+        return timers == null ? Long.MIN_VALUE : timers.epoch.watermarks.lateBefore(number);
+    }
+
+    @Override
+    public void keyCrowded(int number) {
+        if (timers != null && !timers.epoch.watermarks.awaitsStart(number)) timers.epoch.keyCrowded = true;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    /** A replay runs nothing downstream, so a fold must not be able to tell that something there threw. */
+    @Override
+    public void emit(Tuple record) {
+        Slots checked = checked(record);
+        if (replaying) return;
+        try {
+            next.accept(checked);
+        } catch (Throwable e) {
+            failure = e;
+        }
+    }
+
+    private final class Random implements RandomGenerator {
+        @Override
+        public long nextLong() {
+            seed += 0x9e3779b97f4a7c15L;
+            return Hashing.komihash5_0().hashLongLongToLong(seed, epoch);
+        }
+    }
+}

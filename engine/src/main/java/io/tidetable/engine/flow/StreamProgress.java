@@ -1,0 +1,161 @@
+package io.tidetable.engine.flow;
+
+import io.tidetable.api.IntegerField;
+import io.tidetable.core.spi.engine.EpochRun;
+import io.tidetable.core.spi.engine.Program;
+import io.tidetable.engine.memory.Longs;
+import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.plan.SourceWatermark;
+import io.tidetable.engine.plan.Timing;
+import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.BatchKind;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Finds the newest event time in one thread's read task, and reports it to the source's {@link SourceWatermark}. Times in the
+ * future count only if there is no other, since one of them in a backlog would make the rest of it late.
+ *
+ * <p>Only the epoch's batch time says what the future is, and a read task does not know it. So it reports a time that is past if
+ * any is, and offers newer ones, which the clock takes if they turn out to be past too. The last epoch's batch time and this
+ * machine's calendar only help to choose those. If they are wrong, the clock may wait for the next events, but never runs ahead.
+ */
+public final class StreamProgress {
+    public static final byte[] CLOCK_KEY = SourceWatermark.KEY.getBytes(StandardCharsets.UTF_8);
+
+    private static final int NO_CLOCK = -1;
+
+    private final Plan plan;
+    private final LongSupplier lastTimeMillis;
+    private final List<Timing.Clock> clocks;
+    private final List<Slots> reports;
+
+    /** A read task has one source, and so one clock at most. */
+    private int clock = NO_CLOCK;
+
+    private final Longs times = new Longs();
+
+    /** How many of the times belong to batches that have ended. */
+    private int ended;
+
+    public StreamProgress(Plan plan, LongSupplier lastTimeMillis) {
+        this.plan = plan;
+        this.lastTimeMillis = lastTimeMillis;
+        clocks = plan.timing().clocks();
+        reports = clocks.stream()
+                .map(each -> new Slots(plan.stages().get(each.stage()).input()))
+                .toList();
+    }
+
+    /** The field that gives a source's events their time, if some stage waits for that source's clock. */
+    public Optional<IntegerField> awaitedTimeOf(int source) {
+        for (int number = 0; number < clocks.size(); number++)
+            if (clocks.get(number).inlet() == source && plan.timing().awaits(number))
+                return Optional.of(clocks.get(number).row().eventTime());
+        return Optional.empty();
+    }
+
+    void saw(int clock, long time) {
+        this.clock = clock;
+        times.add(Math.max(0, time));
+    }
+
+    /** The times that have been seen since the last batch ended. */
+    public long[] endBatch() {
+        long[] batch = new long[times.size() - ended];
+        for (int i = 0; i < batch.length; i++) batch[i] = times.get(ended++);
+        return batch;
+    }
+
+    /** At the end of a read task. */
+    public void report(Program.Input input, Shuffle shuffle) {
+        if (clock == NO_CLOCK) return;
+        Timing.Clock own = clocks.get(clock);
+        Plan.Stage stage = plan.stages().get(own.stageOf(SourceWatermark.Report.PROGRESS));
+        // Kafka's backlog is always known, and resent dead letters are no stream that goes on.
+        boolean fromSender = input.source() == own.inlet() && input.kind() != BatchKind.KAFKA_RECORDS;
+        Plan.Stage first = fromSender ? plan.stages().get(own.stageOf(SourceWatermark.Report.SENT)) : stage;
+        Slots report = reports.get(clock);
+        long stream = EpochRun.StreamHash.hash(input.stream());
+        long latenessMillis = own.row().latenessMillis();
+        long[] leaps = takeLastLeap(latenessMillis);
+        dropLeaps(latenessMillis);
+        long newest = newestUpTo(Long.MAX_VALUE);
+        long newestByCalendar = newestUpTo(System.currentTimeMillis());
+        long reported = Math.max(oldest(), newestUpTo(lastTimeMillis.getAsLong()));
+        shuffle.send(first, fill(report, stream, reported));
+        if (newestByCalendar > reported)
+            shuffle.send(stage, fill(report, stream, SourceWatermark.offer(newestByCalendar)));
+        if (newest > Math.max(reported, newestByCalendar))
+            shuffle.send(stage, fill(report, stream, SourceWatermark.offer(newest)));
+        for (long leap : leaps) shuffle.send(stage, fill(report, stream, SourceWatermark.leap(leap)));
+        clock = NO_CLOCK;
+        ended = 0;
+        times.trim();
+        times.truncate(0);
+    }
+
+    /**
+     * Leaves out the few times that the stream has leapt to and come back from, such as those of a device with a wrong date.
+     * A leap is longer than the lateness, and than the span of all the times before it. A gap from which it does not come back is real.
+     */
+    private void dropLeaps(long latenessMillis) {
+        long last = times.get(times.size() - 1);
+        if (newestUpTo(Long.MAX_VALUE) - last <= latenessMillis) return;
+        times.sort();
+        for (int above = times.size() / 2 + 1; above < times.size(); above++) {
+            long below = times.get(above - 1);
+            if (below >= last && times.get(above) - below > Math.max(latenessMillis, below - times.get(0)))
+                times.truncate(above);
+        }
+    }
+
+    /**
+     * Takes away the few times at the end that follow a leap, since only later events can tell whether the stream comes back.
+     * Returns the newest of them, and the newest that seem to be past.
+     */
+    private long[] takeLastLeap(long latenessMillis) {
+        long oldest = oldest();
+        int start = 0;
+        long least = Long.MAX_VALUE;
+        for (int i = times.size() - 1; i > times.size() / 2; i--) {
+            least = Math.min(least, times.get(i));
+            long before = times.get(i - 1);
+            if (least - before > Math.max(latenessMillis, before - oldest)) start = i;
+        }
+        if (start == 0) return new long[0];
+        long[] after =
+                IntStream.range(start, times.size()).mapToLong(times::get).toArray();
+        times.truncate(start);
+        return LongStream.of(lastTimeMillis.getAsLong(), System.currentTimeMillis(), Long.MAX_VALUE)
+                .flatMap(limit -> LongStream.of(after).filter(time -> time <= limit).max().stream())
+                .distinct()
+                .toArray();
+    }
+
+    /** 0 if there is none. */
+    private long newestUpTo(long limit) {
+        long newest = 0;
+        for (int i = 0; i < times.size(); i++) if (times.get(i) <= limit) newest = Math.max(newest, times.get(i));
+        return newest;
+    }
+
+    private long oldest() {
+        long oldest = Long.MAX_VALUE;
+        for (int i = 0; i < times.size(); i++) oldest = Math.min(oldest, times.get(i));
+        return oldest;
+    }
+
+    /** Makes a record for a clock's stage. */
+    public static Slots fill(Slots report, long stream, long time) {
+        report.clear();
+        report.setRun(report.shape().slot(Timing.KEY), CLOCK_KEY, 0, CLOCK_KEY.length);
+        report.setNumber(report.shape().slot(Timing.TIME), time);
+        report.setNumber(report.shape().slot(Timing.STREAM), stream);
+        return report;
+    }
+}

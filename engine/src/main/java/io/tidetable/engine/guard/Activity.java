@@ -1,0 +1,73 @@
+package io.tidetable.engine.guard;
+
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.Limits;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What one thread is giving to user code, for the {@link Watchdog} to read without stopping it. */
+public final class Activity {
+    private static final long IDLE = Long.MIN_VALUE;
+    private static final long READING = Long.MIN_VALUE;
+
+    private final Plan plan;
+    private final AtomicLong sinceNanos = new AtomicLong(IDLE);
+
+    /**
+     * A word with {@link #READING} and an offset, or with | stage: 32 | key length: 32 | and then the key. That is a copy,
+     * since the watchdog may look just as the record's own memory is given up.
+     */
+    private final MemorySegment subject = Memory.allocate(Long.BYTES + Limits.KEY_BYTES);
+
+    private final long address = subject.address();
+    private volatile String stream = "";
+
+    public Activity(Plan plan) {
+        this.plan = plan;
+    }
+
+    /** Every few dozen records: reading the clock for each would cost as much as a cache miss. Returns the time. */
+    public long progress() {
+        long now = System.nanoTime();
+        sinceNanos.setRelease(now);
+        return now;
+    }
+
+    void rest() {
+        sinceNanos.setRelease(IDLE);
+    }
+
+    public void reading(String stream) {
+        this.stream = stream;
+    }
+
+    public void atOffset(long offset) {
+        Memory.putLong(address, READING | offset);
+    }
+
+    /** @param key the slot of the record's key */
+    public void at(int stage, Slots record, int key) {
+        int length = Math.min(record.length(key), Limits.KEY_BYTES);
+        Memory.putLong(address, (long) stage << 32 | length);
+        Memory.spill(record.address(key), address + Long.BYTES, length);
+    }
+
+    Duration stalledFor() {
+        long since = sinceNanos.get();
+        return since == IDLE ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - since);
+    }
+
+    /** Exact on the thread itself, or while it is stuck. */
+    public String describe() {
+        long now = subject.get(ValueLayout.JAVA_LONG, 0);
+        if (now < 0) return "the read task at offset " + (now & ~READING) + " of stream '" + stream + "'";
+        byte[] key = subject.asSlice(Long.BYTES, now & Integer.MAX_VALUE).toArray(ValueLayout.JAVA_BYTE);
+        return "stage '" + plan.stages().get((int) (now >>> 32)).name() + "' on key '"
+                + new String(key, StandardCharsets.UTF_8) + "'";
+    }
+}

@@ -1,0 +1,58 @@
+package io.tidetable.engine.guard;
+
+import io.tidetable.engine.plan.Plan;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** What is wrong with an engine's user code: where it hangs, and which stages were seen not to be deterministic. */
+public final class Watchdog {
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    public final int checkEvery;
+
+    private final Set<Activity> running = ConcurrentHashMap.newKeySet();
+    private final Map<String, String> unrepeatable = new TreeMap<>();
+    private int version;
+
+    /** @param checkEvery one in how many records is folded twice */
+    public Watchdog(int checkEvery) {
+        this.checkEvery = checkEvery;
+    }
+
+    public synchronized List<String> problems() {
+        List<String> problems = new ArrayList<>(unrepeatable.values());
+        for (Activity activity : running) {
+            Duration stalled = activity.stalledFor();
+            if (stalled.compareTo(PATIENCE) >= 0)
+                problems.add("user code has been stuck for " + stalled.toSeconds() + " s in " + activity.describe());
+        }
+        return problems;
+    }
+
+    public void watch(Activity activity) {
+        running.add(activity);
+    }
+
+    public void forget(Activity activity) {
+        activity.rest();
+        running.remove(activity);
+    }
+
+    /** A deploy clears what was found in the job before. */
+    public synchronized void nowRunning(int version) {
+        if (version != this.version) unrepeatable.clear();
+        this.version = version;
+    }
+
+    public synchronized void notDeterministic(int version, String where, Plan.Stage stage, long epoch) {
+        if (version == this.version)
+            unrepeatable.putIfAbsent(
+                    stage.name(),
+                    "user code is not deterministic: " + where + " gave two results for one record in epoch " + epoch);
+    }
+}

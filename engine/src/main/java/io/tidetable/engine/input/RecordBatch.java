@@ -1,0 +1,168 @@
+package io.tidetable.engine.input;
+
+import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Space;
+import io.tidetable.engine.memory.Varints;
+import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.shuffle.HotKeys;
+import io.tidetable.engine.store.ProbeBatch;
+import io.tidetable.engine.tuple.Columns;
+import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.codec.MalformedException;
+import java.lang.foreign.MemorySegment;
+
+/** The next few dozen records of a partition's input, decoded and hashed, so that their rows can be fetched together. */
+public final class RecordBatch {
+    public final ProbeBatch probes = new ProbeBatch();
+    /** How far apart the records' slots lie. */
+    public final int slotBytes;
+
+    public int size;
+
+    /** Whether the records are for more than one table. */
+    public boolean mixed;
+
+    private final Plan.Stage[] stages;
+    private final Slots[] views;
+    private final MemorySegment slots;
+    private final long firstSlots;
+
+    // For each record that starts a run of one stage's, that stage and where the run ends.
+    private final int[] runStages = new int[ProbeBatch.SIZE];
+    private final int[] runEnds = new int[ProbeBatch.SIZE];
+
+    private final HotKeys hotKeys;
+    /** For the runs of bytes that a {@link RecordedInput} holds in two parts. */
+    private final Space joined = new Space();
+
+    private long at;
+    private long end;
+    private boolean inColumns;
+
+    // The input's busiest key so far, as far as a vote by batches can tell.
+    private long leaderHash;
+    private long leaderRecords;
+    private int leaderTable;
+    private long leaderKey;
+    private int leaderKeyLength;
+
+    public RecordBatch(Plan plan, HotKeys hotKeys) {
+        this.hotKeys = hotKeys;
+        stages = plan.stages().toArray(Plan.Stage[]::new);
+        views = plan.stages().stream().map(stage -> new Slots(stage.input())).toArray(Slots[]::new);
+        slotBytes = plan.stages().stream()
+                .mapToInt(stage -> stage.input().slotBytes())
+                .max()
+                .orElseThrow();
+        slots = Memory.allocate((long) ProbeBatch.SIZE * slotBytes);
+        firstSlots = slots.address();
+    }
+
+    /** @param records in the {@link Gatherer}'s form or a {@link RecordedInput}; they must stay as they are meanwhile */
+    public void open(Buffer records) {
+        inColumns = RecordedInput.isOne(records);
+        at = records.start() + (inColumns ? RecordedInput.MARK_BYTES : 0);
+        end = records.end();
+        leaderRecords = 0;
+    }
+
+    /** Moves on to the next records, and returns whether there are any. */
+    public boolean advance() {
+        mixed = false;
+        joined.clear();
+        for (size = 0; at < end && size + recordsAhead() <= ProbeBatch.SIZE; ) {
+            int from = size;
+            runStages[from] = (int) Varints.getSmall(at);
+            size = runEnds[from] = inColumns ? readColumns(from) : decodeRun(from);
+            if (at > end) throw new MalformedException("a record of a task's input is cut short");
+            hash(from, size);
+            mixed |= stage(from).table() != stage(0).table();
+        }
+        return size > 0;
+    }
+
+    /** How many records must be taken together next. */
+    private int recordsAhead() {
+        return inColumns ? Memory.getByte(Varints.afterSmall(at)) : 1;
+    }
+
+    /** The stage of the run that starts at that record. */
+    public Plan.Stage stage(int from) {
+        return stages[runStages[from]];
+    }
+
+    public int runEnd(int from) {
+        return runEnds[from];
+    }
+
+    /** A flyweight for the stage's records. */
+    public Slots view(Plan.Stage stage) {
+        return views[stage.id()];
+    }
+
+    public long slots(int index) {
+        return firstSlots + (long) index * slotBytes;
+    }
+
+    /** Counts the ordered records. A leader that is rare in this batch makes way for a key that is not. */
+    public void vote() {
+        int challenger = size / 2;
+        Plan.Stage stage = stage(0);
+        for (int from = 0; from < size; from = runEnds[from]) {
+            if (from <= challenger) stage = stage(from);
+            if (stage(from).merge() == null) hotKeys.count(stage(from).table(), runEnds[from] - from);
+        }
+        if (stage.key() < 0 || stage.merge() != null) return;
+        long hash = ProbeBatch.hash(probes.probe(challenger));
+        int matches = leaderRecords == 0 ? 0 : matches(leaderHash);
+        leaderRecords += matches;
+        if (matches > size / 4 || (leaderRecords > 0 && hash == leaderHash)) return;
+        int challenge = matches(hash);
+        if (challenge <= Math.max(1, leaderRecords)) return;
+        Slots record = view(stage).point(slots(challenger));
+        leaderHash = hash;
+        leaderRecords = challenge;
+        leaderTable = stage.table();
+        leaderKey = record.address(stage.key());
+        leaderKeyLength = record.length(stage.key());
+    }
+
+    public void reportLeader() {
+        if (leaderRecords > 0) hotKeys.offer(leaderTable, leaderKey, leaderKeyLength, leaderRecords);
+    }
+
+    /** Decodes records for as long as they are of one stage, and returns the index after them. */
+    private int decodeRun(int from) {
+        int id = runStages[from];
+        Slots record = views[id];
+        long next = at;
+        int index = from;
+        do {
+            next = record.point(slots(index++)).decode(Varints.afterSmall(next), end);
+        } while (index < ProbeBatch.SIZE && next < end && Varints.getSmall(next) == id);
+        at = next;
+        return index;
+    }
+
+    private int readColumns(int from) {
+        int count = recordsAhead();
+        at = Columns.read(stage(from).input(), Varints.afterSmall(at) + 1, slots(from), slotBytes, count, joined);
+        return from + count;
+    }
+
+    private void hash(int from, int to) {
+        Slots record = views[runStages[from]];
+        int key = stage(from).key();
+        int table = stage(from).table();
+        for (int i = from; i < to; i++)
+            probes.set(i, table, key < 0 ? 0 : record.point(slots(i)).hash(key));
+    }
+
+    private int matches(long hash) {
+        int matches = 0;
+        for (long probe = probes.probe(0), end = probes.probe(size); probe != end; probe += ProbeBatch.PROBE_BYTES)
+            if (ProbeBatch.hash(probe) == hash) matches++;
+        return matches;
+    }
+}

@@ -1,0 +1,2 @@
+/** Loads a job's classes from its jar. */
+package io.tidetable.engine.jar;

@@ -1,0 +1,2 @@
+/** Memory off the heap, and the primitives that read, write and hash it. */
+package io.tidetable.engine.memory;

@@ -1,0 +1,156 @@
+package io.tidetable.engine.output;
+
+import io.tidetable.api.Changes;
+import io.tidetable.engine.deadletter.DeadLetters;
+import io.tidetable.engine.flow.Pipe;
+import io.tidetable.engine.flow.Shuffle;
+import io.tidetable.engine.guard.Activity;
+import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.plan.step.Watch;
+import io.tidetable.engine.store.ProbeBatch;
+import io.tidetable.engine.store.RowEditor;
+import io.tidetable.engine.store.RowImage;
+import io.tidetable.engine.task.TaskState;
+import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.catalog.UnnamedChanges;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Notes one watched table's changes on one thread, and sends them on after the last round that writes the table. Sent at once,
+ * an update's change would wait in another partition for that round, and could arrive behind a later change of its key.
+ */
+public final class ChangeFeed {
+    /** The slot of a change's key. */
+    private static final int KEY = 0;
+
+    public final Watch watch;
+    private final Shuffle shuffle;
+    private final DeadLetters letters;
+    private final Activity activity;
+    private final Pipe.Branch next;
+    private final Slots change;
+    private final RowImage before;
+    private final RowImage after;
+    private final RowImage expired;
+
+    /** The packed changes of this round, each behind a word that holds the size of both. */
+    private final Buffer noted = new Buffer();
+
+    /** Changes that an earlier round held back, while they are sent. */
+    private final Buffer resumed = new Buffer();
+
+    private long key;
+    private int keyLength;
+    private boolean hasExpired;
+
+    public ChangeFeed(Watch watch, Plan plan, Shuffle shuffle, DeadLetters letters, Activity activity) {
+        this.watch = watch;
+        this.shuffle = shuffle;
+        this.letters = letters;
+        this.activity = activity;
+        next = new Pipe(watch.change(), watch.then(), plan, shuffle).next;
+        change = new Slots(watch.change());
+        int[] positions = watch.copies().stream().mapToInt(Watch.Copy::position).toArray();
+        before = new RowImage(positions);
+        after = new RowImage(positions);
+        expired = new RowImage(positions);
+    }
+
+    /** Opens a row for a fold or an update. The key must stay where it is until {@link #written}. */
+    public void opening(RowEditor row, long probe, long key, int keyLength) {
+        this.key = key;
+        this.keyLength = keyLength;
+        row.open(probe, key, keyLength);
+        before.take(row);
+        hasExpired = row.showExpired(watch.sinceMillis());
+        if (!hasExpired) return;
+        expired.take(row);
+        row.open(probe, key, keyLength);
+    }
+
+    /** Call before the row is committed. An expired row that is only read stays, and is reported when it is removed. */
+    public void written(RowEditor row, Changes.Cause cause) {
+        if (!row.isWritten()) return;
+        noteExpiry();
+        after.take(row);
+        if (!after.sameAs(before)) note(cause, before, after);
+    }
+
+    /** Call if the row that was opened is written over, which removes what had expired there. */
+    public void noteExpiry() {
+        if (hasExpired) note(Changes.Cause.EXPIRY, expired, before);
+    }
+
+    /** Call at the end of each round. */
+    public void endRound(TaskState task, int round) {
+        if (round < watch.lastRound()) {
+            if (noted.size() > 0)
+                task.heldChanges
+                        .computeIfAbsent(watch.table(), _ -> new ArrayList<>())
+                        .add(noted.toArray());
+        } else if (round == watch.lastRound()) {
+            shuffle.noted(-noted.size());
+            // They follow from no one record of the input.
+            shuffle.sendFrom(task.partition.partition(), round + 1);
+            for (byte[] held : task.heldChanges.getOrDefault(watch.table(), List.of())) {
+                resumed.fill(held, 0, held.length);
+                send(task, resumed);
+            }
+            send(task, noted);
+        }
+        noted.truncate(0);
+    }
+
+    private void note(Changes.Cause cause, RowImage from, RowImage to) {
+        if (shuffle.overflowed()) return;
+        int start = noted.size();
+        noted.addLong(0);
+        noted.addSized(key, keyLength);
+        noted.addSmall(cause.ordinal());
+        noted.addSmall(from.exists() ? 1 : 0);
+        noted.addSmall(to.exists() ? 1 : 0);
+        for (int i = 0; i < watch.copies().size(); i++) (watch.copies().get(i).after() ? to : from).addTo(noted, i);
+        Memory.putLong(noted.start() + start, noted.size() - start);
+        shuffle.noted(noted.size() - start);
+    }
+
+    private void send(TaskState task, Buffer changes) {
+        int sent = 0;
+        for (long at = changes.start(); at < changes.end() && !shuffle.overflowed(); at += Memory.getLong(at)) {
+            send(task, at + Long.BYTES, at + Memory.getLong(at));
+            if (++sent % ProbeBatch.SIZE > 0) continue;
+            activity.progress();
+            shuffle.combine();
+        }
+        shuffle.combine();
+    }
+
+    /** R5: if a function throws on a change, the change becomes a dead letter, and the row keeps what was written. */
+    private void send(TaskState task, long from, long end) {
+        shuffle.mark();
+        try {
+            change.decodeChecked(from, end);
+            activity.at(watch.expiryStage(), change, KEY);
+            next.accept(change);
+        } catch (Throwable e) {
+            shuffle.rollBack();
+            byte[] packed = Memory.read(from, (int) (end - from));
+            String name = new String(Memory.read(change.address(KEY), change.length(KEY)), StandardCharsets.UTF_8);
+            String cause = "the change of key '%s': %s".formatted(name, DeadLetters.describe(e));
+            shuffle.outbox.addOrdered(
+                    task.partition.partition(),
+                    Plan.DEAD_LETTER_STAGE,
+                    letters.of(
+                            cause,
+                            UnnamedChanges.stage(watch.change().name()),
+                            watch.letterSource(),
+                            packed,
+                            0,
+                            packed.length));
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** What leaves a table: its changes, and the records of outputs. */
+package io.tidetable.engine.output;

@@ -1,0 +1,136 @@
+package io.tidetable.engine.plan;
+
+import static io.tidetable.engine.plan.Definition.require;
+
+import io.tidetable.api.BooleanField;
+import io.tidetable.api.BytesField;
+import io.tidetable.api.ChoiceField;
+import io.tidetable.api.DoubleField;
+import io.tidetable.api.Field;
+import io.tidetable.api.FloatsField;
+import io.tidetable.api.IntegerField;
+import io.tidetable.api.Schema;
+import io.tidetable.api.Source;
+import io.tidetable.api.StringField;
+import io.tidetable.api.Table;
+import io.tidetable.engine.tuple.Shape;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+
+/** The fields that a job declared for one kind of record. */
+class DeclaredSchema implements Schema {
+    private static final int MAX_FIELDS = 4096;
+
+    final Definition job;
+    final String kind;
+    final String name;
+    final List<Catalog.Field> fields = new ArrayList<>();
+
+    private final List<Field> handles = new ArrayList<>();
+
+    DeclaredSchema(Definition job, String kind, String name) {
+        this.job = job;
+        this.kind = kind;
+        this.name = name;
+    }
+
+    static Catalog.Field plain(String name, FieldType type, int size) {
+        return new Catalog.Field(name, type, size, List.of(), Long.MIN_VALUE, false);
+    }
+
+    @Override
+    public IntegerField integer(String name) {
+        return add(plain(name, FieldType.INTEGER, 0), new IntegerField(name, job.fieldCount));
+    }
+
+    @Override
+    public DoubleField real(String name) {
+        return add(plain(name, FieldType.DOUBLE, 0), new DoubleField(name, job.fieldCount));
+    }
+
+    @Override
+    public BooleanField bool(String name) {
+        return add(plain(name, FieldType.BOOLEAN, 0), new BooleanField(name, job.fieldCount));
+    }
+
+    @Override
+    public StringField string(String name, int maxBytes) {
+        return add(sized(name, FieldType.STRING, maxBytes), new StringField(name, job.fieldCount));
+    }
+
+    @Override
+    public BytesField bytes(String name, int maxBytes) {
+        return add(sized(name, FieldType.BYTES, maxBytes), new BytesField(name, job.fieldCount));
+    }
+
+    @Override
+    public FloatsField floats(String name, int length) {
+        return add(sized(name, FieldType.FLOATS, length), new FloatsField(name, job.fieldCount, length));
+    }
+
+    @Override
+    public <E extends Enum<E>> ChoiceField<E> choice(String name, Class<E> type) {
+        List<E> constants = List.of(type.getEnumConstants());
+        List<String> choices = constants.stream()
+                .map(constant -> constant.name().toLowerCase(Locale.ROOT))
+                .distinct()
+                .toList();
+        require(
+                !choices.isEmpty() && choices.size() == constants.size(),
+                "field '" + name + "' needs choices, which differ in more than case");
+        Catalog.Field field =
+                new Catalog.Field(name, FieldType.CHOICE, 0, choices, Long.MIN_VALUE, this instanceof Source);
+        return add(field, new ChoiceField<>(name, job.fieldCount, constants));
+    }
+
+    /** Changes the packed order of its fields. Their handles find them by name. */
+    void arrange(Comparator<String> byName) {
+        fields.sort(Comparator.comparing(Catalog.Field::name, byName));
+    }
+
+    boolean declares(Field handle) {
+        return handles.contains(handle);
+    }
+
+    /** Places this schema's handles among the given fields, by name. */
+    Shape shape(List<Catalog.Field> placed, Catalog catalog) {
+        int[] positionOfId = new int[job.fieldCount];
+        Arrays.fill(positionOfId, Shape.FOREIGN);
+        List<String> names = placed.stream().map(Catalog.Field::name).toList();
+        for (Field handle : handles) positionOfId[handle.id()] = names.indexOf(handle.name());
+        return new Shape(name, placed, positionOfId, SourceFields.everDropped(this, catalog));
+    }
+
+    <F extends Field> F add(Catalog.Field field, F handle) {
+        Definition.checkName(
+                "in " + this + ", field", flat(field.name()), fields.stream().map(other -> flat(other.name())));
+        require(
+                !(this instanceof Table && field.name().equals(Catalogs.KEY.name())),
+                "in " + this + ", the name 'key' is kept for the row's key");
+        require(fields.size() < MAX_FIELDS, this + " has over " + MAX_FIELDS + " fields");
+        fields.add(field);
+        handles.add(handle);
+        job.fieldCount++;
+        return handle;
+    }
+
+    @Override
+    public String toString() {
+        return kind + " '" + name + "'";
+    }
+
+    /** A source's field may be a path into nested JSON, such as user.id. */
+    private String flat(String field) {
+        return this instanceof Source ? field.replaceAll("(?<=\\w)\\.(?=\\w)", "_") : field;
+    }
+
+    private Catalog.Field sized(String name, FieldType type, int size) {
+        require(size > 0, "in " + this + ", field '" + name + "' needs a size above 0, not " + size);
+        return plain(name, type, size);
+    }
+}

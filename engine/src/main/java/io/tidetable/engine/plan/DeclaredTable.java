@@ -1,0 +1,59 @@
+package io.tidetable.engine.plan;
+
+import io.tidetable.api.Changes;
+import io.tidetable.api.Table;
+import io.tidetable.api.Timer;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A table as the job declared it. */
+final class DeclaredTable extends DeclaredSchema implements Table {
+    long expiryMillis;
+
+    @Nullable
+    DeclaredChanges changes;
+
+    /** The names of the stages that may write it. */
+    final Set<String> folds = new HashSet<>();
+
+    /** Updates are applied in round 0. */
+    private int lastRoundWritten;
+
+    DeclaredTable(Definition job, String name) {
+        super(job, "table", name);
+    }
+
+    @Override
+    public Table expireAfter(Duration ttl) {
+        Definition.require(ttl.toMillis() > 0, this + " needs a lifetime of a millisecond or more");
+        expiryMillis = ttl.toMillis();
+        return this;
+    }
+
+    @Override
+    public Changes changes() {
+        if (changes == null) changes = job.mustLeadOn(new DeclaredChanges(this, lastRoundWritten));
+        return changes;
+    }
+
+    void noteWriter(String stage, int round) {
+        Definition.require(
+                changes == null,
+                "stage '" + stage + "' folds into " + this + " after changes() was called for it: declare the stage"
+                        + " first. A table's changes cannot lead back into it.");
+        folds.add(stage);
+        lastRoundWritten = Math.max(lastRoundWritten, round);
+    }
+
+    @Override
+    public Timer timer(String name) {
+        return new DeclaredTimer(this, name, false, false);
+    }
+
+    @Override
+    public Timer eventTimer(String name) {
+        return new DeclaredTimer(this, name, true, false);
+    }
+}

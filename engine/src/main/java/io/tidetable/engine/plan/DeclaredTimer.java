@@ -1,0 +1,110 @@
+package io.tidetable.engine.plan;
+
+import io.tidetable.api.BooleanField;
+import io.tidetable.api.Context;
+import io.tidetable.api.Flow;
+import io.tidetable.api.IntegerField;
+import io.tidetable.api.KeyedFlow;
+import io.tidetable.api.Row;
+import io.tidetable.api.Schema;
+import io.tidetable.api.StringField;
+import io.tidetable.api.Tuple;
+import io.tidetable.engine.store.RowEditor;
+import io.tidetable.engine.store.TimerField;
+
+/** A timer as the job declared it. */
+final class DeclaredTimer implements TimerField {
+    /** The kind of schema that its firings have. */
+    static final String KIND = "timer";
+
+    static final int NO_STAGE = -1;
+
+    final DeclaredTable table;
+    final boolean inEventTime;
+    final boolean builtIn;
+
+    /** Its stage's place among those that the job declared. */
+    int stage = NO_STAGE;
+
+    private final IntegerField field;
+    private final DeclaredSchema firings;
+    private final StringField key;
+    private final IntegerField time;
+    private final BooleanField cancels;
+
+    DeclaredTimer(DeclaredTable table, String name, boolean inEventTime, boolean builtIn) {
+        this.builtIn = builtIn;
+        this.table = table;
+        this.inEventTime = inEventTime;
+        field = table.integer(name);
+        firings = table.job.addBuiltIn(new DeclaredSchema(table.job, KIND, table.name + "." + name));
+        key = firings.string("key");
+        time = firings.integer("time");
+        cancels = firings.bool("cancels");
+        table.job.timing.timers.add(this);
+    }
+
+    @Override
+    public IntegerField field() {
+        return field;
+    }
+
+    @Override
+    public StringField key() {
+        return key;
+    }
+
+    @Override
+    public IntegerField time() {
+        return time;
+    }
+
+    @Override
+    public Flow onFire(String name, KeyedFlow.Fold fold) {
+        return onFire(name, firings, fold);
+    }
+
+    @Override
+    public Flow onFire(String name, Schema emits, KeyedFlow.Fold fold) {
+        return declare(
+                name,
+                inEventTime ? table.job.timing.roundOf(this) : 0,
+                emits,
+                (firing, row, context) -> fire(fold, firing, row, context));
+    }
+
+    /** Declares a stage that gets the firings as they are, and has to clear the timer itself. */
+    Flow declareBare(String name, int round, KeyedFlow.Fold fold) {
+        return declare(name, round, firings, fold);
+    }
+
+    private Flow declare(String name, int round, Schema emits, KeyedFlow.Fold fold) {
+        Definition.require(stage == NO_STAGE, this + " has a stage already");
+        stage = table.job.stages.size();
+        return new DeclaredFlow(firings, toString(), round).keyBy(key).fold(name, table, emits, fold);
+    }
+
+    /** A dead letter that is sent again must not clear a timer that has been set since. */
+    private void fire(KeyedFlow.Fold fold, Tuple firing, Row row, Context context) {
+        long due = firing.get(time);
+        RowEditor editor = (RowEditor) row;
+        long passedDeadline = inEventTime ? 0 : editor.deadlineBeforeRestore();
+        if (row.timer(this) == due) row.cancelTimer(this);
+        if (!firing.get(cancels)) fold.apply(firing, row, context);
+        // The first cluster fired it on time, and a restored row expires when it would have there.
+        if (passedDeadline != 0) editor.backdate(due, passedDeadline);
+        if (firing.get(cancels)) return;
+        // It would fire again and again, ahead of all the key's records.
+        if (inEventTime && row.timer(this) != 0 && row.timer(this) <= due)
+            throw new IllegalStateException(this + " fired for " + due + ", and can only be set to a later time");
+    }
+
+    String name() {
+        return firings.name;
+    }
+
+    @Override
+    public String toString() {
+        return firings.toString();
+    }
+}

@@ -1,0 +1,197 @@
+package io.tidetable.engine.plan;
+
+import static io.tidetable.engine.plan.Definition.require;
+
+import io.tidetable.api.IntegerField;
+import io.tidetable.api.KeyedFlow;
+import io.tidetable.engine.plan.step.Step;
+import io.tidetable.engine.plan.step.Watch;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.TimerDates;
+import io.tidetable.wire.catalog.FieldChanges;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A job's timers, event times and stages in event time, as it declared them. */
+final class DeclaredTiming {
+    static final String HELD_PREFIX = Catalog.RETRY_PREFIX + "held:";
+
+    final List<DeclaredTimer> timers = new ArrayList<>();
+    final List<SourceWatermark> clocks = new ArrayList<>();
+    final List<DeclaredSequence> sequences = new ArrayList<>();
+
+    final EventRounds rounds;
+
+    private boolean paused;
+
+    DeclaredTiming(EventRounds rounds) {
+        this.rounds = rounds;
+    }
+
+    SourceWatermark addClock(DeclaredSource source, IntegerField time, Duration lateness) {
+        require(source.declares(time), "'" + time.name() + "' was not declared by " + source);
+        require(clocks.stream().noneMatch(other -> other.source == source), source + " has an event time already");
+        int number = clocks.size();
+        clocks.add(new SourceWatermark(source, time, lateness));
+        source.flow.steps.add(planner -> new Step.Progress(planner.clockNumber(number), time));
+        return clocks.getLast();
+    }
+
+    /** A timer in event time runs with its table's folds in event time, even if a look-up cannot share their round. */
+    int roundOf(DeclaredTimer timer) {
+        return sequences.stream()
+                .filter(sequence -> sequence.table == timer.table)
+                .min(Comparator.comparing(sequence -> !sequence.folds))
+                .orElseThrow(() -> new IllegalArgumentException(
+                        timer + " needs a stage in event time on its table, declared before its own"))
+                .round;
+    }
+
+    void check(Definition job) {
+        for (DeclaredTimer timer : timers)
+            require(timer.stage != DeclaredTimer.NO_STAGE, timer + " has no stage: call onFire");
+        if (timers.isEmpty()) return;
+        String value = job.parameter(JobSpec.TIMERS_PAUSED, "false");
+        require(
+                value.equals("true") || value.equals("false"),
+                "parameter '" + JobSpec.TIMERS_PAUSED + "' must be true or false, not '" + value + "'");
+        paused = value.equals("true");
+    }
+
+    /** The source that takes a stage's dead letters again, if it is a timer's stage or one in event time. */
+    Optional<String> retrySource(DeclaredStage stage) {
+        int place = stage.input().job.stages.indexOf(stage);
+        Optional<String> held = sequences.stream()
+                .filter(sequence -> sequence.stage == place || sequence.holding == place)
+                .findFirst()
+                .map(sequence -> HELD_PREFIX + sequence.name);
+        boolean ofFirings = stage.input().kind.equals(DeclaredTimer.KIND) && (held.isEmpty() || rounds.isVersion1());
+        return ofFirings ? Optional.of(Catalog.TIMER_PREFIX + stage.name()) : held;
+    }
+
+    /**
+     * A retry source's fields. Records that wait were packed by earlier jobs, so the source of a stage in event time
+     * remembers all their fields, also those that a rollback has dropped.
+     *
+     * @throws IllegalArgumentException if the stage would misread such a record
+     */
+    List<Catalog.Field> remembered(Catalog.@Nullable Source old, List<Catalog.Field> now) {
+        if (old == null || !old.name().startsWith(HELD_PREFIX)) return now;
+        if (rounds.isVersion1()) return old.fields();
+        String stage = old.name().substring(HELD_PREFIX.length());
+        return FieldChanges.widened("the records that may be waiting for stage '" + stage + "'", old.fields(), now);
+    }
+
+    /** A schema's fields, with the sizes and choices of the records of it that may be waiting, as a table keeps its rows'. */
+    List<Catalog.Field> widened(DeclaredSchema schema, Catalog catalog) {
+        List<Catalog.Field> fields = schema.fields;
+        for (DeclaredSequence sequence : sequences) {
+            int source = catalog.sourceIndex(HELD_PREFIX + sequence.name);
+            if (sequence.input.equals(schema) && source >= 0 && !rounds.isVersion1())
+                fields = remembered(catalog.sources().get(source), fields).subList(0, fields.size());
+        }
+        return fields;
+    }
+
+    /** Records how the job's stages in event time are planned. The catalog must still lack the sources of new stages. */
+    Catalog declare(Definition job, Catalog catalog, @Nullable Catalog previous) {
+        if (sequences.isEmpty() || rounds.isVersion1()) return catalog;
+        EventRounds.check(job, previous);
+        return catalog.declaring(draft -> {
+            if (draft.sharedRoundsFrom == 0)
+                draft.sharedRoundsFrom = catalog.sources().size();
+            for (DeclaredSequence stage : sequences)
+                draft.waitingOrder.compute(stage.held.table.name, (_, old) -> stage.order(old));
+        });
+    }
+
+    /**
+     * A stage's fold, for a dead letter that is sent again. Later records may have set the row's timers already. Moved back
+     * by an older one, a timer would fire too early, or again for times that it has fired for.
+     */
+    KeyedFlow.Fold outOfTurn(KeyedFlow.Fold fold, Timing.Sequence sequence) {
+        List<DeclaredTimer> own = sequence.timers().stream()
+                .map(timer -> timers.get(timer.number()))
+                .toList();
+        return (record, row, context) -> {
+            long[] before = own.stream().mapToLong(row::timer).toArray();
+            fold.apply(record, row, context);
+            for (int i = 0; i < before.length; i++) {
+                long time = row.timer(own.get(i));
+                if (time > 0 && time < before[i]) row.setTimer(own.get(i), before[i]);
+            }
+        };
+    }
+
+    /** A deploy's catalog with its {@link TimerDates}. A timer keeps its date for as long as every job declares it. */
+    Catalog withDates(Catalog catalog, @Nullable Catalog previous) {
+        Map<String, Long> known = TimerDates.of(catalog);
+        Map<String, Long> dates = new TreeMap<>();
+        for (DeclaredTimer timer : timers)
+            if (!timer.builtIn) dates.put(timer.name(), known.getOrDefault(timer.name(), firstDate(timer, previous)));
+        return TimerDates.with(catalog, dates);
+    }
+
+    /** An upgraded catalog knows a timer only by its stage. */
+    private static long firstDate(DeclaredTimer timer, @Nullable Catalog previous) {
+        if (previous == null) return 0;
+        if (timer.inEventTime) return TimerDates.UNDATED;
+        int source = previous.sourceIndex(
+                Catalog.TIMER_PREFIX + timer.table.job.stages.get(timer.stage).name());
+        boolean wasTimer = source >= 0 && previous.sources().get(source).live();
+        return wasTimer ? TimerDates.ofAll(previous) : TimerDates.UNDATED;
+    }
+
+    /** @param firstReportStage the id from which the stages of the clocks' reports will lie, clock by clock */
+    Timing plan(Planner planner, Catalog catalog, List<Plan.Stage> stages, List<Watch> watches, int firstReportStage) {
+        List<Timing.Timer> planned = new ArrayList<>();
+        for (DeclaredTimer timer : timers)
+            planned.add(new Timing.Timer(
+                    planned.size(),
+                    catalog.tableIndex(timer.table.name),
+                    planner.shape(timer.table).positionOfId()[timer.field().id()],
+                    planner.stageId(timer.stage),
+                    timer.inEventTime,
+                    timer.builtIn,
+                    since(timer, catalog)));
+        List<Timing.Clock> plannedClocks = new ArrayList<>();
+        for (SourceWatermark clock : planner.clocks())
+            plannedClocks.add(new Timing.Clock(
+                    clock,
+                    clock.source.name,
+                    catalog.sourceIndex(clock.source.name),
+                    planner.stageId(clock.stage),
+                    firstReportStage + plannedClocks.size() * SourceWatermark.Report.values().length));
+        return new Timing(
+                paused,
+                TimerDates.deployed(catalog),
+                TimerDates.gap(catalog),
+                planned,
+                plannedClocks,
+                new Sequences(stages, watches, planned).plan(this, planner, catalog),
+                dropped(catalog));
+    }
+
+    /** A timer in event time kept no row under 0.6.0, so it has no date until a deploy names it. */
+    private static long since(DeclaredTimer timer, Catalog catalog) {
+        return timer.inEventTime
+                ? TimerDates.of(catalog).getOrDefault(timer.name(), TimerDates.UNDATED)
+                : TimerDates.since(catalog, timer.name());
+    }
+
+    private List<Timing.Dropped> dropped(Catalog catalog) {
+        return catalog.tables().stream()
+                .map(Catalog.Table::name)
+                .filter(name -> name.contains(Catalog.HELD_INFIX)
+                        && sequences.stream().noneMatch(sequence -> sequence.held.table.name.equals(name)))
+                .map(name -> new Timing.Dropped(catalog.tableIndex(name), name))
+                .toList();
+    }
+}

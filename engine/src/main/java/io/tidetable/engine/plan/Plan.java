@@ -1,0 +1,87 @@
+package io.tidetable.engine.plan;
+
+import io.tidetable.api.KeyedFlow;
+import io.tidetable.engine.plan.step.Step;
+import io.tidetable.engine.plan.step.Watch;
+import io.tidetable.engine.tuple.Shape;
+import io.tidetable.wire.Catalog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job, fitted to a catalog.
+ *
+ * @param stages by id: dead letters, each table's import, the job's own, each table's restore, then those that take
+ *     the dead letters of stages in event time, then those of the clocks' reports. Ids are stored in lineage.
+ * @param inlets by source number
+ */
+public record Plan(
+        int version,
+        int rounds,
+        boolean rowsMayExpire,
+        List<Target> tables,
+        List<Stage> stages,
+        int firstRestoringStage,
+        List<Inlet> inlets,
+        List<Watch> watches,
+        Timing timing) {
+    public static final int DEAD_LETTER_STAGE = 0;
+
+    /** The stage that takes a table's rows with their deadlines, from a backup. */
+    public Stage restoring(int table) {
+        return stages.get(firstRestoringStage + table);
+    }
+
+    /** The stage that takes a table's rows whole, each with a new TTL. */
+    public Stage importing(int table) {
+        return stages.get(1 + table);
+    }
+
+    public boolean isWatched(int table) {
+        for (Watch watch : watches) if (watch.table() == table) return true;
+        return false;
+    }
+
+    /** The job is told of a table's expiries that have a later deadline than this. */
+    public long reportedAfter(int table) {
+        for (Watch watch : watches) if (watch.table() == table) return watch.sinceMillis();
+        return Long.MAX_VALUE;
+    }
+
+    /** Whether a table's rows are records that wait for the watermark, be it for a stage that the job no longer has. */
+    public boolean isHeld(int table) {
+        return table < tables.size() && tables.get(table).shape().name().contains(Catalog.HELD_INFIX);
+    }
+
+    /** @param floorMillis of an output: see {@link io.tidetable.wire.catalog.OutputFloors} */
+    public record Target(Shape shape, long expiryMillis, long floorMillis) {
+        public Target(Shape shape, long expiryMillis) {
+            this(shape, expiryMillis, 0);
+        }
+    }
+
+    /** A source. One that the job no longer reads has no steps. */
+    public record Inlet(String name, Shape shape, List<Step> steps) {}
+
+    /**
+     * @param key the slot of the key in the input; -1 for dead letters, which have none yet
+     * @param fold null for the built-in stages
+     * @param retrySource the source whose records go to this stage and no other
+     */
+    public record Stage(
+            int id,
+            String name,
+            int round,
+            int table,
+            Shape input,
+            int key,
+            KeyedFlow.@Nullable Merge merge,
+            KeyedFlow.@Nullable Fold fold,
+            Shape emits,
+            List<Step> then,
+            String retrySource) {
+        Stage with(int otherId, KeyedFlow.Fold otherFold) {
+            return new Stage(otherId, name, round, table, input, key, merge, otherFold, emits, then, retrySource);
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package io.tidetable.engine.plan;
+
+import io.tidetable.engine.plan.step.Step;
+import io.tidetable.engine.plan.step.Watch;
+import io.tidetable.engine.tuple.Shape;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.catalog.Deadlines;
+import io.tidetable.wire.catalog.OutputFloors;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Turns a job's definition, and the catalog that it was given, into a {@link Plan}. */
+public final class Planner {
+    private final Definition job;
+    private final Catalog catalog;
+    private final Map<DeclaredSchema, Shape> shapes = new HashMap<>();
+
+    private final List<DeclaredStage> stagesById;
+
+    private Planner(Definition job, Catalog catalog, DeclaredOrder order) {
+        stagesById = order.stages(job);
+        this.job = job;
+        this.catalog = catalog;
+    }
+
+    public static Plan plan(Definition job, Catalog catalog) {
+        var order = new DeclaredOrder(catalog);
+        order.arrangeFields(job);
+        Catalog expected = Catalogs.extend(job, catalog);
+        Definition.require(
+                order.fits(job)
+                        && expected.tables().equals(catalog.tables())
+                        && expected.sources().equals(catalog.sources()),
+                "the job does not declare what it did when it was deployed");
+        return new Planner(job, catalog, order).plan();
+    }
+
+    /** The fields of a schema's records, in their packed order. */
+    static List<Catalog.Field> placed(DeclaredSchema schema, Catalog catalog) {
+        return switch (schema) {
+            case DeclaredTable table ->
+                catalog.tables().get(catalog.tableIndex(table.name)).fields();
+            case DeclaredSource source ->
+                catalog.sources().get(catalog.sourceIndex(source.name)).fields();
+            case DeclaredOutput output ->
+                catalog.sources().get(catalog.sourceIndex(output.catalogName())).fields();
+            case DeclaredChanges.Fields change -> change.placed(catalog);
+            default -> schema.job.timing.widened(schema, catalog);
+        };
+    }
+
+    Shape shape(DeclaredSchema schema) {
+        return shapes.computeIfAbsent(schema, _ -> schema.shape(placed(schema, catalog), catalog));
+    }
+
+    List<Step> steps(DeclaredFlow flow) {
+        return flow.steps.stream().map(step -> step.resolve(this)).toList();
+    }
+
+    int stageId(int declared) {
+        return 1 + catalog.tables().size() + stagesById.indexOf(job.stages.get(declared));
+    }
+
+    /** The job's clocks by number. They go by their stages, so that a number means the same on every node. */
+    List<SourceWatermark> clocks() {
+        return job.timing.clocks.stream()
+                .sorted(Comparator.comparingInt(clock -> stageId(clock.stage)))
+                .toList();
+    }
+
+    int clockNumber(int declared) {
+        return clocks().indexOf(job.timing.clocks.get(declared));
+    }
+
+    private Plan plan() {
+        List<Plan.Target> tables = new ArrayList<>();
+        List<Plan.Inlet> inlets = new ArrayList<>();
+        for (Catalog.Table table : catalog.tables())
+            tables.add(new Plan.Target(new Shape(table.name(), table.fields()), table.expiryMillis()));
+        for (DeclaredTable table : job.all(DeclaredTable.class))
+            tables.set(
+                    catalog.tableIndex(table.name),
+                    new Plan.Target(shape(table), table.expiryMillis, OutputFloors.of(catalog, table.name)));
+        for (Catalog.Source source : catalog.sources())
+            inlets.add(new Plan.Inlet(source.name(), new Shape(source.name(), source.fields()), List.of()));
+
+        List<Plan.Stage> stages = new ArrayList<>();
+        stages.add(builtIn(Plan.DEAD_LETTER_STAGE, 0, tables.getFirst().shape(), -1));
+        for (int table = 0; table < tables.size(); table++) {
+            int source = catalog.sourceIndex(
+                    Catalog.IMPORT_PREFIX + tables.get(table).shape().name());
+            stages.add(builtIn(stages.size(), table, inlets.get(source).shape(), 0));
+        }
+        for (DeclaredStage stage : stagesById) stages.add(stage(stages.size(), stage));
+
+        for (Plan.Stage stage : stages.subList(1, stages.size()))
+            inlets.set(
+                    catalog.sourceIndex(stage.retrySource()),
+                    new Plan.Inlet(stage.retrySource(), stage.input(), List.of(new Step.Send(stage.id()))));
+        int firstRestoringStage = stages.size();
+        for (Plan.Stage imports : List.copyOf(stages.subList(1, 1 + tables.size()))) {
+            List<Catalog.Field> fields =
+                    catalog.sources().get(catalog.sourceIndex(imports.name())).fields();
+            stages.add(
+                    builtIn(stages.size(), imports.table(), new Shape(imports.name(), Deadlines.insert(fields, 1)), 0));
+        }
+        for (DeclaredSource source : job.all(DeclaredSource.class))
+            inlets.set(
+                    catalog.sourceIndex(source.name), new Plan.Inlet(source.name, shape(source), steps(source.flow)));
+        List<Watch> watches = new ArrayList<>();
+        for (DeclaredTable table : job.all(DeclaredTable.class))
+            if (table.changes != null) watches.add(table.changes.resolve(this, catalog));
+        for (Watch watch : watches)
+            if (!watch.letterSource().isEmpty())
+                inlets.set(
+                        catalog.sourceIndex(watch.letterSource()),
+                        new Plan.Inlet(watch.letterSource(), watch.change(), watch.then()));
+        int rounds = 1 + stages.stream().mapToInt(Plan.Stage::round).max().orElse(0);
+        Timing timing = job.timing.plan(this, catalog, stages, watches, stages.size() + job.timing.sequences.size());
+        for (Timing.Sequence sequence : timing.sequences())
+            for (Timing.Waiting waiting : sequence.stages()) takeLettersOutOfTurn(sequence, waiting, stages, inlets);
+        for (Timing.Clock clock : timing.clocks())
+            for (SourceWatermark.Report kind : SourceWatermark.Report.values())
+                stages.add(stages.get(clock.stage())
+                        .with(clock.stageOf(kind), clock.row().foldOf(kind)));
+        return new Plan(
+                catalog.version(),
+                rounds,
+                catalog.rowsMayExpire(),
+                tables,
+                stages,
+                firstRestoringStage,
+                inlets,
+                watches,
+                timing);
+    }
+
+    /** A record that came late would only be late again, so it goes straight to the job's own fold. */
+    private void takeLettersOutOfTurn(
+            Timing.Sequence sequence, Timing.Waiting waiting, List<Plan.Stage> stages, List<Plan.Inlet> inlets) {
+        Plan.Stage own = stages.get(waiting.stage());
+        Plan.Stage taker = own.with(stages.size(), job.timing.outOfTurn(Objects.requireNonNull(own.fold()), sequence));
+        stages.add(taker);
+        for (String source :
+                List.of(own.retrySource(), stages.get(waiting.holding()).retrySource()))
+            inlets.set(
+                    catalog.sourceIndex(source),
+                    new Plan.Inlet(source, own.input(), List.of(new Step.Send(taker.id()))));
+    }
+
+    private static Plan.Stage builtIn(int id, int table, Shape input, int key) {
+        return new Plan.Stage(id, input.name(), 0, table, input, key, null, null, input, List.of(), input.name());
+    }
+
+    private Plan.Stage stage(int id, DeclaredStage stage) {
+        Shape input = shape(stage.input());
+        return new Plan.Stage(
+                id,
+                stage.name(),
+                stage.round(),
+                catalog.tableIndex(stage.table().name),
+                input,
+                input.slot(input.positionOfId()[stage.key().id()]),
+                stage.merge(),
+                stage.fold(),
+                shape(stage.output().schema),
+                steps(stage.output()),
+                Catalogs.retrySource(stage, catalog));
+    }
+}

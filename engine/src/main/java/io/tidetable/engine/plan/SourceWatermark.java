@@ -1,0 +1,284 @@
+package io.tidetable.engine.plan;
+
+import static io.tidetable.engine.plan.WatermarkStreams.OUTAGE;
+import static io.tidetable.engine.plan.WatermarkStreams.pack;
+
+import io.tidetable.api.BytesField;
+import io.tidetable.api.Context;
+import io.tidetable.api.EventTime;
+import io.tidetable.api.IntegerField;
+import io.tidetable.api.KeyedFlow;
+import io.tidetable.api.Row;
+import io.tidetable.api.RowView;
+import io.tidetable.api.StringField;
+import io.tidetable.api.Tuple;
+import io.tidetable.engine.plan.WatermarkStreams.Entry;
+import io.tidetable.engine.store.RowEditor;
+import io.tidetable.wire.Catalog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * A source's watermark. It is the one row of a table, {@code SOURCE_time}, so it is saved, recovered and read as any row
+ * is. Each read task reports its newest time to that row. A timer then works out the clock, once the epoch's reports are
+ * all in: after the first of them alone, a slower stream would not be known yet.
+ */
+public final class SourceWatermark implements EventTime {
+    /** The key of the row. */
+    public static final String KEY = "now";
+
+    /** Stands for the time in the report of a stream that has a backlog. No event is reported with a negative time. */
+    public static final long BACKLOG = -1;
+
+    /** A stream holds the clock this long after the last word of its backlog, since no node speaks for it while it changes nodes. */
+    private static final long AFTER_BACKLOG_MILLIS = 3000;
+
+    /** A tick counts as no more silence than this, so that an outage does not make every stream look idle. */
+    private static final long MAX_TICK_MILLIS = 1000;
+
+    /** A stream is ahead once it leads the slowest by this much. Live streams are closer, so they do not wait for each other. */
+    public static final long AHEAD_MILLIS = 10_000;
+
+    private static final int MAX_BYTES = WatermarkStreams.MAX_ENTRIES * Entry.BYTES;
+
+    /** The report of a leap has its time added to this, which is far below the offer of any time that a calendar shows. */
+    private static final long LEAP = -(3L << 61);
+
+    private static final long MAX_LEAP = 1L << 50;
+
+    /** For how long a leap waits for the next events of a stream that has a backlog. A bulk producer may have been left open. */
+    private static final long LEAP_PATIENCE_MILLIS = 10_000;
+
+    /** Holds the clock back when input starts, for the streams that have not been heard from yet. */
+    public static final long UNHEARD_STREAM = 0;
+
+    private static final Entry UNHEARD = new Entry(UNHEARD_STREAM, 0, 0);
+
+    /** Stands for the stream in the report that the clock has not ticked for a long time. */
+    public static final long OUTAGE_STREAM = 1;
+
+    /** A gap between two ticks from which producers may have given up, as in a stop of the cluster or before a restore. */
+    private static final long OUTAGE_MILLIS = 10_000;
+
+    /** For how long the clock waits for a sender's silent stream, unless the job says otherwise. */
+    private static final long SENDERS_PATIENCE_MILLIS = 60_000;
+
+    /** The kinds of report. Each has a stage of its own, in this order, and lineage stores the stages' ids. */
+    public enum Report {
+        /** A sender's stream has given events. Nothing may be known of its next ones, so the clock is patient with it. */
+        SENT,
+
+        /** Any other stream has given events, or a stream has a backlog, an offer or a leap, or there has been an outage. */
+        PROGRESS,
+
+        /** A stream's sender has said that nothing follows. */
+        FINISHED
+    }
+
+    final DeclaredSource source;
+
+    /** The place of the reports' stage among those that the job declared. */
+    final int stage;
+
+    private final long latenessMillis;
+    private final IntegerField eventTime;
+
+    /** For how long the clock waits for other streams to start, and for a silent stream that is not a sender's. */
+    private long patienceMillis = Duration.ofSeconds(10).toMillis();
+
+    /** For how much longer it waits for a sender's. */
+    private long extraMillis = SENDERS_PATIENCE_MILLIS - patienceMillis;
+
+    private final IntegerField reportedTime;
+    private final IntegerField reportedStream;
+
+    private final IntegerField time;
+    private final IntegerField newest;
+    private final BytesField streams;
+    private final DeclaredTimer tick;
+
+    SourceWatermark(DeclaredSource source, IntegerField eventTime, Duration lateness) {
+        Definition.require(!lateness.isNegative(), "the lateness of " + source + " cannot be negative");
+        Definition job = source.job;
+        this.source = source;
+        this.eventTime = eventTime;
+        latenessMillis = lateness.toMillis();
+        DeclaredTable table = (DeclaredTable) job.table(source.name + "_time");
+        time = table.integer("time");
+        newest = table.integer("newest");
+        streams = table.bytes("streams", MAX_BYTES);
+        tick = new DeclaredTimer(table, "tick", false, true);
+
+        DeclaredSchema reports = job.addBuiltIn(new DeclaredSchema(job, "clock", source.name));
+        StringField key = reports.string("key");
+        reportedTime = reports.integer("time");
+        reportedStream = reports.integer("stream");
+        stage = job.stages.size();
+        new DeclaredFlow(reports, reports.toString(), 0)
+                .keyBy(key)
+                .fold(table.name, table, (report, row, context) -> report(report, row, context, 0));
+        tick.onFire(source.name + Catalog.TICK_SUFFIX, this::tick);
+    }
+
+    @Override
+    public EventTime waitForStreams(Duration patience) {
+        Definition.require(!patience.isNegative(), source + " cannot wait for its streams for a negative time");
+        patienceMillis = patience.toMillis();
+        extraMillis = 0;
+        return this;
+    }
+
+    public long latenessMillis() {
+        return latenessMillis;
+    }
+
+    /** The field of the source that gives an event its time. */
+    public IntegerField eventTime() {
+        return eventTime;
+    }
+
+    public long timeIn(RowView row) {
+        return row.get(time);
+    }
+
+    /** The newest time of each stream, by the hash of its name. Call before the tick, which forgets the silent ones. */
+    public Map<Long, Long> streamsIn(RowView row) {
+        Map<Long, Long> times = new LinkedHashMap<>();
+        for (Entry stream : unpack(row)) times.put(stream.id(), stream.newest());
+        return times;
+    }
+
+    /** Whether a stream with that newest time is well ahead of a clock that has just ticked. */
+    public boolean isAhead(long newestMillis, long clockMillis) {
+        return newestMillis - latenessMillis - AHEAD_MILLIS > Math.max(0, clockMillis);
+    }
+
+    /**
+     * Whether the clock is about to tick for the first time after an outage, and no stream has given an event since. The silence
+     * of all then says nothing of which streams have ended, so it must not count until one of them is back.
+     *
+     * @param afterStop whether there has been an outage that batch time may not show
+     */
+    public boolean endsOutage(RowView row, long timeMillis, boolean afterStop) {
+        if (row.timer(tick) == 0 || awaitsInput(row)) return false;
+        if (afterStop) return true;
+        return timeMillis - row.timer(tick) > OUTAGE_MILLIS
+                && unpack(row).stream()
+                        .noneMatch(stream -> stream.silentMillis() == 0 || stream.silentMillis() == -extraMillis);
+    }
+
+    /** Whether input has just started with one stream, and the clock waits only in case others follow. */
+    public boolean awaitsStart(RowView row) {
+        Collection<Entry> known = unpack(row);
+        return known.size() == 2 && known.stream().anyMatch(stream -> stream.id() == UNHEARD.id());
+    }
+
+    /** Whether no stream has given an event since an outage. */
+    public boolean awaitsInput(RowView row) {
+        return row.byteAt(streams, Long.BYTES) < 0;
+    }
+
+    /** Stands in a report for a time above 0 that counts only if it is not in the future. Applied twice, it gives that time. */
+    public static long offer(long time) {
+        return BACKLOG - time;
+    }
+
+    /**
+     * Stands in a report for a time to which a stream has leapt at the end of a read task. It counts at once, unless the stream
+     * has a backlog. Its next events then show whether the gap was real or the date was wrong.
+     */
+    public static long leap(long time) {
+        return LEAP + Math.min(time, MAX_LEAP);
+    }
+
+    KeyedFlow.Fold foldOf(Report kind) {
+        return (report, row, context) -> {
+            makeRoom(row);
+            switch (kind) {
+                case SENT -> report(report, row, context, -extraMillis);
+                case PROGRESS -> report(report, row, context, 0);
+                case FINISHED -> {
+                    if (row.length(streams) > 0) append(row, Entry.finished(report.get(reportedStream)));
+                }
+            }
+        };
+    }
+
+    private void makeRoom(Row row) {
+        if (row.length(streams) < MAX_BYTES) return;
+        List<Entry> entries = read(row).thinned();
+        if (awaitsInput(row)) entries.addFirst(OUTAGE);
+        row.set(streams, pack(entries));
+    }
+
+    /** @param silenceMillis the silence that a stream which has given events starts with */
+    private void report(Tuple report, Row row, Context context, long silenceMillis) {
+        long reported = report.get(reportedTime);
+        if (reported > LEAP && reported <= LEAP + MAX_LEAP) {
+            if (reported - LEAP <= context.timeMillis() && row.length(streams) > 0)
+                append(row, new Entry(report.get(reportedStream), offer(reported - LEAP), 0));
+            return;
+        }
+        if (reported < BACKLOG) {
+            reported = offer(reported);
+            if (reported > context.timeMillis()) return;
+        }
+        if (reported == BACKLOG && report.get(reportedStream) == OUTAGE_STREAM) {
+            List<Entry> known = read(row).all();
+            known.addFirst(OUTAGE);
+            row.set(streams, pack(known));
+            return;
+        }
+        if (reported != BACKLOG && awaitsInput(row))
+            row.set(streams, pack(read(row).all()));
+        long given = Math.clamp(reported, 0, context.timeMillis());
+        long silent = reported == BACKLOG ? patienceMillis - AFTER_BACKLOG_MILLIS : silenceMillis;
+        if (given > row.get(newest)) row.set(newest, given);
+        if (row.length(streams) == 0) row.set(streams, pack(List.of(UNHEARD)));
+        append(row, new Entry(report.get(reportedStream), given, silent));
+        if (row.timer(tick) == 0) row.setTimer(tick, context.timeMillis());
+    }
+
+    private void append(Row row, Entry entry) {
+        // Only the lineage of 0.6.0 and earlier finds the row full, since later reports make room first.
+        if (row.length(streams) == MAX_BYTES) row.set(streams, pack(read(row).all()));
+        ((RowEditor) row).append(streams, pack(List.of(entry)));
+    }
+
+    private void tick(Tuple firing, Row row, Context context) {
+        long passed = Math.min(context.timeMillis() - firing.get(tick.time()), MAX_TICK_MILLIS);
+        boolean awaitsInput = awaitsInput(row);
+        WatermarkStreams known = read(row);
+        List<Entry> doubted = new ArrayList<>();
+        for (Entry leap : known.leaps.values()) {
+            if (known.backlogs.contains(leap.id()) && leap.silentMillis() < LEAP_PATIENCE_MILLIS)
+                doubted.add(leap.silentFor(passed));
+            else known.believe(leap);
+        }
+        for (long leap : known.believed) if (leap > row.get(newest)) row.set(newest, leap);
+        List<Entry> heard = known.streams.values().stream()
+                .map(stream -> awaitsInput && stream.newest() > 0 ? stream : stream.silentFor(passed))
+                .filter(stream -> stream.silentMillis() < patienceMillis)
+                .collect(Collectors.toCollection(ArrayList::new));
+        long slowest = heard.stream().mapToLong(Entry::newest).min().orElse(row.get(newest));
+        if (slowest > latenessMillis) row.set(time, Math.max(row.get(time), slowest - latenessMillis));
+        if (awaitsInput && !heard.isEmpty()) heard.addFirst(OUTAGE);
+        heard.addAll(doubted);
+        row.set(streams, pack(heard));
+        if (!heard.isEmpty()) row.setTimer(tick, context.timeMillis());
+    }
+
+    /** One for each stream, out of all its reports. */
+    private Collection<Entry> unpack(RowView row) {
+        return read(row).streams.values();
+    }
+
+    private WatermarkStreams read(RowView row) {
+        return new WatermarkStreams(row.get(streams), latenessMillis, patienceMillis - AFTER_BACKLOG_MILLIS);
+    }
+}

@@ -1,0 +1,111 @@
+package io.tidetable.engine.plan;
+
+import io.tidetable.wire.TimerDates;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The part of a {@link Plan} that runs on time. Its stages are ordinary ones, whose records an owner makes up when they are due.
+ *
+ * @param paused whether nothing falls due
+ * @param deployedMillis as {@link TimerDates#deployed}
+ * @param gap that of the cluster's restore, if it had one
+ * @param timers all of them, by number
+ * @param clocks the sources' watermarks, by number
+ */
+public record Timing(
+        boolean paused,
+        long deployedMillis,
+        TimerDates.Gap gap,
+        List<Timer> timers,
+        List<Clock> clocks,
+        List<Sequence> sequences,
+        List<Dropped> dropped) {
+    /** The positions of the fields in the record of a timer's stage. A firing that failed is sent again as a cancellation. */
+    public static final int KEY = 0, TIME = 1, CANCELS = 2;
+
+    /** The position of the stream in a record for a clock's stage, which starts with a key and a time too. */
+    public static final int STREAM = 2;
+
+    /**
+     * @param field its position in the table
+     * @param builtIn whether it serves a clock or a sequence, and is none of the job's own
+     * @param sinceMillis as {@link TimerDates} has it
+     */
+    public record Timer(
+            int number, int table, int field, int stage, boolean inEventTime, boolean builtIn, long sinceMillis) {
+        /** The order of timers that are due at one time. It is the catalog's, since nodes may declare them in different ones. */
+        public static final Comparator<Timer> IN_TURN =
+                Comparator.comparingInt(Timer::table).thenComparingInt(Timer::field);
+
+        /** Whether its row outlives its deadline until it has fired, if it is set for a time before that deadline. */
+        public boolean keepsRow() {
+            return !builtIn;
+        }
+    }
+
+    /**
+     * @param inlet the number of its source
+     * @param stage the stage that the catalog knows. It takes the reports in the lineage of 0.6.0 and earlier.
+     * @param firstReportStage the first of the stages that take reports now, one for each kind
+     */
+    public record Clock(SourceWatermark row, String source, int inlet, int stage, int firstReportStage) {
+        public int stageOf(SourceWatermark.Report kind) {
+            return firstReportStage + kind.ordinal();
+        }
+    }
+
+    /**
+     * A stage in event time.
+     *
+     * @param number its place among the job's, as this node has declared them
+     * @param holding the stage that takes the records as they arrive
+     * @param stage folds the records, when their turn has come
+     * @param release is due when a key's earliest waiting record is, and its stage drops those that have been folded
+     */
+    public record Waiting(int number, int clock, int holding, int stage, Timer release) {}
+
+    /**
+     * A table's stages and timers in event time, which a key's row goes through in the order of their times.
+     *
+     * @param number its place among the job's, which is the same on every node
+     * @param feeders the numbers of the earlier sequences whose records and timers can lead to a record for this one
+     * @param upstreamClocks the clocks of the feeders, and of the sources whose events can lead to a record for this one
+     */
+    public record Sequence(
+            int number,
+            int round,
+            int table,
+            List<Waiting> stages,
+            List<Timer> timers,
+            List<Integer> feeders,
+            List<Integer> upstreamClocks) {
+        /** The numbers of all clocks that it waits for. */
+        public IntStream clocks() {
+            return IntStream.concat(
+                            stages.stream().mapToInt(Waiting::clock),
+                            upstreamClocks.stream().mapToInt(Integer::intValue))
+                    .distinct();
+        }
+
+        /** With those that are due when a waiting record is. */
+        public List<Timer> allTimers() {
+            return Stream.concat(stages.stream().map(Waiting::release), timers.stream())
+                    .toList();
+        }
+    }
+
+    /** The table where records waited for a stage in event time that an earlier job had, and this one lacks. */
+    public record Dropped(int table, String name) {}
+
+    /** Whether some stage in event time waits for the clock of that number. */
+    public boolean awaits(int clock) {
+        return sequences.stream().flatMapToInt(Sequence::clocks).anyMatch(awaited -> awaited == clock);
+    }
+
+    public boolean unused() {
+        return timers.isEmpty();
+    }
+}

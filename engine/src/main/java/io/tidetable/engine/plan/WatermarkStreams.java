@@ -1,0 +1,123 @@
+package io.tidetable.engine.plan;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What an {@link SourceWatermark} knows of its streams. The clock's row has a list of entries, to which each report adds one, and
+ * which each tick brings down to one for each stream. Part of the stored format.
+ *
+ * <pre>entry: hash of the stream's name: long | its newest time: long | for how long it has been silent: long</pre>
+ */
+final class WatermarkStreams {
+    static final int MAX_ENTRIES = 40_000;
+
+    /** Of more streams than this, {@link #thinned} keeps only the slowest apart. The rest of the row is for an epoch's reports. */
+    private static final int MAX_APART = 30_000;
+
+    private static final int SLOWEST_KEPT = 10_000;
+    private static final int GROUP = 16;
+
+    /** The silence of a stream that has finished. */
+    private static final long FINISHED = Long.MAX_VALUE;
+
+    /** Comes first from an outage until the next event. Only a leap's newest time is negative too, and no leap is first. */
+    static final Entry OUTAGE = new Entry(SourceWatermark.OUTAGE_STREAM, -1, 0);
+
+    /**
+     * @param newest an {@link SourceWatermark#offer} if this stands for a leap that the clock has yet to believe
+     * @param silentMillis the clock forgets the stream once this reaches its patience. It starts below 0 for a stream that gets longer.
+     */
+    record Entry(long id, long newest, long silentMillis) {
+        static final int BYTES = 3 * Long.BYTES;
+
+        static Entry finished(long id) {
+            return new Entry(id, 0, FINISHED);
+        }
+
+        boolean isLeap() {
+            return newest < SourceWatermark.BACKLOG;
+        }
+
+        Entry and(Entry other) {
+            return new Entry(id, Math.max(newest, other.newest), Math.min(silentMillis, other.silentMillis));
+        }
+
+        Entry silentFor(long moreMillis) {
+            return new Entry(id, newest, silentMillis + moreMillis);
+        }
+    }
+
+    final Map<Long, Entry> streams = new LinkedHashMap<>();
+
+    /** Those that no later report of their stream has settled. */
+    final Map<Long, Entry> leaps = new LinkedHashMap<>();
+
+    /** The streams that have been said to have a backlog since the last tick. */
+    final Set<Long> backlogs = new HashSet<>();
+
+    /** The times of the leaps that have turned out to be real. */
+    final List<Long> believed = new ArrayList<>();
+
+    /** @param backlogSilenceMillis the silence that the entry of a backlog has */
+    WatermarkStreams(byte[] entries, long latenessMillis, long backlogSilenceMillis) {
+        for (ByteBuffer in = ByteBuffer.wrap(entries); in.remaining() >= Entry.BYTES; ) {
+            Entry entry = new Entry(in.getLong(), in.getLong(), in.getLong());
+            if (entry.isLeap()) {
+                leaps.merge(entry.id, entry, (one, other) -> one.newest < other.newest ? one : other);
+            } else if (entry.silentMillis == FINISHED) {
+                streams.remove(entry.id);
+            } else if (!entry.equals(OUTAGE)) {
+                streams.merge(entry.id, entry, Entry::and);
+                if (entry.newest == 0 && entry.silentMillis == backlogSilenceMillis) backlogs.add(entry.id);
+                Entry leap = entry.newest > 0 ? leaps.remove(entry.id) : null;
+                if (leap != null && entry.newest >= SourceWatermark.offer(leap.newest) - latenessMillis) believe(leap);
+            }
+        }
+    }
+
+    void believe(Entry leap) {
+        long time = SourceWatermark.offer(leap.newest);
+        believed.add(time);
+        streams.computeIfPresent(leap.id, (id, stream) -> stream.and(new Entry(id, time, stream.silentMillis)));
+    }
+
+    List<Entry> all() {
+        List<Entry> all = new ArrayList<>(streams.values());
+        all.addAll(leaps.values());
+        return all;
+    }
+
+    /**
+     * As {@link #all}, but few enough to leave room in the row. If there are too many, the faster streams are joined into
+     * nameless groups, and the leaps are dropped. A group holds the clock where its slowest member did, and for as long as any
+     * member would have. So the clock may trail by its patience, and never passes a stream that it should wait for.
+     */
+    List<Entry> thinned() {
+        if (streams.size() + leaps.size() <= MAX_APART) return all();
+        List<Entry> byTime = streams.values().stream()
+                .sorted(Comparator.comparingLong(Entry::newest))
+                .toList();
+        List<Entry> kept = new ArrayList<>(byTime.subList(0, Math.min(SLOWEST_KEPT, byTime.size())));
+        for (int from = SLOWEST_KEPT; from < byTime.size(); from += GROUP) {
+            List<Entry> group = byTime.subList(from, Math.min(from + GROUP, byTime.size()));
+            Entry slowest = group.getFirst();
+            long silence = group.stream().mapToLong(Entry::silentMillis).min().orElseThrow();
+            kept.add(new Entry(~slowest.id + slowest.newest, slowest.newest, silence));
+        }
+        return kept;
+    }
+
+    static byte[] pack(Collection<Entry> all) {
+        ByteBuffer out = ByteBuffer.allocate(all.size() * Entry.BYTES);
+        for (Entry entry : all) out.putLong(entry.id).putLong(entry.newest).putLong(entry.silentMillis);
+        return out.array();
+    }
+}

@@ -1,0 +1,50 @@
+package io.tidetable.engine.read;
+
+import io.tidetable.core.spi.engine.Program;
+import io.tidetable.core.spi.engine.Routing;
+import io.tidetable.engine.flow.Shuffle;
+import java.util.Arrays;
+
+/** Tells a read task's {@link Program.Budget} what the task has made for each node, and remembers when the room has said "enough". */
+final class ReadLimit {
+    private final Program.Budget room;
+    private final Routing routing;
+    private final Shuffle shuffle;
+    private final long stepBytes;
+    private final long[] sorted;
+    private int talliedRecords;
+    private long askedAtBytes;
+    private boolean reached;
+
+    ReadLimit(Program.Budget room, Routing routing, Shuffle shuffle) {
+        this.room = room;
+        this.routing = routing;
+        this.shuffle = shuffle;
+        stepBytes = room.stepBytes();
+        sorted = new long[routing.nodes()];
+    }
+
+    /** Call before each batch. Returns whether the task must stop there. */
+    boolean stopsBeforeBatch() {
+        reached = reached || !room.allowsBatch(made());
+        return reached;
+    }
+
+    /** Call before each event, also of a bundle. Returns whether the task must stop there. */
+    boolean stopsBeforeEvent() {
+        if (!reached && shuffle.bytes() - askedAtBytes >= stepBytes) reached = !room.allowsMore(made());
+        return reached;
+    }
+
+    boolean reached() {
+        return reached;
+    }
+
+    private long[] made() {
+        askedAtBytes = shuffle.bytes();
+        talliedRecords = shuffle.outbox.tally(talliedRecords, routing, sorted);
+        // Records that are being combined have no partition yet. They have one key each, so they spread evenly.
+        long combined = Math.ceilDiv(askedAtBytes - shuffle.outbox.bytes(), sorted.length);
+        return Arrays.stream(sorted).map(bytes -> bytes + combined).toArray();
+    }
+}

@@ -1,0 +1,294 @@
+package io.tidetable.engine.read;
+
+import io.tidetable.api.IntegerField;
+import io.tidetable.core.spi.engine.Program;
+import io.tidetable.core.spi.engine.Routing;
+import io.tidetable.engine.deadletter.DeadLetters;
+import io.tidetable.engine.flow.Pipe;
+import io.tidetable.engine.flow.Shuffle;
+import io.tidetable.engine.guard.Activity;
+import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.store.ProbeBatch;
+import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.BatchKind;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.KafkaEntry;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.catalog.SinkState;
+import io.tidetable.wire.codec.MalformedException;
+import io.tidetable.wire.frame.Rejected;
+import io.tidetable.wire.frame.Resent;
+import io.tidetable.wire.upgrade.ReleasedBatch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.LongStream;
+
+/** One thread's read tasks: checks each event, and runs it through the steps before the first shuffle. */
+public final class ReadTask {
+    private final Plan plan;
+    private final int partitions;
+    private final Shuffle shuffle;
+    private final DeadLetters letters;
+    private final Activity activity;
+    private final Slots[] events;
+    private final Pipe[] pipes;
+    private final Buffer copy = new Buffer();
+    private final Buffer packed = new Buffer();
+    private final Map<String, Plan.Stage> restoringBySource = new HashMap<>();
+    private final Map<Integer, Slots> restoredRows = new HashMap<>();
+    private final ResentLetters resent;
+    private final BatchRows stored;
+
+    public ReadTask(Plan plan, int partitions, Shuffle shuffle, DeadLetters letters, Activity activity) {
+        this.plan = plan;
+        this.partitions = partitions;
+        this.shuffle = shuffle;
+        this.letters = letters;
+        this.activity = activity;
+        resent = new ResentLetters(plan, shuffle);
+        stored = new BatchRows(plan, shuffle, resent);
+        for (int table = 0; table < plan.tables().size(); table++)
+            restoringBySource.put(plan.restoring(table).name(), plan.restoring(table));
+        events = plan.inlets().stream().map(inlet -> new Slots(inlet.shape())).toArray(Slots[]::new);
+        pipes = plan.inlets().stream()
+                .map(inlet -> new Pipe(inlet.shape(), inlet.steps(), plan, shuffle))
+                .toArray(Pipe[]::new);
+    }
+
+    public Program.Routed route(Program.Input input, Routing routing, Program.Budget room) {
+        shuffle.sendFromReadTask();
+        List<long[]> times = new ArrayList<>();
+        int taken = read(input, new ReadLimit(room, routing, shuffle), times);
+        return new Program.Routed(shuffle.seal(routing), taken, times);
+    }
+
+    public Program.Routed store(Program.Input input, Routing routing) {
+        shuffle.sendFromReadTask();
+        byte[] batch = input.batches().getFirst();
+        stored.put(batch);
+        return new Program.Routed(shuffle.seal(routing), 0, timesIn(input, batch));
+    }
+
+    /** The event times of a batch that is not run through the job yet. */
+    private List<long[]> timesIn(Program.Input input, byte[] batch) {
+        Optional<IntegerField> time = shuffle.progress.awaitedTimeOf(input.source());
+        if (time.isEmpty()) return List.of();
+        Slots event = events[input.source()];
+        LongStream.Builder times = LongStream.builder();
+        copy.fill(batch, 0, batch.length);
+        for (PackedReader in = new PackedReader(batch, 0, batch.length); in.hasMore(); ) {
+            int from = in.skip(in.length());
+            try {
+                if (input.kind() == BatchKind.KAFKA_RECORDS) {
+                    if (KafkaEntry.at(batch, from, in.position()) != KafkaEntry.EVENT) continue;
+                    from += KafkaEntry.HEADER_BYTES;
+                }
+                event.decodeChecked(copy.start() + from, copy.start() + in.position());
+                times.add(Math.max(0, event.get(time.get())));
+            } catch (MalformedException _) {
+                // It becomes a dead letter, whatever its time.
+            }
+        }
+        return List.of(times.build().toArray());
+    }
+
+    public List<byte[]> route(Program.Piece piece, List<byte[]> parts, Routing routing, Program.Budget room) {
+        shuffle.sendFromReadTask();
+        byte[] batch = BatchRows.events(parts, piece.skipped(), piece.events());
+        List<ReleasedBatch.Run> runs = piece.kind()
+                .map(kind -> List.of(new ReleasedBatch.Run(kind, batch)))
+                .orElseGet(() -> ReleasedBatch.runs(sourceName(piece.source()), piece.stream(), batch));
+        var limit = new ReadLimit(room, routing, shuffle);
+        long offset = piece.offset() + piece.skipped();
+        for (ReleasedBatch.Run run : runs) {
+            var input = new Program.Input(piece.source(), piece.stream(), offset, run.kind(), List.of(run.batch()));
+            offset += piece.givenUp() ? giveUp(input, run.batch()) : read(input, limit, new ArrayList<>());
+        }
+        if (piece.last()) stored.remove(parts.size());
+        return shuffle.seal(routing);
+    }
+
+    /** Returns how many events it took, and adds each batch's event times as {@link Program.Routed} has them. */
+    private int read(Program.Input input, ReadLimit limit, List<long[]> times) {
+        boolean timed = shuffle.progress.awaitedTimeOf(input.source()).isPresent();
+        activity.reading(input.stream());
+        long offset = input.offset();
+        for (byte[] batch : input.batches()) {
+            if (limit.stopsBeforeBatch()) break;
+            copy.fill(batch, 0, batch.length);
+            PackedReader in = new PackedReader(batch, 0, batch.length);
+            while (in.hasMore() && !limit.reached()) offset = routeSome(input, offset, batch, in, limit);
+            if (timed) times.add(shuffle.progress.endBatch());
+        }
+        shuffle.progress.report(input, shuffle);
+        return (int) (offset - input.offset());
+    }
+
+    /** Returns how many entries the batch has. */
+    private int giveUp(Program.Input input, byte[] batch) {
+        int count = 0;
+        for (PackedReader in = new PackedReader(batch, 0, batch.length); in.hasMore(); count++) {
+            int from = in.skip(in.length());
+            // A letter that was sent again stays as it is.
+            if (input.kind() != BatchKind.RESENT_LETTERS)
+                reject(
+                        input,
+                        input.offset() + count,
+                        batch,
+                        from,
+                        in.position(),
+                        "the job makes more of it than an epoch can hold");
+        }
+        return count;
+    }
+
+    /** Returns the offset after the events that it took. */
+    private long routeSome(Program.Input input, long first, byte[] batch, PackedReader in, ReadLimit limit) {
+        activity.progress();
+        int source = input.source();
+        boolean live = source >= 0
+                && source < pipes.length
+                && !plan.inlets().get(source).steps().isEmpty();
+        Slots event = live ? events[source] : null;
+        Pipe.Branch steps = live ? pipes[source].next : null;
+        BatchKind kind = input.kind();
+        long start = copy.start();
+        long offset = first;
+        for (; offset < first + ProbeBatch.SIZE && in.hasMore(); offset++) {
+            if (limit.stopsBeforeEvent()) break;
+            int from = in.position();
+            int end = in.end();
+            activity.atOffset(offset);
+            shuffle.mark();
+            try {
+                int length = in.length();
+                from = in.skip(length);
+                end = from + length;
+                if (event == null || steps == null) throw new MalformedException("the job does not read this source");
+                int eventFrom = from;
+                if (kind != BatchKind.EVENTS) {
+                    if (routeOther(input, offset, batch, from, end, limit)) continue;
+                    eventFrom += KafkaEntry.HEADER_BYTES;
+                }
+                event.decodeChecked(start + eventFrom, start + end);
+                steps.accept(event);
+            } catch (Throwable e) {
+                shuffle.rollBack();
+                in.skip(end - in.position());
+                reject(input, offset, batch, from, end, DeadLetters.describe(e));
+            }
+        }
+        shuffle.combine();
+        return offset;
+    }
+
+    /** Takes an entry of a batch that is not of plain events. Returns false for a {@link KafkaEntry#EVENT}, which it leaves to the caller. */
+    private boolean routeOther(Program.Input input, long offset, byte[] batch, int from, int end, ReadLimit limit) {
+        if (input.kind() == BatchKind.KAFKA_RECORDS) {
+            KafkaEntry entry = KafkaEntry.at(batch, from, end);
+            if (entry == KafkaEntry.EVENT) return false;
+            int content = from + KafkaEntry.HEADER_BYTES;
+            if (entry == KafkaEntry.REJECTED) post(input, offset, Rejected.unpack(batch, content, end));
+            else
+                routeAll(
+                        inside(input, input.source(), BatchKind.EVENTS),
+                        offset,
+                        batch,
+                        new PackedReader(batch, content, end),
+                        limit);
+        } else if (input.kind() == BatchKind.DATED_ROWS) routeDatedRow(input, from, end);
+        else routeLetter(input, offset, batch, new PackedReader(batch, from, end), limit);
+        return true;
+    }
+
+    /** For a batch that lies inside one entry of the input. */
+    private static Program.Input inside(Program.Input input, int source, BatchKind kind) {
+        return new Program.Input(source, input.stream(), input.offset(), kind, List.of());
+    }
+
+    private void routeAll(Program.Input input, long offset, byte[] batch, PackedReader in, ReadLimit limit) {
+        while (in.hasMore() && !limit.reached()) routeSome(input, offset, batch, in, limit);
+    }
+
+    private void routeDatedRow(Program.Input input, int from, int end) {
+        Plan.Stage restoring = restoringBySource.get(sourceName(input.source()));
+        if (restoring == null) throw new MalformedException("this source takes no rows");
+        Slots row = restoredRows.computeIfAbsent(restoring.id(), _ -> new Slots(restoring.input()));
+        row.decodeChecked(copy.start() + from, copy.start() + end);
+        shuffle.send(restoring, row);
+    }
+
+    /** A letter that this job cannot take stays as it is. */
+    private void routeLetter(Program.Input carrier, long offset, byte[] batch, PackedReader in, ReadLimit limit) {
+        Resent letter = Resent.read(batch, in);
+        ResentLetters.Taker taker = resent.takerOf(letter).orElse(null);
+        if (taker == null) return;
+        Program.Input input = inside(carrier, taker.source(), letter.kind());
+        if (taker.conversion().isEmpty()) {
+            for (var events = new PackedReader(batch, in.position(), in.end()); events.hasMore(); ) {
+                long from = copy.start() + events.skip(events.length());
+                if (resent.mayLoseValue(letter, taker, from, copy.start() + events.position())) return;
+            }
+            routeAll(input, offset, batch, in, limit);
+        } else if (letter.kind() != BatchKind.EVENTS) {
+            return;
+        } else {
+            int from = in.skip(in.length());
+            Slots record;
+            try {
+                record = taker.conversion().orElseThrow().of(copy.start() + from, copy.start() + in.position());
+            } catch (MalformedException _) {
+                return;
+            }
+            routeRecord(input, offset, record);
+        }
+        resent.remove(letter.key());
+    }
+
+    private void routeRecord(Program.Input input, long offset, Slots record) {
+        try {
+            pipes[input.source()].next.accept(record);
+        } catch (Throwable e) {
+            shuffle.rollBack();
+            packed.truncate(0);
+            record.encode(packed);
+            reject(input, offset, packed.toArray(), 0, packed.size(), DeadLetters.describe(e));
+        }
+    }
+
+    private String sourceName(int source) {
+        return source >= 0 && source < pipes.length ? plan.inlets().get(source).name() : "";
+    }
+
+    /** Makes a dead letter of one entry. The letter's stage says in which form it holds the entry. */
+    private void reject(Program.Input input, long offset, byte[] batch, int from, int end, String why) {
+        String stage = input.kind() == BatchKind.DATED_ROWS ? Resent.READING_DATED_ROW : Resent.READING;
+        // No source takes a letter that is sent again and cannot be read.
+        String source = input.kind() == BatchKind.RESENT_LETTERS ? "" : sourceName(input.source());
+        int content = from;
+        if (input.kind() == BatchKind.KAFKA_RECORDS && from < end) {
+            if (batch[from] == KafkaEntry.BUNDLE.header()) stage = Resent.READING_BUNDLE;
+            else if (batch[from] != KafkaEntry.EVENT.header()) source = "";
+            content += KafkaEntry.HEADER_BYTES;
+        }
+        String cause = "offset " + offset + " of stream '" + input.stream() + "': " + why;
+        post(input, offset, letters.of(cause, stage, source, batch, content, end - content));
+    }
+
+    private void post(Program.Input input, long offset, Rejected bad) {
+        String source = bad.input().length == 0 ? "" : Catalog.UNDECODED_PREFIX + sourceName(input.source());
+        Optional<String> output = SinkState.refusedOutput(input.stream()).map(Outputs.PREFIX::concat);
+        String stage = output.isPresent() ? SinkState.STAGE : Resent.DECODING;
+        post(input, offset, letters.of(bad.cause(), stage, output.orElse(source), bad.input(), 0, bad.input().length));
+    }
+
+    private void post(Program.Input input, long offset, Slots letter) {
+        int partition = Math.floorMod(input.stream().hashCode() + offset, partitions);
+        shuffle.outbox.addOrdered(partition, Plan.DEAD_LETTER_STAGE, letter);
+    }
+}

@@ -1,0 +1,117 @@
+package io.tidetable.engine.read;
+
+import io.tidetable.engine.flow.Shuffle;
+import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.plan.step.Watch;
+import io.tidetable.engine.tuple.Conversion;
+import io.tidetable.engine.tuple.Shape;
+import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.BatchKind;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.codec.MalformedException;
+import io.tidetable.wire.frame.Resent;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** For one thread's read tasks: finds the source that takes a {@link Resent} letter in this job, and removes the letter. */
+final class ResentLetters {
+    /** Its group is the stage's name, without the number that a changed input gave the source. */
+    private static final Pattern RETRY_SOURCE =
+            Pattern.compile(Catalog.RETRY_PREFIX + "(?:held:|timer:)?(\\D.*?)(?::\\d+)?");
+
+    /** A deadline that has passed in every epoch. A row that is restored with it is gone at once. */
+    private static final long LONG_AGO = 1;
+
+    /**
+     * @param conversion none if the record is an event that was never let in, and so must meet its source's rules
+     */
+    record Taker(int source, Optional<Conversion> conversion) {}
+
+    private record Origin(String stage, String source) {}
+
+    private final Plan plan;
+    private final Shuffle shuffle;
+    private final List<String> sources;
+    private final Map<Origin, Optional<Taker>> takers = new HashMap<>();
+    private final Map<Integer, Conversion> eventChecks = new HashMap<>();
+    private final Slots removal;
+
+    ResentLetters(Plan plan, Shuffle shuffle) {
+        this.plan = plan;
+        this.shuffle = shuffle;
+        sources = plan.inlets().stream().map(Plan.Inlet::name).toList();
+        removal = new Slots(plan.restoring(0).input());
+    }
+
+    /** @throws MalformedException if no letter can have that key */
+    Optional<Taker> takerOf(Resent letter) {
+        if (letter.key().length == 0 || letter.key().length > Limits.KEY_BYTES)
+            throw new MalformedException("a dead letter's key takes 1 to " + Limits.KEY_BYTES + " bytes");
+        if (!sources.contains(letter.source())) return Optional.empty();
+        return takers.computeIfAbsent(new Origin(letter.stage(), letter.source()), this::find);
+    }
+
+    /** Whether the letter has an event, between those addresses, whose source may have renamed a field since. */
+    boolean mayLoseValue(Resent letter, Taker taker, long from, long end) {
+        if (!letter.stage().equals(Resent.READING) || letter.kind() != BatchKind.EVENTS) return false;
+        Shape shape = plan.inlets().get(taker.source).shape();
+        return eventChecks
+                .computeIfAbsent(taker.source, _ -> new Conversion(shape, shape))
+                .mayLoseValue(from, end);
+    }
+
+    void remove(byte[] key) {
+        removal.clear().setRun(removal.shape().slot(0), key, 0, key.length);
+        removal.setNumber(removal.shape().slot(1), LONG_AGO);
+        shuffle.send(plan.restoring(0), removal);
+    }
+
+    /**
+     * The letter's own source takes it while the job reads that. Otherwise the present source of its stage does.
+     *
+     * <p>A stage that was the only step of one of the job's sources has put that source on its letters. A deploy may have
+     * added steps since, so those letters go by their stage.
+     */
+    private Optional<Taker> find(Origin origin) {
+        int own = sources.indexOf(origin.source);
+        Matcher retry = RETRY_SOURCE.matcher(origin.source);
+        boolean isEvent =
+                !retry.matches() && List.of(Resent.READING, Resent.DECODING).contains(origin.stage);
+        boolean isJobsSource = !origin.source.contains(":");
+        if (!plan.inlets().get(own).steps().isEmpty() && (isEvent || !isJobsSource))
+            return Optional.of(isEvent ? new Taker(own, Optional.empty()) : converting(own, own));
+        String name = retry.matches() ? retry.group(1) : origin.stage;
+        return plan.stages().stream()
+                .filter(stage -> stage.fold() != null && stage.name().equals(name))
+                .map(Plan.Stage::retrySource)
+                .findFirst()
+                .or(() -> sourceOfChanges(name))
+                .or(() -> Optional.of(origin.source).filter(this::leadsOnlyToAStage))
+                .map(source -> converting(own, sources.indexOf(source)));
+    }
+
+    private boolean leadsOnlyToAStage(String source) {
+        return plan.stages().stream().anyMatch(stage -> stage.retrySource().equals(source));
+    }
+
+    private Optional<String> sourceOfChanges(String name) {
+        return plan.watches().stream()
+                .filter(watch ->
+                        name.equals(Watch.LETTERS_PREFIX + watch.change().name()))
+                .map(Watch::letterSource)
+                .filter(sources::contains)
+                .findFirst();
+    }
+
+    private Taker converting(int from, int to) {
+        return new Taker(
+                to,
+                Optional.of(new Conversion(
+                        plan.inlets().get(from).shape(), plan.inlets().get(to).shape())));
+    }
+}

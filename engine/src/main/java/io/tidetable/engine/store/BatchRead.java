@@ -1,0 +1,106 @@
+package io.tidetable.engine.store;
+
+import io.tidetable.core.spi.engine.Lookups;
+import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Gate;
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Warmer;
+import io.tidetable.engine.store.row.KeyIndex;
+import io.tidetable.wire.frame.ReadFrames;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads rows of many partitions. A point read follows six references, and each misses the cache. Here a loop takes one of
+ * those steps for all the reads, so that their misses overlap, and the last loop finds everything in the cache.
+ */
+public final class BatchRead {
+    private final Scratch scratch;
+
+    // By turn: only those of a batch's reads that were directed to a partition have one.
+    private final int[] reads = new int[ReadFrames.CAPACITY];
+    private final Partition[] partitions = new Partition[ReadFrames.CAPACITY];
+    private final @Nullable KeyIndex[] indexes = new KeyIndex[ReadFrames.CAPACITY];
+    private final long[] tickets = new long[ReadFrames.CAPACITY];
+    private final int[] heads = new int[ReadFrames.CAPACITY];
+    private int count;
+
+    BatchRead(Scratch scratch) {
+        this.scratch = scratch;
+    }
+
+    public static void answer(Lookups batch, long epoch, long timeMillis) {
+        Scratch.emptied().batchRead.run(batch, epoch, timeMillis);
+    }
+
+    private void run(Lookups batch, long epoch, long timeMillis) {
+        findIndexes(batch);
+        int entered = 0;
+        try {
+            for (; entered < count; entered++) {
+                tickets[entered] = partitions[entered].gate.enterToRead();
+                // A closed partition's memory may be gone.
+                if (tickets[entered] == Gate.REFUSED) indexes[entered] = null;
+            }
+            loadSlots(batch);
+            loadRows(batch);
+            for (int i = 0; i < count; i++) if (tickets[i] != Gate.REFUSED) answer(batch, i, epoch, timeMillis);
+        } finally {
+            for (int i = 0; i < entered; i++) if (tickets[i] != Gate.REFUSED) partitions[i].gate.leave(tickets[i]);
+        }
+    }
+
+    private void findIndexes(Lookups batch) {
+        count = 0;
+        for (int read = 0; read < batch.size(); read++) {
+            if (!(batch.rows(read) instanceof Partition partition)) continue;
+            reads[count] = read;
+            partitions[count++] = partition;
+        }
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            indexes[i] = partitions[i].index(batch.requests.table(reads[i]));
+            sum += partitions[i].gate.earlierReadersLeft() ? 1 : 0;
+        }
+        scratch.sink += sum;
+    }
+
+    private void loadSlots(Lookups batch) {
+        Warmer warmer = scratch.warmer;
+        int slots = 0;
+        for (int i = 0; i < count; i++) {
+            KeyIndex index = indexes[i];
+            if (index != null) warmer.set(slots++, index.homeSlot((int) batch.hash(reads[i])));
+        }
+        warmer.load(slots, 1);
+    }
+
+    private void loadRows(Lookups batch) {
+        for (int i = 0; i < count; i++) {
+            KeyIndex index = indexes[i];
+            heads[i] = index == null ? 0 : index.guess((int) batch.hash(reads[i]));
+        }
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            KeyIndex index = indexes[i];
+            if (index != null) sum += index.heap.place(heads[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            KeyIndex index = indexes[i];
+            if (index != null && heads[i] != 0) sum += index.heap.load(heads[i]);
+        }
+        scratch.sink += sum;
+    }
+
+    /** As in {@link Partition#readAt}, the epoch must be held both before and after. */
+    private void answer(Lookups batch, int turn, long epoch, long timeMillis) {
+        Partition partition = partitions[turn];
+        if (!partition.holds(epoch)) return;
+        int read = reads[turn];
+        ReadFrames asked = batch.requests;
+        scratch.out.fill(asked.bytes(), asked.keyStart(read), asked.keyLength(read));
+        Buffer row = partition.find(asked.table(read), (int) batch.hash(read), scratch, epoch, timeMillis);
+        int size = row == null ? 0 : row.size();
+        if (partition.holds(epoch) && batch.answer(read, row != null, size) && row != null)
+            Memory.read(row.start(), batch.replies.bytes(), batch.replies.end() - size, size);
+    }
+}

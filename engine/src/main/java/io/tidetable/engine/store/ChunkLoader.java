@@ -1,0 +1,127 @@
+package io.tidetable.engine.store;
+
+import io.tidetable.engine.memory.KeyHash;
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.store.row.RowFilling;
+import io.tidetable.engine.store.row.RowHeap;
+import io.tidetable.engine.store.row.RowLayout;
+import io.tidetable.engine.store.row.Version;
+import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.codec.MalformedException;
+
+/**
+ * Applies a chunk that a {@link CheckpointCursor} made. A checkpoint has each key once, so several threads may load its
+ * chunks at a time. They take turns only to allocate a batch's slots and to enter them in the index. Decoding, faulting in
+ * fresh pages and copying, which are most of the work, run side by side.
+ */
+final class ChunkLoader {
+
+    /** With fewer, threads that load narrow rows spend longer on taking turns than they save. */
+    private static final int BATCH_ROWS = 2048;
+
+    private final Partition partition;
+    private final long epoch;
+    private final Scratch scratch = Scratch.emptied();
+    private long copy;
+
+    // The batch, which is of one table. A deleted row has a size of 0.
+    private final long[] keys = new long[BATCH_ROWS];
+    private final int[] hashes = new int[BATCH_ROWS];
+    private final int[] forms = new int[BATCH_ROWS];
+    private final long[] deadlines = new long[BATCH_ROWS];
+    private final int[] sizes = new int[BATCH_ROWS];
+    private final int[] versions = new int[BATCH_ROWS];
+    private int count;
+
+    ChunkLoader(Partition partition, long epoch) {
+        this.partition = partition;
+        this.epoch = epoch;
+    }
+
+    /** @throws MalformedException if it is of another format, or does not fit the catalog */
+    void load(byte[] chunk) {
+        if (chunk.length == 0) return;
+        PackedReader in = new PackedReader(chunk, 0, chunk.length);
+        long format = in.varint();
+        if (format != CheckpointCursor.FORMAT)
+            throw new MalformedException(
+                    "a checkpoint has format " + format + ", but this version reads " + CheckpointCursor.FORMAT);
+        copy = scratch.out.fill(chunk, 0, chunk.length);
+        for (int from = in.position(); from < chunk.length; ) from = loadTable(chunk, from);
+    }
+
+    /** Loads rows for as long as they are of one table, and returns where the rest begins. */
+    private int loadTable(byte[] chunk, int from) {
+        int table = (int) (new PackedReader(chunk, from, chunk.length).varint() / CheckpointCursor.KINDS);
+        RowLayout layout = partition.store.layout(table);
+        var filling = new RowFilling(layout, layout.shape, 0);
+        var fields = new Slots(layout.shape);
+        long slots = scratch.packed.reserve(BATCH_ROWS * layout.shape.slotBytes());
+        PackedReader in = new PackedReader(chunk, from, chunk.length);
+        for (; in.hasMore(); from = in.position()) {
+            long head = in.varint();
+            if (head / CheckpointCursor.KINDS != table) break;
+            decode(in, (int) (head % CheckpointCursor.KINDS), at(fields, slots, count, filling), filling);
+            if (++count == BATCH_ROWS) store(table, fields, slots, filling);
+        }
+        store(table, fields, slots, filling);
+        return from;
+    }
+
+    private static Slots at(Slots fields, long slots, int index, RowFilling filling) {
+        return fields.point(slots + (long) index * filling.layout.shape.slotBytes());
+    }
+
+    private void decode(PackedReader in, int kind, Slots fields, RowFilling filling) {
+        RowLayout layout = filling.layout;
+        long deadline = kind == CheckpointCursor.EXPIRING ? Memory.getLong(copy + in.skip(Long.BYTES)) : Long.MAX_VALUE;
+        int keyLength = in.length();
+        if (keyLength > Limits.KEY_BYTES) throw new MalformedException("a checkpoint holds an oversized key");
+        keys[count] = copy + in.skip(keyLength);
+        int length = in.length();
+        if (fields.decodeChecked(copy + in.skip(length), copy + in.position()) < copy + in.position())
+            throw new MalformedException(
+                    "a checkpoint has fields of '" + layout.shape.name() + "' that the catalog lacks");
+        hashes[count] = (int) KeyHash.of(keys[count], keyLength);
+        deadlines[count] = deadline;
+        forms[count] = layout.form(deadline) | keyLength;
+        sizes[count] = kind == CheckpointCursor.DELETED ? 0 : layout.slotBytes(forms[count], filling.tailBytes(fields));
+    }
+
+    private void store(int number, Slots fields, long slots, RowFilling filling) {
+        partition.overwriteInTurn(epoch, () -> {
+            RowHeap heap = partition.table(number).heap;
+            for (int i = 0; i < count; i++) versions[i] = sizes[i] == 0 ? 0 : heap.allocateUntouched(sizes[i]);
+        });
+        VersionedTable table = partition.table(number);
+        for (int i = 0; i < count; i++) {
+            if (versions[i] != 0) write(i, table.heap, at(fields, slots, i, filling), filling);
+        }
+        partition.overwriteInTurn(epoch, () -> publish(table));
+        count = 0;
+    }
+
+    private void write(int index, RowHeap heap, Slots fields, RowFilling filling) {
+        heap.touch(versions[index]);
+        long row = heap.address(versions[index]);
+        int form = forms[index];
+        Version.setForm(row, form);
+        Memory.copy(keys[index], row + Version.HEADER_BYTES, Version.keyLength(form));
+        if (deadlines[index] != Long.MAX_VALUE) Memory.putLong(row + Version.markOffset(form), deadlines[index]);
+        filling.fill(fields, row + Version.fieldsOffset(form));
+    }
+
+    private void publish(VersionedTable table) {
+        for (int i = 0; i < count; i++) {
+            int head = table.index.find(hashes[i], keys[i], Version.keyLength(forms[i]));
+            if (versions[i] != 0) {
+                table.publish(hashes[i], head, versions[i], epoch, true);
+                table.sweeper.noteDeadline(deadlines[i]);
+            } else if (head != 0 && !Version.isTombstone(Version.form(table.heap.address(head)))) {
+                table.publishTombstone(hashes[i], head, epoch, epoch, true);
+            }
+        }
+    }
+}

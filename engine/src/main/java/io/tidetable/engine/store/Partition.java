@@ -1,0 +1,412 @@
+package io.tidetable.engine.store;
+
+import io.tidetable.core.spi.engine.Rows;
+import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Gate;
+import io.tidetable.engine.store.row.Chains;
+import io.tidetable.engine.store.row.KeyIndex;
+import io.tidetable.engine.store.row.Retention;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Partitioning;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** All tables of one partition, the epochs that they keep readable, and the gate that guards their memory. */
+public final class Partition implements Rows {
+    private static final VersionedTable[] NO_TABLES = {};
+
+    private static final int NO_TIMERS = -1;
+
+    private record Wish(Retention retention, long checkpointed) {}
+
+    final Store store;
+
+    private final int number;
+    final Gate gate = new Gate(this::freeAll);
+    final SweepRules sweepRules = new SweepRules();
+    private volatile VersionedTable[] tables = NO_TABLES;
+
+    /** Theirs, so that a point read need not fetch the table. */
+    private volatile KeyIndex[] indexes = {};
+
+    private volatile Wish wish = new Wish(Retention.EVERYTHING, 0);
+    private volatile Retention retention = Retention.EVERYTHING;
+
+    /** The retention's, so that a point read need not fetch that. */
+    private volatile long oldestHeld;
+
+    private volatile long rowCount;
+    private volatile long bytes;
+    private final AtomicLong peakBytes = new AtomicLong();
+    private volatile long recentRecords;
+    /** The one writer and {@link #tidy} take turns. */
+    private final ReentrantLock writing = new ReentrantLock();
+
+    private long preparedEpoch;
+    private boolean tidied;
+    private long sweptBytes;
+
+    /** The job version whose timers the tables have queues for. */
+    private int timersVersion = NO_TIMERS;
+
+    Partition(int number, Store store) {
+        this.number = number;
+        this.store = store;
+    }
+
+    @Override
+    public int partition() {
+        return number;
+    }
+
+    @Override
+    public byte @Nullable [] read(int table, byte[] key, long epoch, long timeMillis) {
+        int hash = (int) Partitioning.hash(key, 0, key.length);
+        Scratch scratch = Scratch.emptied();
+        scratch.out.fill(key, 0, key.length);
+        return readAt(epoch, () -> {
+            Buffer row = find(table, hash, scratch, epoch, timeMillis);
+            return row == null ? null : row.toArray();
+        });
+    }
+
+    /** The packed row of the key in {@code scratch.out}, or null. For a reader inside the gate. */
+    @Nullable
+    Buffer find(int table, int hash, Scratch scratch, long epoch, long timeMillis) {
+        KeyIndex index = index(table);
+        if (index == null) return null;
+        int head = index.find(hash, scratch.out.start(), scratch.out.size());
+        long row = Chains.steadyAsOf(index.heap, head, epoch, scratch.row);
+        if (row == 0 || !store.isLive(table, row, timeMillis)) return null;
+        return store.layout(table).pack(row, scratch.packed);
+    }
+
+    @Override
+    public Cursor scan(int table, long epoch, long timeMillis, boolean deadlines, long expiredAfter) {
+        return new ScanCursor(this, table, epoch, timeMillis, deadlines, expiredAfter);
+    }
+
+    @Override
+    public Slice scanFrom(int table, long epoch, long timeMillis, long rank, int bytes) {
+        return new ScanCursor(this, table, epoch, timeMillis, false, Long.MAX_VALUE).slice(rank, bytes);
+    }
+
+    @Override
+    public Cursor checkpoint(long since, long epoch) {
+        return new CheckpointCursor(this, since, epoch);
+    }
+
+    @Override
+    public void restore(Catalog catalog, long epoch, byte[] chunk) {
+        store.learn(catalog);
+        long ticket = gate.enterToWrite();
+        if (ticket == Gate.REFUSED) throw new GoneException();
+        try {
+            new ChunkLoader(this, epoch).load(chunk);
+        } finally {
+            gate.leave(ticket);
+        }
+    }
+
+    @Override
+    public void retain(long oldest, long[] pinned, long checkpointed) {
+        wish = new Wish(new Retention(oldest, pinned.length == 0 ? Retention.NO_PINS : pinned.clone()), checkpointed);
+    }
+
+    @Override
+    public long rowCount() {
+        return rowCount;
+    }
+
+    @Override
+    public long bytes() {
+        return bytes;
+    }
+
+    @Override
+    public long peakBytes() {
+        return Math.max(peakBytes.get(), bytes);
+    }
+
+    @Override
+    public void resetPeak() {
+        peakBytes.set(0);
+    }
+
+    @Override
+    public void close() {
+        gate.close();
+    }
+
+    /** How many records its last epoch had: a guess at how long the next will take. */
+    public long recentRecords() {
+        return recentRecords;
+    }
+
+    public void noteRecords(long records) {
+        recentRecords = records;
+    }
+
+    /** Runs the one writer's work, and returns true, unless the partition is closed. */
+    public boolean write(Runnable work) {
+        long ticket = gate.enterToWrite();
+        if (ticket == Gate.REFUSED) return false;
+        writing.lock();
+        try {
+            work.run();
+            long rows = 0;
+            for (VersionedTable table : tables) if (table != null) rows += table.rows();
+            rowCount = rows;
+            noteBytes(pageBytes());
+            return true;
+        } finally {
+            writing.unlock();
+            gate.leave(ticket);
+        }
+    }
+
+    private void noteBytes(long now) {
+        if (now == bytes) return;
+        if (now < bytes) peakBytes.accumulateAndGet(bytes, Math::max);
+        bytes = now;
+    }
+
+    /** Runs a replay or a restore, which writes in place and so ends the life of every earlier epoch. */
+    public void overwrite(long epoch, Runnable work) {
+        store.pool.setRecovering(true);
+        boolean open = write(() -> {
+            dropTimers();
+            narrow(new Retention(epoch, Retention.NO_PINS));
+            reclaim(retention);
+            work.run();
+        });
+        if (!open) throw new GoneException();
+    }
+
+    /** The same, for one of several threads that restore a checkpoint. */
+    synchronized void overwriteInTurn(long epoch, Runnable work) {
+        overwrite(epoch, work);
+    }
+
+    /** For the writer. Another job's queues may lack timers that were set as plain integers. */
+    public void keepTimersOf(int version) {
+        if (version == timersVersion) return;
+        timersVersion = version;
+        for (VersionedTable table : tables) if (table != null) table.timers.close();
+    }
+
+    /** For a writer that follows lineage. It takes nothing from the queues, which would only grow. */
+    public void dropTimers() {
+        keepTimersOf(NO_TIMERS);
+    }
+
+    /** For the writer of a live epoch, before it has written a row. */
+    public TimerQueue timerQueue(int number, int field) {
+        VersionedTable table = table(number);
+        return table.timers.startEpoch(
+                table, store.pool, field, store.layout(number).offset(field));
+    }
+
+    /** The writer's first step in an epoch: frees what is no longer retained, and sweeps a little. Expired rows of watched tables stay. */
+    public void prepareFor(
+            long epoch, long timeMillis, IntToLongFunction reportedAfter, IntFunction<UnfiredTimers> unfired) {
+        store.pool.setRecovering(false);
+        Wish wanted = wish;
+        freeUnretained();
+        tidied = false;
+        preparedEpoch = epoch;
+        long floor = Math.min(retention.floor(), epoch - 1);
+        List<SweepRules.Rule> rules = rules(epoch, timeMillis, reportedAfter, unfired);
+        for (int number = 0; number < rules.size(); number++) {
+            SweepRules.Rule rule = rules.get(number);
+            VersionedTable table = tables[number];
+            if (table == null) continue;
+            table.heap.shrink();
+            table.sweeper.step(
+                    epoch, rule.timeMillis(), floor, wanted.checkpointed, rule.leavesExpired(), rule.unfired());
+        }
+        sweepRules.add(epoch, rules, retention.oldest());
+    }
+
+    /** Whether a load has added so much since its last {@link #sweepAll} that another costs little beside it. For the writer. */
+    public boolean hasOutgrownSweep() {
+        return pageBytes() > sweptBytes + sweptBytes / 4;
+    }
+
+    /**
+     * For a load, before the rows have readers or older versions: frees at once what the sweepers of epochs would in time.
+     *
+     * @param forgets whether tombstones go too, so that only a base can follow
+     */
+    public void sweepAll(
+            long timeMillis, boolean forgets, IntToLongFunction reportedAfter, IntFunction<UnfiredTimers> unfired) {
+        overwrite(0, () -> {
+            List<SweepRules.Rule> rules = rules(Long.MAX_VALUE, timeMillis, reportedAfter, unfired);
+            for (int number = 0; number < rules.size(); number++) {
+                VersionedTable table = tables[number];
+                if (table != null) table.sweeper.sweepAll(rules.get(number), forgets);
+            }
+            reclaim(retention);
+            for (VersionedTable table : tables) if (table != null) table.sweeper.compact();
+            reclaim(retention);
+            sweptBytes = pageBytes();
+        });
+    }
+
+    /** Has the bases of that committed epoch and later ones leave out what had expired in it. Any thread. */
+    public void noteExpired(
+            long epoch, long timeMillis, IntToLongFunction reportedAfter, IntFunction<UnfiredTimers> unfired) {
+        sweepRules.addIfAbsent(epoch, rules(epoch, timeMillis, reportedAfter, unfired));
+    }
+
+    private List<SweepRules.Rule> rules(
+            long epoch, long timeMillis, IntToLongFunction reportedAfter, IntFunction<UnfiredTimers> unfired) {
+        int count = tables.length;
+        List<SweepRules.Rule> rules = new ArrayList<>(count);
+        for (int number = 0; number < count; number++)
+            rules.add(new SweepRules.Rule(
+                    epoch,
+                    store.sweepMillis(number, timeMillis),
+                    reportedAfter.applyAsLong(number),
+                    unfired.apply(number)));
+        return rules;
+    }
+
+    private long pageBytes() {
+        long bytes = 0;
+        for (int table = 0; table < tables.length; table++) bytes += rowBytes(table);
+        return bytes;
+    }
+
+    /** For the writer. */
+    public boolean hasRows(int table) {
+        VersionedTable rows = existing(table);
+        return rows != null && rows.rows() > 0;
+    }
+
+    /** The memory that a table's rows take. For the writer. */
+    public long rowBytes(int table) {
+        VersionedTable rows = existing(table);
+        return rows == null ? 0 : rows.heap.pageBytes();
+    }
+
+    /** The keys of a watched table's expired rows that the last {@link #prepareFor} came across. For the writer. */
+    public List<byte[]> expired(int table) {
+        VersionedTable rows = existing(table);
+        return rows == null ? List.of() : rows.sweeper.expired;
+    }
+
+    @Override
+    public void tidy(long committed) {
+        // The writer may be in user code that hangs.
+        if (!writing.tryLock()) return;
+        try {
+            if (preparedEpoch <= committed) write(this::freeUnretained);
+        } finally {
+            writing.unlock();
+        }
+    }
+
+    private void freeUnretained() {
+        // A second shrinking between two epochs would take the log for idle, and give up all its spare pages.
+        if (!tidied) for (VersionedTable table : tables) if (table != null) table.log.shrink();
+        tidied = true;
+        reclaim(wish.retention);
+    }
+
+    @Override
+    public void abort(long epoch) {
+        write(() -> {
+            sweepRules.abort(epoch);
+            for (VersionedTable table : tables) if (table != null) table.abort(epoch);
+        });
+    }
+
+    /**
+     * Runs a reader. The gate keeps memory alive, but an epoch that is let go of meanwhile may have its versions unlinked
+     * under the reader's feet, so its answer only counts if the epoch is still held afterwards.
+     */
+    byte @Nullable [] readAt(long epoch, Supplier<byte @Nullable []> reader) {
+        long ticket = gate.enterToRead();
+        if (ticket == Gate.REFUSED) throw new GoneException();
+        try {
+            if (!holds(epoch)) throw new GoneException();
+            byte[] answer = reader.get();
+            if (!holds(epoch)) throw new GoneException();
+            return answer;
+        } finally {
+            gate.leave(ticket);
+        }
+    }
+
+    @Nullable
+    KeyIndex index(int table) {
+        KeyIndex[] known = indexes;
+        return table < known.length ? known[table] : null;
+    }
+
+    /** Whether the epoch is readable, and so was during all that this thread has read so far. */
+    boolean holds(long epoch) {
+        VarHandle.acquireFence();
+        return epoch >= oldestHeld || retention.holds(epoch);
+    }
+
+    int tableCount() {
+        return tables.length;
+    }
+
+    @Nullable
+    VersionedTable existing(int table) {
+        VersionedTable[] known = tables;
+        return table < known.length ? known[table] : null;
+    }
+
+    /** For the writer. */
+    VersionedTable table(int table) {
+        VersionedTable found = existing(table);
+        if (found != null) return found;
+        VersionedTable[] more = Arrays.copyOf(tables, Math.max(tables.length, table + 1));
+        more[table] = new VersionedTable(store.pool, () -> store.layout(table));
+        tables = more;
+        KeyIndex[] longer = Arrays.copyOf(indexes, more.length);
+        longer[table] = more[table].index;
+        indexes = longer;
+        return more[table];
+    }
+
+    private void reclaim(Retention wanted) {
+        if (!freeSealed()) return;
+        // Readers who enter after the flip see the narrower retention, and so never ask for what is collected here.
+        narrow(wanted);
+        VarHandle.releaseFence();
+        for (VersionedTable table : tables) if (table != null) table.collect(retention);
+        gate.flip();
+        freeSealed();
+    }
+
+    private void narrow(Retention wanted) {
+        Retention narrower = retention.narrow(wanted);
+        oldestHeld = narrower.oldest();
+        retention = narrower;
+    }
+
+    private boolean freeSealed() {
+        if (!gate.earlierReadersLeft()) return false;
+        for (VersionedTable table : tables) if (table != null) table.freeSealed();
+        return true;
+    }
+
+    private void freeAll() {
+        for (VersionedTable table : tables) if (table != null) table.close();
+        tables = NO_TABLES;
+        store.forget(this);
+    }
+}

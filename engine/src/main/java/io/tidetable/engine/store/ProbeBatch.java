@@ -1,0 +1,107 @@
+package io.tidetable.engine.store;
+
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Warmer;
+import io.tidetable.engine.store.row.KeyIndex;
+import io.tidetable.engine.store.row.RowHeap;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * Finds a batch of rows and brings them into the cache before they are used. Java has no prefetch, so it loads from them
+ * in tight loops, whose misses overlap: first the index slots, then the rows. A probe is known by its address.
+ *
+ * <pre>
+ *  0  hash of the key
+ *  8  table
+ * 12  reference to the newest version of a key with that hash, or 0
+ * 16  that version's address
+ * 24  its slot's size
+ * </pre>
+ */
+public final class ProbeBatch {
+    public static final int SIZE = 64;
+    public static final int PROBE_BYTES = 32;
+
+    private static final int TABLE = 8;
+    private static final int HEAD = 12;
+    private static final int ROW = 16;
+    private static final int CAPACITY = 24;
+
+    private final MemorySegment probes = Memory.allocate((SIZE + 1) * PROBE_BYTES);
+    private final long first = probes.address();
+    private final Warmer warmer = new Warmer(SIZE);
+
+    public static long hash(long probe) {
+        return Memory.getLong(probe);
+    }
+
+    public static int table(long probe) {
+        return Memory.getInt(probe + TABLE);
+    }
+
+    static int head(long probe) {
+        return Memory.getInt(probe + HEAD);
+    }
+
+    static long row(long probe) {
+        return Memory.getLong(probe + ROW);
+    }
+
+    static int capacity(long probe) {
+        return Memory.getInt(probe + CAPACITY);
+    }
+
+    static void found(long probe, int head, RowHeap heap) {
+        Memory.putInt(probe + HEAD, head);
+        long place = heap.place(head);
+        Memory.putLong(probe + ROW, RowHeap.address(place, head));
+        Memory.putInt(probe + CAPACITY, RowHeap.capacityIn(place));
+    }
+
+    /** @param index up to {@link #SIZE}, which is for a row outside the batch */
+    public long probe(int index) {
+        return first + (long) index * PROBE_BYTES;
+    }
+
+    /** Returns the probe. */
+    public long set(int index, int table, long hash) {
+        long probe = probe(index);
+        Memory.putLong(probe, hash);
+        Memory.putLong(probe + TABLE, table);
+        return probe;
+    }
+
+    /** Finds and warms the rows of the draft's table among the first {@code count}. */
+    public void touch(RowDraft draft, int table, int count) {
+        KeyIndex index = draft.table().index;
+        RowHeap heap = draft.table().heap;
+        long end = probe(count);
+        draft.trustProbes();
+        if (oneKey(end)) {
+            int head = index.guess((int) hash(first));
+            for (long probe = first; probe != end; probe += PROBE_BYTES) found(probe, head, heap);
+            return;
+        }
+        int slots = 0;
+        for (long probe = first; probe != end; probe += PROBE_BYTES)
+            if (table(probe) == table) warmer.set(slots++, index.homeSlot((int) hash(probe)));
+        warmer.load(slots, 1);
+        int found = 0;
+        int least = Integer.MAX_VALUE;
+        for (long probe = first; probe != end; probe += PROBE_BYTES) {
+            int head = table(probe) == table ? index.guess((int) hash(probe)) : 0;
+            if (head == 0) continue;
+            found(probe, head, heap);
+            warmer.set(found++, row(probe));
+            least = Math.min(least, capacity(probe));
+        }
+        warmer.load(found, least);
+    }
+
+    /** A hot key fills whole batches. Its row is in the cache, and is looked up once for them all. */
+    private boolean oneKey(long end) {
+        for (long probe = first + PROBE_BYTES; probe < end; probe += PROBE_BYTES)
+            if (hash(probe) != hash(first) || table(probe) != table(first)) return false;
+        return true;
+    }
+}

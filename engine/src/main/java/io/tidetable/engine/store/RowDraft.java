@@ -1,0 +1,349 @@
+package io.tidetable.engine.store;
+
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.store.row.Chains;
+import io.tidetable.engine.store.row.Patch;
+import io.tidetable.engine.store.row.RowFilling;
+import io.tidetable.engine.store.row.RowHeap;
+import io.tidetable.engine.store.row.RowLayout;
+import io.tidetable.engine.store.row.Undo;
+import io.tidetable.engine.store.row.Version;
+import io.tidetable.engine.store.row.VersionLog;
+import io.tidetable.engine.tuple.Slots;
+
+/**
+ * One record's changes to one row, which take effect together or not at all.
+ *
+ * <p>A row is changed in place. An epoch's first record for it saves the old version, which readers go on with, and
+ * which undoes a failure. Later records, and those of a replay, keep a backup just for that. Of a wide row,
+ * only what is overwritten is saved: in a {@link Patch} for readers, and word by word for a failure. A row that is new, or
+ * changes its form or outgrows its slot, is written to another slot, which {@link #commit} publishes.
+ */
+public class RowDraft {
+    // Not an enum, since storing a reference for every record would cost a write barrier.
+    private static final int READING = 0;
+    private static final int WRITING = 1;
+    private static final int WRITING_WIDE = 2;
+
+    /** A row in a larger slot is wide: saving what is overwritten is cheaper than a copy of it. */
+    private static final int MAX_BACKUP_BYTES = 512;
+
+    /** The address of the visible version's fields, and the size of their fixed part: 0 while the row is missing. */
+    long fields;
+
+    int fixedBytes;
+    boolean exists;
+    long keyHash;
+
+    @SuppressWarnings("NullAway.Init") // Set by bind.
+    RowLayout layout;
+
+    @SuppressWarnings("NullAway.Init")
+    private VersionedTable table;
+
+    @SuppressWarnings("NullAway.Init")
+    private RowHeap heap;
+
+    @SuppressWarnings("NullAway.Init")
+    private VersionLog log;
+
+    private UnfiredTimers unfired = UnfiredTimers.NONE;
+    private long epoch;
+    private long timeMillis;
+    private long deadline = Long.MAX_VALUE;
+    private boolean overwrites;
+
+    /** The form of the rows written now, but for the key's length. */
+    private int newForm;
+
+    private long key;
+    private int keyLength;
+    private int head;
+    private int copy;
+    /** A saved version that is not in its chain yet. */
+    private long saved;
+    /** Where a wide row's old sections go, or 0 if no reader needs them. */
+    private long patch;
+
+    private boolean probesStand;
+    private long row;
+    private long limit;
+    private boolean deleted;
+    private int mode;
+
+    private final Undo undo = new Undo(MAX_BACKUP_BYTES);
+
+    void bind(Partition partition, int number, long epoch, long timeMillis, boolean overwrites) {
+        this.table = partition.table(number);
+        this.heap = table.heap;
+        this.log = table.log;
+        this.layout = partition.store.layout(number);
+        this.epoch = epoch;
+        this.timeMillis = timeMillis;
+        this.overwrites = overwrites;
+        probesStand = false;
+        if (!overwrites) table.startEpoch(epoch);
+    }
+
+    VersionedTable table() {
+        return table;
+    }
+
+    /** The deadline of the rows written from now on; {@link Long#MAX_VALUE} for none. Call it after {@link #bind}. */
+    public final void expireAt(long deadline) {
+        this.deadline = deadline;
+        newForm = layout.form(deadline);
+    }
+
+    /** Shows the rows that were live at that earlier batch time, until the next {@link #bind}. */
+    public final void showAsOf(long earlierMillis) {
+        timeMillis = earlierMillis;
+    }
+
+    /** The timers that keep rows past their deadlines, from now on. */
+    public final void keepFor(UnfiredTimers timers) {
+        unfired = timers;
+    }
+
+    /** The row's deadline if that passed between a backup and its restore, so that only a timer has kept it. Otherwise 0. */
+    public final long deadlineBeforeRestore() {
+        long mark = exists ? Version.mark(row, Version.form(row)) : Long.MAX_VALUE;
+        return unfired.gap.holds(mark) ? mark : 0;
+    }
+
+    /** Brings forward the deadline of a row that has just been written, unless one of its timers would be lost by that. */
+    final void expireEarlier(long earlier) {
+        if (mode == READING || deadline == Long.MAX_VALUE || earlier >= deadline) return;
+        if (unfired.anyBetween(row, earlier, deadline)) return;
+        Memory.putLong(writable(-Long.BYTES, Long.BYTES), earlier);
+        table.sweeper.noteDeadline(earlier);
+    }
+
+    final long deadline() {
+        return deadline;
+    }
+
+    /** The probes of a batch say where its rows are, until one of those moves. */
+    void trustProbes() {
+        probesStand = true;
+    }
+
+    /** Moves to the row of a {@link ProbeBatch}'s probe. The key must stay where it is until {@link #commit} or {@link #rollBack}. */
+    public final void open(long probe, long key, int length) {
+        keyHash = ProbeBatch.hash(probe);
+        this.key = key;
+        keyLength = length;
+        mode = READING;
+        deleted = false;
+        head = ProbeBatch.head(probe);
+        if (head == 0 || !probesStand || !Version.hasKey(ProbeBatch.row(probe), key, length)) lookUp(probe);
+        long newest = ProbeBatch.row(probe);
+        if (head != 0 && unfired.isLive(newest, Version.form(newest), timeMillis)) {
+            show(newest, ProbeBatch.capacity(probe), Version.form(newest));
+        } else {
+            exists = false;
+            fixedBytes = 0;
+        }
+    }
+
+    /** The key of the row at which it is open. */
+    public final byte[] key() {
+        return Memory.read(key, keyLength);
+    }
+
+    /** Shows the row although it has expired, if it did so after that time and has not been swept away. The draft must then be opened again. */
+    public final boolean showExpired(long afterMillis) {
+        if (exists || head == 0) return false;
+        long newest = heap.address(head);
+        int form = Version.form(newest);
+        if (Version.isUnexpired(newest, form, afterMillis)) show(newest, heap.capacity(head), form);
+        return exists;
+    }
+
+    /** Whether the row has been written or deleted since it was opened. */
+    public final boolean isWritten() {
+        return mode != READING || deleted;
+    }
+
+    /** Returns the address of bytes at that offset from the fields, ready to be overwritten. */
+    final long writable(int offset, int length) {
+        if (mode == READING) startWriting();
+        if (mode == WRITING_WIDE) saveWide(fields + offset, length);
+        return fields + offset;
+    }
+
+    /** Replaces the bytes of a tail field with some that lie outside the row. */
+    final void setTail(int offset, long from, int length) {
+        long lengthAt = writable(offset, Integer.BYTES);
+        long to = tail(offset);
+        if (length <= Memory.TWO_WORDS && offset == layout.lastTailField && to + Memory.TWO_WORDS <= limit) {
+            Memory.putInt(lengthAt, length);
+            Memory.spill(from, writable((int) (to - fields), Memory.TWO_WORDS), length);
+        } else {
+            Memory.copy(from, resize(offset, length), length);
+        }
+    }
+
+    /** The address of the bytes of the tail field whose length lies at that offset. */
+    final long tail(int offset) {
+        return fields + fixedBytes + layout.tailBytesBefore(fields, offset);
+    }
+
+    /** Gives a tail field a new length, keeping the bytes that fit, and returns their address, ready to be overwritten. */
+    final long resize(int offset, int length) {
+        int had = Memory.getInt(writable(offset, Integer.BYTES));
+        int before = layout.tailBytesBefore(fields, offset);
+        int all = layout.tailBytesBefore(fields, fixedBytes);
+        int needed = all - had + length;
+        if (fields + fixedBytes + needed > limit) startCopy(needed);
+        long at = writable(fixedBytes + before, length == had ? length : needed - before);
+        int after = all - before - had;
+        if (length != had && after > 0) Memory.copy(at + had, at + length, after);
+        Memory.putInt(fields + offset, length);
+        return at;
+    }
+
+    /** Lengthens the last tail field, and returns the address of the added bytes. Unlike {@link #resize}, it saves only those. */
+    final long lengthen(int offset, int added) {
+        int had = Memory.getInt(writable(offset, Integer.BYTES));
+        int all = layout.tailBytesBefore(fields, fixedBytes);
+        if (fields + fixedBytes + all + added > limit) startCopy(all + added + all / 2);
+        Memory.putInt(fields + offset, had + added);
+        return writable(fixedBytes + all, added);
+    }
+
+    /** Gives the row a record's fields, and defaults for the rest. */
+    final void fill(Slots record, RowFilling filling) {
+        drop();
+        startBlank(filling.tailBytes(record));
+        filling.fill(record, fields);
+    }
+
+    final void drop() {
+        dropCopy();
+        mode = READING;
+        deleted = true;
+        exists = false;
+        fixedBytes = 0;
+    }
+
+    public void commit() {
+        undo.forget();
+        if (copy != 0 || deleted) publish();
+    }
+
+    /** A version that the epoch has taken over stays taken over, with the values that it had. */
+    public void rollBack() {
+        dropCopy();
+        // The stack may have overflowed half way through.
+        if (saved != 0) takeOver(heap.address(head));
+        undo.apply();
+    }
+
+    private void publish() {
+        if (head != 0) probesStand = false;
+        if (copy != 0) table.publish((int) keyHash, head, copy, epoch, overwrites);
+        else if (head != 0 && !Version.isTombstone(Version.form(heap.address(head))))
+            table.publishTombstone((int) keyHash, head, epoch, epoch, overwrites);
+        copy = 0;
+    }
+
+    private void lookUp(long probe) {
+        head = table.index.find((int) keyHash, key, keyLength);
+        ProbeBatch.found(probe, head, heap);
+    }
+
+    private void startWriting() {
+        if (!exists) {
+            startBlank(0);
+            Memory.zero(fields, fixedBytes);
+        } else if (Version.form(row) != (newForm | keyLength)) {
+            startCopy(0);
+        } else if (limit - row > MAX_BACKUP_BYTES) {
+            startWide();
+        } else {
+            startInPlace();
+        }
+    }
+
+    private void startInPlace() {
+        // In whole units of a slot, for which copying is quickest.
+        int bytes = (int) (tail(fixedBytes) - row) + Memory.TWO_WORDS - 1 & -Memory.TWO_WORDS;
+        if (!overwrites && Version.epoch(row) != epoch) {
+            saved = log.save(row, bytes);
+            undo.relyOn(row, saved, bytes);
+            takeOver(row);
+        } else {
+            undo.backUp(row, bytes);
+            Version.setEpoch(row, epoch);
+        }
+        if (deadline != Long.MAX_VALUE) setDeadline();
+        mode = WRITING;
+    }
+
+    private void startWide() {
+        if (overwrites) {
+            Version.setEpoch(row, epoch);
+        } else if (Version.epoch(row) != epoch) {
+            saved = Patch.start(log, row);
+            takeOver(row);
+        }
+        patch = overwrites ? 0 : Patch.behind(heap, row);
+        if (deadline != Long.MAX_VALUE) {
+            saveWide(fields - Long.BYTES, Long.BYTES);
+            setDeadline();
+        }
+        mode = WRITING_WIDE;
+    }
+
+    private void saveWide(long from, int length) {
+        if (patch != 0) Patch.cover(log, patch, row, (int) (limit - row), (int) (from - row), length);
+        undo.note(from, length);
+    }
+
+    private void takeOver(long newest) {
+        Chains.takeOver(newest, log.reference(saved), epoch);
+        saved = 0;
+    }
+
+    /** Moves on to a copy of the visible version, in the newest layout, with room for at least that long a tail. */
+    private void startCopy(int tailRoom) {
+        long oldFields = fields;
+        int oldFixed = fixedBytes;
+        int oldCopy = copy;
+        int tailBytes = layout.tailBytesBefore(oldFields, oldFixed);
+        startBlank(Math.max(tailBytes, tailRoom));
+        Memory.copy(oldFields, fields, oldFixed);
+        Memory.zero(fields + oldFixed, fixedBytes - oldFixed);
+        Memory.copy(oldFields + oldFixed, fields + fixedBytes, tailBytes);
+        if (oldCopy != 0) heap.free(oldCopy);
+    }
+
+    private void startBlank(int tailRoom) {
+        int form = newForm | keyLength;
+        copy = heap.allocate(layout.slotBytes(form, tailRoom));
+        mode = WRITING;
+        show(heap.address(copy), heap.capacity(copy), form);
+        Version.setForm(row, form);
+        Memory.copy(key, row + Version.HEADER_BYTES, keyLength);
+        if (deadline != Long.MAX_VALUE) setDeadline();
+    }
+
+    private void show(long version, int capacity, int form) {
+        row = version;
+        limit = version + capacity;
+        fields = version + Version.fieldsOffset(form);
+        fixedBytes = layout.offset(Version.fieldCount(form));
+        exists = true;
+    }
+
+    private void setDeadline() {
+        Memory.putLong(fields - Long.BYTES, deadline);
+        table.sweeper.noteDeadline(deadline);
+    }
+
+    private void dropCopy() {
+        if (copy != 0) heap.free(copy);
+        copy = 0;
+    }
+}

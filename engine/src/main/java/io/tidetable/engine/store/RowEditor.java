@@ -1,0 +1,408 @@
+package io.tidetable.engine.store;
+
+import io.tidetable.api.BinaryField;
+import io.tidetable.api.BooleanField;
+import io.tidetable.api.BytesField;
+import io.tidetable.api.ChoiceField;
+import io.tidetable.api.DoubleField;
+import io.tidetable.api.Field;
+import io.tidetable.api.FloatsField;
+import io.tidetable.api.IntegerField;
+import io.tidetable.api.Row;
+import io.tidetable.api.Timer;
+import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.KeyHash;
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Varints;
+import io.tidetable.engine.store.row.RowFilling;
+import io.tidetable.engine.tuple.RawTuple;
+import io.tidetable.engine.tuple.Shape;
+import io.tidetable.engine.tuple.Slots;
+import io.tidetable.engine.tuple.Sums;
+import io.tidetable.engine.tuple.Transfer;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.catalog.Deadlines;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The row that user code, updates and imports see, moved from key to key in one table.
+ *
+ * <p>It keeps a digest of every value written, in order. That depends on neither layout nor placement, and costs the
+ * same for a wide row as for a narrow one.
+ */
+public final class RowEditor extends RowDraft implements RawTuple, Row {
+    private static final int DELETION = -1;
+
+    private final int table;
+    private final Shape shape;
+    private final long expiryMillis;
+    private final Sums sums;
+    private final int[] offsetOfId;
+    private final int[] sizeOfId;
+    private final Transfer transfer = new Transfer();
+    private @Nullable RowFilling filling;
+    private @Nullable Shape filled;
+    private @Nullable ProbeBatch ownProbe;
+    private final Buffer ownKey = new Buffer();
+    private long digest;
+    private long committedDigest;
+
+    /** @param shape the table's fields as the job knows them */
+    public RowEditor(Store store, int table, Shape shape, long expiryMillis, Sums sums) {
+        this.sums = sums;
+        this.table = table;
+        this.shape = shape;
+        this.expiryMillis = expiryMillis;
+        sizeOfId = shape.sizeOfId();
+        offsetOfId = shape.byId(store.layout(table)::offset);
+    }
+
+    /** Moves to a partition whose writer this thread is, going on from the digest of its earlier rounds. */
+    public void bind(Partition partition, long epoch, long timeMillis, boolean overwrites, long digest) {
+        bind(partition, table, epoch, timeMillis, overwrites);
+        expireAt(expiryMillis == 0 ? Long.MAX_VALUE : Sums.saturated(timeMillis, expiryMillis));
+        this.digest = committedDigest = digest;
+    }
+
+    /** Moves to a row that is in no batch. */
+    public void open(byte[] key) {
+        if (ownProbe == null) ownProbe = new ProbeBatch();
+        long at = ownKey.fill(key, 0, key.length);
+        open(ownProbe.set(0, table, KeyHash.of(at, key.length)), at, key.length);
+    }
+
+    public long digest() {
+        return digest;
+    }
+
+    @Override
+    public void commit() {
+        super.commit();
+        committedDigest = digest;
+    }
+
+    @Override
+    public void rollBack() {
+        super.rollBack();
+        digest = committedDigest;
+    }
+
+    /** Gives the row a record's fields, from {@code first} on. */
+    @SuppressWarnings("ReferenceEquality") // Each is made once for a catalog.
+    public void replace(Slots record, int first) {
+        if (filling == null || filling.layout != layout || filled != record.shape()) {
+            filling = new RowFilling(layout, record.shape(), first);
+            filled = record.shape();
+        }
+        fill(record, filling);
+        table().timers.replaced((int) keyHash, fields);
+        note(DELETION, 0);
+        for (int i = first; i < record.shape().width(); i++) {
+            int slot = record.shape().slot(i);
+            note(i, record.shape().isRun(i) ? record.hash(slot) : record.number(slot));
+        }
+    }
+
+    /** As {@link #replace}, for a key, the deadline that the row had in its backup, and its fields. */
+    public void restore(Slots record) {
+        long usual = deadline();
+        long kept = record.number(record.shape().slot(1));
+        if (kept != Deadlines.RENEWED) expireAt(kept == Deadlines.NEVER ? Long.MAX_VALUE : kept);
+        replace(record, 2);
+        expireAt(usual);
+    }
+
+    /** Counts the TTL of a row that has just been written from that earlier time, but ends it no sooner than {@code least}. */
+    public void backdate(long writtenMillis, long least) {
+        expireEarlier(Math.max(least, Sums.saturated(writtenMillis, expiryMillis)));
+    }
+
+    /**
+     * Applies an update that has passed {@link RowUpdate#check}, perhaps under a newer catalog than the job's.
+     * Returns false, having changed nothing, if one of its conditions does not hold.
+     *
+     * @param saturating whether a sum stops at the limits of 64 bits, as it did in earlier releases
+     * @throws ArithmeticException if it passes them otherwise; the caller must then roll back
+     */
+    public boolean apply(RowUpdate update, boolean saturating) {
+        for (RowUpdate.Edit edit : update.edits()) if (edit.isCondition() && !holds(edit)) return false;
+        if (update.delete()) delete();
+        for (RowUpdate.Edit edit : update.edits()) if (!edit.isCondition()) apply(edit, saturating);
+        return true;
+    }
+
+    @Override
+    public boolean exists() {
+        return exists;
+    }
+
+    @Override
+    public void delete() {
+        drop();
+        note(DELETION, 0);
+    }
+
+    @Override
+    public long timer(Timer timer) {
+        return get(((TimerField) timer).field());
+    }
+
+    @Override
+    public void setTimer(Timer timer, long timeMillis) {
+        if (timeMillis <= 0) throw new IllegalArgumentException(timer + " needs a time above 0, not " + timeMillis);
+        IntegerField field = ((TimerField) timer).field();
+        putTimer(offset(field.id(), field), timeMillis);
+    }
+
+    @Override
+    public void cancelTimer(Timer timer) {
+        if (timer(timer) != 0) set(((TimerField) timer).field(), 0);
+    }
+
+    /** The integer at that position among the table's fields. */
+    public long integerAt(int position) {
+        return longAt(layout.offset(position));
+    }
+
+    /** The bytes at that position among the table's fields. */
+    public byte[] bytesAt(int position) {
+        int offset = layout.offset(position);
+        return offset < fixedBytes ? Memory.read(tail(offset), intAt(offset)) : new byte[0];
+    }
+
+    /** The caller sees to it that they fit the field. */
+    public void setBytesAt(int position, byte[] bytes) {
+        putBytes(layout.offset(position), transfer.offHeap(bytes), bytes.length);
+    }
+
+    /** Adds bytes to the end of a field, at a cost that does not grow with it if it is the table's last string or bytes field. */
+    public void append(BytesField field, byte[] bytes) {
+        int offset = offset(field.id(), field);
+        int had = intAt(offset);
+        Shape.checkFits(field, sizeOfId[field.id()], (long) had + bytes.length);
+        long to = offset == layout.lastTailField
+                ? lengthen(offset, bytes.length)
+                : resize(offset, had + bytes.length) + had;
+        Memory.write(bytes, 0, to, bytes.length);
+        note(offset, KeyHash.of(to, bytes.length));
+    }
+
+    @Override
+    public long get(IntegerField field) {
+        return longAt(offset(field.id(), field));
+    }
+
+    @Override
+    public double get(DoubleField field) {
+        return Double.longBitsToDouble(longAt(offset(field.id(), field)));
+    }
+
+    @Override
+    public boolean get(BooleanField field) {
+        int offset = offset(field.id(), field);
+        return offset < fixedBytes && Memory.getByte(fields + offset) != 0;
+    }
+
+    @Override
+    public float get(FloatsField field, int index) {
+        return Float.intBitsToFloat(intAt(element(field, index)));
+    }
+
+    @Override
+    public int length(BinaryField field) {
+        return intAt(offset(field.id(), field));
+    }
+
+    @Override
+    public long address(BinaryField field) {
+        int offset = offset(field.id(), field);
+        return offset < fixedBytes ? tail(offset) : 0;
+    }
+
+    @Override
+    public void set(IntegerField field, long value) {
+        putLong(offset(field.id(), field), value);
+    }
+
+    @Override
+    public void add(IntegerField field, long amount) {
+        int offset = offset(field.id(), field);
+        long at = writable(offset, Long.BYTES);
+        long sum = sums.add(field, Memory.getLong(at), amount);
+        Memory.putLong(at, sum);
+        note(offset, sum);
+    }
+
+    @Override
+    public void set(DoubleField field, double value) {
+        putLong(offset(field.id(), field), Double.doubleToLongBits(value));
+    }
+
+    @Override
+    public void set(BooleanField field, boolean value) {
+        putByte(offset(field.id(), field), (byte) (value ? 1 : 0));
+    }
+
+    @Override
+    public <E extends Enum<E>> void set(ChoiceField<E> field, E value) {
+        putInt(offset(field.id(), field), value.ordinal());
+    }
+
+    @Override
+    public void set(FloatsField field, int index, float value) {
+        putInt(element(field, index), Float.floatToIntBits(value));
+    }
+
+    @Override
+    public void setByte(BytesField field, int index, byte value) {
+        int offset = offset(field.id(), field);
+        Shape.checkFits(field, sizeOfId[field.id()], Objects.checkIndex(index, Integer.MAX_VALUE) + 1L);
+        int had = intAt(offset);
+        if (index >= had) Memory.zero(resize(offset, index + 1) + had, index + 1 - had);
+        writable(offset, 0);
+        Memory.putByte(writable((int) (tail(offset) - fields) + index, 1), value);
+        note(offset, (long) index << Byte.SIZE | (value & 0xff));
+    }
+
+    @Override
+    public Transfer transfer() {
+        return transfer;
+    }
+
+    @Override
+    public void setBytes(BinaryField field, long address, int length) {
+        int offset = offset(field.id(), field);
+        Shape.checkFits(field, sizeOfId[field.id()], length);
+        putBytes(offset, address, length);
+    }
+
+    @Override
+    public int choiceIndex(ChoiceField<?> field) {
+        return intAt(offset(field.id(), field));
+    }
+
+    /** A missing row has its defaults. Numbers are compared by value, and NaN equals itself. */
+    private boolean holds(RowUpdate.Edit condition) {
+        int offset = offsetOf(condition);
+        long value = transfer.offHeap(condition.value());
+        return switch (layout.shape.type(condition.subject())) {
+            case INTEGER -> longAt(offset) == Packed.unzigzag(Varints.get(value));
+            case DOUBLE ->
+                same(Double.longBitsToDouble(longAt(offset)), Double.longBitsToDouble(Memory.getLong(value)));
+            case BOOLEAN -> (offset < fixedBytes ? Memory.getByte(fields + offset) : 0) == Memory.getByte(value);
+            case CHOICE -> intAt(offset) == Varints.get(value);
+            case STRING, BYTES -> {
+                int length = intAt(offset);
+                yield length == Varints.get(value)
+                        && (length == 0 || Memory.equal(tail(offset), Varints.after(value), length));
+            }
+            case FLOATS -> {
+                boolean zeros = Varints.get(value) == 0;
+                for (int at = 0; offset + at < layout.offset(condition.subject() + 1); at += Float.BYTES) {
+                    int given = zeros ? 0 : Memory.getInt(Varints.after(value) + at);
+                    if (!same(Float.intBitsToFloat(intAt(offset + at)), Float.intBitsToFloat(given))) yield false;
+                }
+                yield true;
+            }
+        };
+    }
+
+    private static boolean same(double a, double b) {
+        return a == b || (Double.isNaN(a) && Double.isNaN(b));
+    }
+
+    private int offsetOf(RowUpdate.Edit edit) {
+        if (edit.subject() >= layout.count)
+            throw new IllegalStateException(
+                    "field " + edit.subject() + " of '" + shape.name() + "' is in no catalog loaded here");
+        return layout.offset(edit.subject());
+    }
+
+    private void apply(RowUpdate.Edit edit, boolean saturating) {
+        int offset = offsetOf(edit);
+        long value = transfer.offHeap(edit.value());
+        switch (layout.shape.type(edit.field())) {
+            case INTEGER -> {
+                long had = edit.add() ? longAt(offset) : 0;
+                long given = Packed.unzigzag(Varints.get(value));
+                if (Sums.overflows(had, given) && !saturating)
+                    throw Sums.overflow(
+                            layout.shape
+                                    .fieldAt(layout.shape.slot(edit.field()))
+                                    .name(),
+                            had,
+                            given);
+                putTimer(offset, Sums.saturated(had, given));
+            }
+            case DOUBLE -> {
+                double given = Double.longBitsToDouble(Memory.getLong(value));
+                putLong(
+                        offset,
+                        Double.doubleToLongBits(edit.add() ? Double.longBitsToDouble(longAt(offset)) + given : given));
+            }
+            case BOOLEAN -> putByte(offset, Memory.getByte(value));
+            case CHOICE -> putInt(offset, (int) Varints.get(value));
+            case STRING, BYTES -> putBytes(offset, Varints.after(value), (int) Varints.get(value));
+            case FLOATS -> {
+                boolean zeros = Varints.get(value) == 0;
+                for (int at = 0; offset + at < layout.offset(edit.field() + 1); at += Float.BYTES)
+                    putInt(offset + at, zeros ? 0 : Memory.getInt(Varints.after(value) + at));
+            }
+        }
+    }
+
+    private long longAt(int offset) {
+        return offset < fixedBytes ? Memory.getLong(fields + offset) : 0;
+    }
+
+    private int intAt(int offset) {
+        return offset < fixedBytes ? Memory.getInt(fields + offset) : 0;
+    }
+
+    private void putLong(int offset, long value) {
+        Memory.putLong(writable(offset, Long.BYTES), value);
+        note(offset, value);
+    }
+
+    /** Writes an integer that is or may be a timer. */
+    private void putTimer(int offset, long value) {
+        table().timers.changed(offset, (int) keyHash, longAt(offset), value);
+        putLong(offset, value);
+    }
+
+    private void putInt(int offset, int value) {
+        Memory.putInt(writable(offset, Integer.BYTES), value);
+        note(offset, value);
+    }
+
+    private void putByte(int offset, byte value) {
+        Memory.putByte(writable(offset, 1), value);
+        note(offset, value);
+    }
+
+    private void putBytes(int offset, long bytes, int length) {
+        setTail(offset, bytes, length);
+        if (length >= Long.BYTES && length <= Memory.TWO_WORDS) {
+            note(length, Memory.getLong(bytes));
+            note(offset, Memory.getLong(bytes + length - Long.BYTES));
+        } else {
+            note(offset, KeyHash.of(bytes, length));
+        }
+    }
+
+    private void note(int what, long value) {
+        digest = Long.rotateLeft((digest + keyHash + what ^ value) * 0x9e3779b97f4a7c15L, 29);
+    }
+
+    private int offset(int id, Field field) {
+        int offset = offsetOfId[id];
+        if (offset < 0) throw shape.foreign(field);
+        return offset;
+    }
+
+    private int element(FloatsField field, int index) {
+        return offset(field.id(), field) + Objects.checkIndex(index, field.length()) * Float.BYTES;
+    }
+}

@@ -1,0 +1,27 @@
+package io.tidetable.engine.store;
+
+import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Warmer;
+
+/** The off-heap buffers of a thread that reads or restores rows. Nothing in them outlives the call that filled them. */
+final class Scratch {
+    private static final ThreadLocal<Scratch> OF_THREAD = ThreadLocal.withInitial(Scratch::new);
+
+    final Buffer out = new Buffer();
+    final Buffer row = new Buffer();
+    final Warmer warmer = new Warmer(ProbeBatch.SIZE);
+    final Buffer packed = new Buffer();
+
+    final BatchRead batchRead = new BatchRead(this);
+
+    /** Keeps loads that only warm the cache from being optimised away. */
+    long sink;
+
+    private Scratch() {}
+
+    static Scratch emptied() {
+        Scratch scratch = OF_THREAD.get();
+        scratch.out.truncate(0);
+        return scratch;
+    }
+}

@@ -1,0 +1,105 @@
+package io.tidetable.engine.store;
+
+import io.tidetable.core.spi.engine.OutputClock;
+import io.tidetable.engine.memory.BlockPool;
+import io.tidetable.engine.store.row.RowLayout;
+import io.tidetable.engine.store.row.Version;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Outputs;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
+
+/** What an engine's partitions share: the memory, and the row layouts of the newest catalog, which fit every row. */
+public final class Store {
+    private record JobTimers(long deployedMillis, List<UnfiredTimers> byTable) {}
+
+    final BlockPool pool = new BlockPool();
+
+    private final Set<Partition> open = new HashSet<>();
+    private volatile List<RowLayout> layouts = List.of();
+    private volatile BitSet outputs = new BitSet();
+    private volatile OutputClock outputClock = OutputClock.BATCH_TIME;
+    private int catalogVersion = Integer.MIN_VALUE;
+    private final NavigableMap<Integer, JobTimers> timersByVersion = new ConcurrentSkipListMap<>();
+    private boolean closed;
+
+    public synchronized void learn(Catalog catalog) {
+        if (catalog.version() <= catalogVersion) return;
+        catalogVersion = catalog.version();
+        outputs = IntStream.range(0, catalog.tables().size())
+                .filter(table -> Outputs.isLog(catalog.tables().get(table).name()))
+                .collect(BitSet::new, BitSet::set, BitSet::or);
+        layouts = catalog.tables().stream().map(RowLayout::new).toList();
+    }
+
+    public void learn(OutputClock clock) {
+        outputClock = clock;
+    }
+
+    /** For readers, which go by the timers of the job that ran their epoch. */
+    public void learnTimers(int version, long deployedMillis, List<UnfiredTimers> byTable) {
+        timersByVersion.put(version, new JobTimers(deployedMillis, byTable));
+    }
+
+    public synchronized Partition create(int number) {
+        Partition partition = new Partition(number, this);
+        if (closed) partition.close();
+        else open.add(partition);
+        return partition;
+    }
+
+    public long memoryBytes() {
+        return pool.usedBytes();
+    }
+
+    public long spareBytes() {
+        return pool.spareBytes();
+    }
+
+    public void close() {
+        List<Partition> partitions;
+        synchronized (this) {
+            closed = true;
+            partitions = List.copyOf(open);
+        }
+        partitions.forEach(Partition::close);
+    }
+
+    synchronized void forget(Partition partition) {
+        open.remove(partition);
+    }
+
+    /** Whether a reader of the epoch with that batch time sees that version of a row. */
+    boolean isLive(int table, long row, long timeMillis) {
+        int form = Version.form(row);
+        if (Version.isUnexpired(row, form, timeMillis)) return true;
+        if (outputs.get(table)) return Version.isUnexpired(row, form, outputClock.millis(table, timeMillis));
+        return !Version.isTombstone(form) && unfiredAt(table, timeMillis).isLive(row, form, timeMillis);
+    }
+
+    /** The time by which the epoch with that batch time frees a table's expired rows. */
+    long sweepMillis(int table, long timeMillis) {
+        return outputs.get(table) ? outputClock.certainMillis(table, timeMillis) : timeMillis;
+    }
+
+    /** A node that has started since a deploy may not know the job before, and then goes by the oldest that it has. */
+    private UnfiredTimers unfiredAt(int table, long timeMillis) {
+        List<UnfiredTimers> byTable = List.of();
+        for (JobTimers job : timersByVersion.descendingMap().values()) {
+            byTable = job.byTable;
+            if (job.deployedMillis < timeMillis) break;
+        }
+        return table < byTable.size() ? byTable.get(table) : UnfiredTimers.NONE;
+    }
+
+    RowLayout layout(int table) {
+        List<RowLayout> known = layouts;
+        if (table >= known.size()) throw new IllegalStateException("table " + table + " is in no catalog loaded here");
+        return known.get(table);
+    }
+}

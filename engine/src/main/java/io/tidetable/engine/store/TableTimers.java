@@ -1,0 +1,41 @@
+package io.tidetable.engine.store;
+
+import io.tidetable.engine.memory.BlockPool;
+import io.tidetable.engine.memory.Memory;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The {@link TimerQueue}s of one table in one partition. */
+final class TableTimers {
+    private final List<TimerQueue> queues = new ArrayList<>(1);
+
+    /** The timer's queue, ready for an epoch that has written nothing yet. */
+    TimerQueue startEpoch(VersionedTable table, BlockPool pool, int field, int offset) {
+        for (TimerQueue queue : queues) {
+            if (queue.offset != offset) continue;
+            queue.startEpoch();
+            return queue;
+        }
+        queues.add(new TimerQueue(table, pool, field, offset));
+        return queues.getLast();
+    }
+
+    /** A row's integer at that offset has changed, which may be a timer. */
+    void changed(int offset, int hash, long from, long to) {
+        for (TimerQueue queue : queues) if (queue.offset == offset) queue.moved(hash, from, to);
+    }
+
+    /** A row has been written whole, with all its fields at that address. */
+    void replaced(int hash, long fields) {
+        for (TimerQueue queue : queues) queue.moved(hash, 0, Memory.getLong(fields + queue.offset));
+    }
+
+    void abort() {
+        for (TimerQueue queue : queues) queue.abort();
+    }
+
+    void close() {
+        for (TimerQueue queue : queues) queue.close();
+        queues.clear();
+    }
+}

@@ -1,0 +1,294 @@
+package io.tidetable.engine.store;
+
+import io.tidetable.engine.memory.BlockPool;
+import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Longs;
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Warmer;
+import io.tidetable.engine.store.row.Chains;
+import io.tidetable.engine.store.row.KeyIndex;
+import io.tidetable.engine.store.row.Patch;
+import io.tidetable.engine.store.row.Retention;
+import io.tidetable.engine.store.row.RowHeap;
+import io.tidetable.engine.store.row.RowLayout;
+import io.tidetable.engine.store.row.Version;
+import io.tidetable.engine.store.row.VersionLog;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One table in one partition: each key has a chain of versions, newest first. An epoch changes the newest in place,
+ * having saved a copy or a {@link Patch} in the {@link VersionLog}, or else puts another before it.
+ *
+ * <p>Each epoch notes the versions that it replaced, so they are freed later without being touched, or put back if it
+ * aborts. A chain may therefore end in a dangling reference, which only a read below the retained epochs would follow.
+ * What is unlinked waits in {@link Limbo} until the partition's {@link Gate} says that no reader can hold it.
+ */
+final class VersionedTable {
+    /** The versions that an epoch replaced. */
+    private static final class Replaced {
+        /** Index entries for those in slots of the heap. One with no reference stands for a key that the epoch added. */
+        final Longs inSlots = new Longs();
+
+        /** The pages that hold the others. */
+        final Longs logPages = new Longs();
+
+        long epoch = -1;
+    }
+
+    private static final int MAX_SPARE_ENTRIES = 4096;
+
+    final RowHeap heap;
+    final KeyIndex index;
+    final Sweeper sweeper = new Sweeper(this);
+    final TableTimers timers = new TableTimers();
+    final Limbo limbo = new Limbo();
+    final VersionLog log;
+
+    private final Supplier<RowLayout> layout;
+    private final ArrayDeque<Replaced> recent = new ArrayDeque<>(4);
+    private final List<Replaced> pinned = new ArrayList<>();
+    private Replaced current = new Replaced();
+    private @Nullable Replaced spare;
+    private long[] pinsSeen = Retention.NO_PINS;
+    private long rows;
+
+    VersionedTable(BlockPool pool, Supplier<RowLayout> layout) {
+        this.layout = layout;
+        heap = new RowHeap(pool);
+        log = new VersionLog(heap);
+        index = new KeyIndex(pool, heap, limbo::addSegment);
+    }
+
+    long rows() {
+        return rows;
+    }
+
+    /** Readies the log for an epoch's copies. */
+    void startEpoch(long epoch) {
+        replacedBy(epoch);
+    }
+
+    /**
+     * Makes a finished version the key's newest.
+     *
+     * @param head the newest so far, or 0
+     * @param overwrite whether {@code head} is dropped even if an earlier epoch wrote it
+     */
+    void publish(int hash, int head, int version, long epoch, boolean overwrite) {
+        long row = heap.address(version);
+        Version.setEpoch(row, epoch);
+        Version.setPrevious(row, overwrite ? 0 : head);
+        rows += weight(row);
+        boolean keepsHead = !overwrite;
+        if (head == 0) {
+            index.insert(hash, version);
+        } else {
+            long old = heap.address(head);
+            rows -= weight(old);
+            // A version of this epoch is shown to nobody, but a patch cannot be read without it.
+            if (Version.epoch(old) == epoch && (overwrite || Patch.behind(heap, old) == 0)) {
+                Version.setPrevious(row, Version.previous(old));
+                keepsHead = false;
+            }
+            index.replace(hash, head, version);
+            if (!keepsHead) limbo.addVersion(head);
+        }
+        if (keepsHead) replacedBy(epoch).inSlots.add(KeyIndex.entry(hash, head));
+    }
+
+    /** @param changed the last epoch that changed the row, which a checkpoint must cover before the tombstone may go */
+    void publishTombstone(int hash, int head, long epoch, long changed, boolean overwrite) {
+        long old = heap.address(head);
+        int form = Version.keyLength(Version.form(old)) | Version.MARKED | Version.TOMBSTONE;
+        int tombstone = heap.allocate(Version.fieldsOffset(form));
+        long row = heap.address(tombstone);
+        Memory.copy(old, row, Version.markOffset(form));
+        Version.setForm(row, form);
+        Memory.putLong(row + Version.markOffset(form), changed);
+        publish(hash, head, tombstone, epoch, overwrite);
+        sweeper.noteTombstone(changed);
+    }
+
+    /** Swaps a key's newest version for a copy of it, or for nothing, unknown to any epoch. */
+    void swap(int hash, int head, int copy) {
+        index.replace(hash, head, copy);
+        limbo.addVersion(head);
+    }
+
+    /** Removes a key and leaves no tombstone, unknown to any epoch. */
+    void remove(int hash, int head) {
+        rows -= weight(heap.address(head));
+        swap(hash, head, 0);
+    }
+
+    /** Drops the versions of an epoch, if it was the last to write. */
+    void abort(long epoch) {
+        timers.abort();
+        if (current.epoch != epoch) return;
+        putBack(current.inSlots, epoch);
+        putBack(takeSaved(current), epoch);
+        sweeper.lookAgain();
+    }
+
+    /** Moves to limbo every version that no retained epoch shows, and seals what is there for {@link #freeSealed}. */
+    void collect(Retention retention) {
+        if (!Arrays.equals(pinsSeen, retention.pins())) {
+            pinsSeen = retention.pins();
+            pinned.removeIf(replaced -> retire(replaced, retention));
+        }
+        while (!recent.isEmpty() && recent.getFirst().epoch <= retention.oldest()) {
+            Replaced replaced = recent.removeFirst();
+            if (!retire(replaced, retention)) pinned.add(replaced);
+            else if (replaced.inSlots.capacity() <= MAX_SPARE_ENTRIES) spare = replaced;
+        }
+        limbo.seal();
+    }
+
+    void freeSealed() {
+        limbo.freeSealed(this);
+    }
+
+    void close() {
+        limbo.seal();
+        limbo.freeSealed(this);
+        timers.close();
+        index.close();
+        heap.close();
+    }
+
+    private Replaced replacedBy(long epoch) {
+        if (current.epoch != epoch) open(epoch);
+        return current;
+    }
+
+    private void open(long epoch) {
+        Replaced next = spare == null ? new Replaced() : spare;
+        spare = null;
+        log.startEpoch(next.logPages);
+        recent.add(next);
+        next.epoch = epoch;
+        current = next;
+    }
+
+    /** A changed version is never changed back: a reader that was copying it meanwhile could not tell. */
+    private void putBack(Longs entries, long epoch) {
+        Longs heads = new Longs();
+        while (!entries.isEmpty()) {
+            int hash = KeyIndex.hash(entries.removeLast());
+            index.entriesOf(hash, heads);
+            while (!heads.isEmpty()) {
+                int head = (int) heads.removeLast();
+                long row = heap.address(head);
+                if (Version.epoch(row) != epoch) continue;
+                int previous = Version.previous(row);
+                if (previous != 0 && Version.epoch(heap.address(previous)) == epoch) {
+                    limbo.addVersion(previous);
+                    previous = Version.previous(heap.address(previous));
+                }
+                if (previous != 0 && Version.isSaved(heap.address(previous))) previous = intoSlot(head, previous);
+                rows += (previous == 0 ? 0 : weight(heap.address(previous))) - weight(row);
+                swap(hash, head, previous);
+            }
+        }
+    }
+
+    /** Returns whether none of the versions is still pinned. Those that are must outlive the log's pages, and so move. */
+    private boolean retire(Replaced replaced, Retention retention) {
+        boolean pinsBelow = retention.floor() < replaced.epoch;
+        // First, while the versions that patches need are still in their chains.
+        if (pinsBelow) moveOutPinned(replaced, retention);
+        Longs slots = replaced.inSlots;
+        int kept = 0;
+        for (int i = 0; i < slots.size(); i++) {
+            long entry = slots.get(i);
+            if ((int) entry == 0) continue;
+            if (pinsBelow && stays(entry, replaced.epoch, retention)) slots.set(kept++, entry);
+            else limbo.addVersion((int) entry);
+        }
+        slots.truncate(kept);
+        while (!replaced.logPages.isEmpty()) limbo.addPage(replaced.logPages.removeLast());
+        if (slots.isEmpty()) return true;
+        slots.trim();
+        return false;
+    }
+
+    private void moveOutPinned(Replaced replaced, Retention retention) {
+        Longs saved = takeSaved(replaced);
+        for (int i = 0; i < saved.size(); i++) {
+            if (i % ProbeBatch.SIZE == 0) warmChains(saved, i);
+            long entry = saved.get(i);
+            if (!stays(entry, replaced.epoch, retention)) continue;
+            int moved = intoSlot(headOf(entry), (int) entry);
+            relink(entry, moved);
+            replaced.inSlots.add(KeyIndex.entry(KeyIndex.hash(entry), moved));
+        }
+    }
+
+    /** Brings the next batch's index slots and newest versions into the cache. One by one, they cost as much as a fold. */
+    private void warmChains(Longs entries, int from) {
+        Warmer warmer = Scratch.emptied().warmer;
+        int count = Math.min(ProbeBatch.SIZE, entries.size() - from);
+        for (int i = 0; i < count; i++) warmer.set(i, index.homeSlot(KeyIndex.hash(entries.get(from + i))));
+        warmer.load(count, 1);
+        int found = 0;
+        for (int i = 0; i < count; i++) {
+            int head = index.guess(KeyIndex.hash(entries.get(from + i)));
+            if (head != 0) warmer.set(found++, heap.address(head));
+        }
+        warmer.load(found, 1);
+    }
+
+    private Longs takeSaved(Replaced replaced) {
+        Longs entries = new Longs();
+        log.takeEntries(replaced.logPages, layout.get(), entries);
+        return entries;
+    }
+
+    /** Whether a pin shows the version. If not, it is taken out of the middle of its chain, which pinned readers follow further. */
+    private boolean stays(long entry, long replacedAt, Retention retention) {
+        long row = heap.address((int) entry);
+        long born = Version.epoch(row);
+        if (retention.pinsAny(born, replacedAt)) return true;
+        if (retention.floor() < born) relink(entry, Version.previous(row));
+        return false;
+    }
+
+    /** Has the version before which an entry's lies lead to another. */
+    private void relink(long entry, int other) {
+        long newer = heap.address(headOf(entry));
+        while (Version.previous(newer) != (int) entry) newer = heap.address(Version.previous(newer));
+        VarHandle.releaseFence();
+        Version.setPrevious(newer, other);
+    }
+
+    private int headOf(long entry) {
+        long row = heap.address((int) entry);
+        return index.find(KeyIndex.hash(entry), row + Version.HEADER_BYTES, Version.keyLength(Version.form(row)));
+    }
+
+    /** A patch gives a whole slot's bytes, all of which older patches may rely on. */
+    private int intoSlot(int head, int saved) {
+        long row = heap.address(saved);
+        if (!Version.isPatch(row)) return copyToSlot(row, layout.get().versionBytes(row));
+        Buffer whole = Scratch.emptied().row;
+        long patched = Chains.steadyAsOf(heap, head, Version.epoch(row), whole);
+        return copyToSlot(patched, whole.size());
+    }
+
+    private int copyToSlot(long row, int bytes) {
+        int version = heap.allocate(bytes);
+        Memory.copy(row, heap.address(version), bytes);
+        Version.setForm(heap.address(version), Version.form(row) & ~Version.SAVED);
+        return version;
+    }
+
+    private static int weight(long row) {
+        return Version.isTombstone(Version.form(row)) ? 0 : 1;
+    }
+}

@@ -1,0 +1,77 @@
+package io.tidetable.engine.task;
+
+import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.store.ProbeBatch;
+import io.tidetable.engine.store.RowEditor;
+import io.tidetable.engine.store.Store;
+import io.tidetable.engine.store.UnfiredTimers;
+import io.tidetable.engine.tuple.Shape;
+import io.tidetable.engine.tuple.Sums;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** One thread's row editors, one for each table, bound to the partition that it is working on as they are needed. */
+public final class Editors {
+
+    private final Store store;
+    private final IntFunction<UnfiredTimers> unfired;
+    private final Sums sums;
+    private final List<RowEditor> editors = new ArrayList<>();
+    private final BitSet bound = new BitSet();
+    private final BitSet touched = new BitSet();
+    private boolean updating;
+
+    public Editors(Plan plan, Store store, IntFunction<UnfiredTimers> unfired, Sums sums) {
+        this.store = store;
+        this.unfired = unfired;
+        this.sums = sums;
+        for (Plan.Target table : plan.tables()) add(table);
+    }
+
+    public RowEditor of(TaskState task, int table) {
+        if (!bound.get(table)) bind(task, table);
+        return editors.get(table);
+    }
+
+    /** @param mixed whether the probes may be for more than one table */
+    public void prefetch(TaskState task, ProbeBatch probes, int count, boolean mixed) {
+        touched.clear();
+        for (int i = 0; i < (mixed ? count : 1); i++) {
+            int table = ProbeBatch.table(probes.probe(i));
+            if (!touched.get(table)) probes.touch(of(task, table), table, count);
+            touched.set(table);
+        }
+    }
+
+    /** Runs the task's updates, which meet the rows of an earlier time than its folds do. */
+    public void forUpdates(TaskState task, Runnable updates) {
+        updating = task.updatesMillis != task.timeMillis;
+        if (updating) release(task);
+        updates.run();
+        if (updating) release(task);
+        updating = false;
+    }
+
+    /** Leaves the partition, keeping its digests. */
+    public void release(TaskState task) {
+        for (int table = 0; table < task.digests.length; table++)
+            if (bound.get(table)) task.digests[table] = editors.get(table).digest();
+        bound.clear();
+    }
+
+    private void bind(TaskState task, int table) {
+        // An update may name a table that a later job added. Its expiry is not this job's to know.
+        while (editors.size() <= table) add(new Plan.Target(new Shape("table " + editors.size(), List.of()), 0));
+        long digest = table < task.digests.length ? task.digests[table] : 0;
+        editors.get(table).bind(task.partition, task.epoch, task.timeMillis, task.overwrites, digest);
+        editors.get(table).keepFor(task.timersKeepRows ? unfired.apply(table) : UnfiredTimers.NONE);
+        if (updating) editors.get(table).showAsOf(task.updatesMillis);
+        bound.set(table);
+    }
+
+    private void add(Plan.Target table) {
+        editors.add(new RowEditor(store, editors.size(), table.shape(), table.expiryMillis(), sums));
+    }
+}

@@ -1,0 +1,129 @@
+package io.tidetable.engine.task;
+
+import io.tidetable.core.spi.engine.EpochRun;
+import io.tidetable.core.spi.engine.ShuffleBudget;
+import io.tidetable.core.spi.engine.TimeNews;
+import io.tidetable.core.spi.engine.WatermarkPosition;
+import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.plan.Timing;
+import io.tidetable.engine.store.UnfiredTimers;
+import io.tidetable.wire.JobSpec;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * What the tasks of one epoch on one node share about time: the event times, and a budget that spreads a burst of timers
+ * over epochs. Half the budget is dealt out evenly, so that no partition starves. The other half goes to whichever asks first.
+ */
+public final class EpochTimers {
+    /** The steps in each half. Both together take some 50 ms of one core, and a standby takes about as long again. */
+    private static final int STEPS = 32_768;
+
+    /** How far behind a watermark must be, beyond its lateness, for the status to say so. */
+    private static final long WORTH_TELLING_MILLIS = 60_000;
+
+    private static final int DEAD_LETTERS = 0;
+
+    public final Watermarks watermarks;
+    final long stepsPerTask;
+    public final LongAdder fired = new LongAdder();
+    public final LongAdder waitingBytes = new LongAdder();
+
+    /** Set before the first round. */
+    public TimeNews news = TimeNews.NONE;
+
+    /** Set in the first round, by the task that has the clocks. */
+    public volatile List<EpochRun.StreamHash> ahead = List.of();
+
+    public volatile List<EpochRun.StreamHash> slowest = List.of();
+
+    public volatile List<WatermarkPosition> clocks = List.of();
+
+    public volatile boolean keyCrowded;
+
+    private volatile boolean keepsDeadLetters;
+
+    /** For the keys that are taken from timers' queues, and for what stages in event time then fold. Set before the first round. */
+    public DueWorkBudget dueKeys = new DueWorkBudget(ShuffleBudget.UNLIMITED);
+
+    public DueWorkBudget sequenced = dueKeys;
+
+    private final Plan plan;
+    private final Set<String> stranded = new ConcurrentSkipListSet<>();
+    private final int[] heldTables;
+    private final Set<Integer> heldTablesWithRows = new ConcurrentSkipListSet<>();
+    private final AtomicLong spareSteps;
+    private final LongAccumulator overdueMillis = new LongAccumulator(Math::max, 0);
+
+    public EpochTimers(Plan plan, int tasks) {
+        this.plan = plan;
+        watermarks = new Watermarks(plan.version(), plan.timing());
+        heldTables =
+                IntStream.range(0, plan.tables().size()).filter(plan::isHeld).toArray();
+        spareSteps = new AtomicLong(STEPS);
+        stepsPerTask = Math.ceilDiv(STEPS, Math.max(1, tasks));
+    }
+
+    /** For the partition's writer, before the epoch has swept or written a row. */
+    public void prepare(TaskState task, IntFunction<UnfiredTimers> unfired) {
+        task.partition.keepTimersOf(plan.version());
+        if (!plan.timing().unused()) task.timers = new TaskTimers(this, plan.timing(), task, unfired);
+        for (Timing.Dropped dropped : plan.timing().dropped())
+            if (task.partition.hasRows(dropped.table())) stranded.add(dropped.name());
+    }
+
+    /** For the partition's writer, after the last round. */
+    public void finish(TaskState task) {
+        for (int table : heldTables) if (task.partition.hasRows(table)) heldTablesWithRows.add(table);
+        if (watermarks.now.length > 0 && task.partition.hasRows(DEAD_LETTERS)) keepsDeadLetters = true;
+    }
+
+    public void limit(ShuffleBudget shuffleBudget) {
+        dueKeys = new DueWorkBudget(shuffleBudget);
+        sequenced = new DueWorkBudget(shuffleBudget);
+    }
+
+    boolean takeSpare(int steps) {
+        return spareSteps.get() > 0 && spareSteps.addAndGet(-steps) >= 0;
+    }
+
+    /** A task has left work to the next epoch that had been due for so long. */
+    public void leftOver(long millis) {
+        overdueMillis.accumulate(millis);
+    }
+
+    /** After the last round. */
+    public EpochRun.Timers report(long timeMillis) {
+        List<String> notes = new ArrayList<>(0);
+        if (plan.timing().paused())
+            notes.add("no timer fires, because the job's parameter " + JobSpec.TIMERS_PAUSED + " is true");
+        for (String table : stranded)
+            notes.add(
+                    "records wait in table '%s' for a stage that the job no longer has, and are not folded until it is back"
+                            .formatted(table));
+        for (int number = 0; number < watermarks.now.length; number++) {
+            Timing.Clock clock = plan.timing().clocks().get(number);
+            long time = watermarks.now[number];
+            if (time > 0
+                    && timeMillis - time - WORTH_TELLING_MILLIS > clock.row().latenessMillis())
+                notes.add("the event time of source '%s' stands at %s, %d s behind batch time"
+                        .formatted(clock.source(), Instant.ofEpochMilli(time), (timeMillis - time) / 1000));
+        }
+        return new EpochRun.Timers(
+                fired.sum(),
+                overdueMillis.get(),
+                notes,
+                new EpochRun.Waiting(waitingBytes.sum(), keyCrowded, ahead, slowest),
+                clocks,
+                keepsDeadLetters,
+                List.copyOf(heldTablesWithRows));
+    }
+}

@@ -1,0 +1,74 @@
+package io.tidetable.engine.task;
+
+import io.tidetable.core.spi.engine.Program;
+import io.tidetable.engine.store.Partition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One partition's progress through one epoch, live or replayed. */
+public final class TaskState {
+
+    public enum Mode {
+        LIVE,
+        /** From lineage, into new versions. */
+        FOLLOW,
+        /** From lineage, in place. */
+        REPLAY
+    }
+
+    public final Partition partition;
+    public final List<byte[]> updates;
+    public final long epoch;
+    public final long timeMillis;
+    public final boolean replaying;
+    /** Whether it writes over the rows' earlier versions, which nobody may then be reading. */
+    final boolean overwrites;
+
+    final long[] digests;
+    public final List<byte[]> inputs = new ArrayList<>();
+    /** The places among the updates of those that changed nothing. */
+    public final List<Integer> unapplied = new ArrayList<>(0);
+
+    /** By table, the changes that wait for the last round which writes it. */
+    public final Map<Integer, List<byte[]>> heldChanges = new HashMap<>();
+
+    /** Only in a live epoch of a job that has timers. */
+    public @Nullable TaskTimers timers;
+
+    /** Whether unfired timers keep their rows in this round. In the lineage of earlier releases they do not. */
+    public boolean timersKeepRows;
+
+    /** The batch time by which its updates tell whether a row has expired. Its sweep must not go further. */
+    public long updatesMillis;
+
+    /** How many of the first updates have been taken. */
+    public int takenUpdates;
+
+    /** Null in a replay, whose input has the records that remove expired rows. */
+    public @Nullable DueWorkBudget expiries;
+
+    public long records;
+    public long deadLetters;
+
+    /** The time in its folds, without gathering, merging and packing lineage, which a replay does not do. */
+    public long busyNanos;
+
+    public TaskState(Program.Task task, long epoch, long timeMillis, Mode mode, int tables) {
+        this.partition = (Partition) task.rows();
+        this.updates = task.updates();
+        this.epoch = epoch;
+        this.timeMillis = timeMillis;
+        this.updatesMillis = timeMillis;
+        this.replaying = mode != Mode.LIVE;
+        this.overwrites = mode == Mode.REPLAY;
+        this.digests = new long[tables];
+    }
+
+    public List<Long> digests() {
+        return Arrays.stream(digests).boxed().toList();
+    }
+}

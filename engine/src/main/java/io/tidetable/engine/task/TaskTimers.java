@@ -1,0 +1,97 @@
+package io.tidetable.engine.task;
+
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.plan.Timing;
+import io.tidetable.engine.store.RowEditor;
+import io.tidetable.engine.store.TimerQueue;
+import io.tidetable.engine.store.UnfiredTimers;
+import io.tidetable.wire.Partitioning;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** One partition's timer queues in a live epoch, and its share of the epoch's budget. */
+public final class TaskTimers {
+    private static final int STEPS_AT_A_TIME = 64;
+
+    public final EpochTimers epoch;
+
+    private final IntFunction<UnfiredTimers> unfired;
+    private final List<TimerQueue> queues;
+    private final long[] earliestBefore;
+    private final int partition;
+    private final long timeMillis;
+    private long steps;
+
+    TaskTimers(EpochTimers epoch, Timing timing, TaskState task, IntFunction<UnfiredTimers> unfired) {
+        this.unfired = unfired;
+        this.epoch = epoch;
+        partition = task.partition.partition();
+        timeMillis = task.timeMillis;
+        queues = timing.timers().stream()
+                .map(timer -> task.partition.timerQueue(timer.table(), timer.field()))
+                .toList();
+        earliestBefore = queues.stream().mapToLong(TimerQueue::earliest).toArray();
+    }
+
+    /** None of those timers is due before this. */
+    public long earliest(List<Timing.Timer> timers) {
+        long earliest = Long.MAX_VALUE;
+        for (Timing.Timer timer : timers)
+            earliest = Math.min(earliest, queue(timer).earliest());
+        return earliest;
+    }
+
+    /** The same, as it was when the epoch began. */
+    public long earliestBefore(List<Timing.Timer> timers) {
+        long earliest = Long.MAX_VALUE;
+        for (Timing.Timer timer : timers) earliest = Math.min(earliest, earliestBefore[timer.number()]);
+        return earliest;
+    }
+
+    /**
+     * Gives one kind of work its own share, so that a burst of another cannot starve it.
+     *
+     * @param inflow how much such work has lately been made. The share grows by that, so a steady flow never outruns it.
+     */
+    public void renew(long inflow) {
+        steps = epoch.stepsPerTask + inflow;
+    }
+
+    /** Whether the budget has room for one more look at a row or one more fold. */
+    public boolean step() {
+        if (steps == 0 && epoch.takeSpare(STEPS_AT_A_TIME)) steps = STEPS_AT_A_TIME;
+        if (steps == 0) return false;
+        steps--;
+        return true;
+    }
+
+    /** Adds the rows that are due by then, earliest first, as far as the budget goes. Each must fire or be {@link #putBack}. */
+    public void takeDue(Timing.Timer timer, long time, List<Firing> due) {
+        TimerQueue queue = queue(timer);
+        if (!queue.hasDue(time)) return;
+        renew(queue.latelyAdded());
+        TimerQueue.Due keep = (key, length, set) -> due.add(new Firing(timer, Memory.read(key, length), set));
+        boolean clockTick = timer.builtIn() && !timer.inEventTime();
+        while (queue.hasDue(time)
+                && step()
+                && (clockTick ? epoch.dueKeys.takeFree(partition) : epoch.dueKeys.take(partition)))
+            queue.takeFirst(timeMillis, unfired.apply(timer.table()), keep);
+        if (queue.hasDue(time)) epoch.leftOver(time - Math.max(0, queue.earliest()));
+    }
+
+    /**
+     * Gives a taken timer a hint again if it is still set, since a fold that only postponed it has made none.
+     *
+     * @param row open at its key
+     * @return the time for which it is set, or 0
+     */
+    public long putBack(Firing taken, RowEditor row) {
+        long time = row.integerAt(taken.timer().field());
+        queue(taken.timer()).moved((int) Partitioning.hash(taken.key(), 0, taken.key().length), 0, time);
+        return time;
+    }
+
+    private TimerQueue queue(Timing.Timer timer) {
+        return queues.get(timer.number());
+    }
+}

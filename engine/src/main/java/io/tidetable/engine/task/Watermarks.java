@@ -1,0 +1,169 @@
+package io.tidetable.engine.task;
+
+import io.tidetable.engine.memory.Warmer;
+import io.tidetable.engine.plan.Timing;
+import io.tidetable.engine.shuffle.Inbox;
+import io.tidetable.engine.shuffle.Outbox;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * The event times in one epoch on one node. A source's clock is worked out by its owner in the first round. A stage's clock
+ * is the slowest of the clocks that its records can come by, but no later than the earliest record or timer that an earlier
+ * stage in event time has yet to pass on to it.
+ * Both are told to every node in the shuffle that follows. Each takes an {@link Outbox} segment of its own, with one run in a
+ * bucket that no partition has:
+ *
+ * <pre>the number of the clock or the sequence: int | its time before the epoch: long | its time now: long</pre>
+ */
+public final class Watermarks {
+    private static final int CLOCKS = -1, DEBTS = -2, STARTS = -3;
+    private static final int SEGMENT_BYTES = Outbox.HEADER_BYTES + Outbox.RUN_BYTES + Integer.BYTES + 2 * Long.BYTES;
+
+    @FunctionalInterface
+    private interface Heard {
+        void accept(int number, long before, long now);
+    }
+
+    /** By clock, from the second round on. */
+    final long[] now;
+
+    private final long[] before;
+
+    /** By sequence, the earliest time that it has yet to handle: on this node, and from the next round on, on any. */
+    private final AtomicLongArray owedBefore;
+
+    private final AtomicLongArray owedNow;
+
+    /** By {@link Timing.Waiting#number}. */
+    private final long[] lateBefore;
+
+    private final BitSet awaitingStart = new BitSet();
+
+    private final int version;
+    private final List<Timing.Sequence> sequences;
+    private final List<byte[]> announced = new ArrayList<>();
+
+    Watermarks(int version, Timing timing) {
+        this.version = version;
+        sequences = timing.sequences();
+        before = new long[timing.clocks().size()];
+        now = new long[before.length];
+        long[] nothing = new long[sequences.size()];
+        Arrays.fill(nothing, Long.MAX_VALUE);
+        owedBefore = new AtomicLongArray(nothing);
+        owedNow = new AtomicLongArray(nothing);
+        lateBefore = new long
+                [sequences.stream()
+                        .mapToInt(sequence -> sequence.stages().size())
+                        .sum()];
+    }
+
+    /** On a worker. */
+    public void announce(int clock, long before, long now) {
+        announce(CLOCKS, clock, before, now);
+    }
+
+    /** On a worker: that clock has one stream, and waits for others to start. */
+    public void announceStart(int clock) {
+        announce(STARTS, clock, 0, 0);
+    }
+
+    /** Whether that is so for the clock of the stage with that number. Pushing back on the stream would then not hurry any other. */
+    public boolean awaitsStart(int number) {
+        return awaitingStart.get(number);
+    }
+
+    /** On a worker: the earliest time that a partition had waiting for a sequence before the epoch, and that it has left. */
+    public void owes(Timing.Sequence sequence, long before, long now) {
+        noteDebt(sequence.number(), before, now);
+    }
+
+    /** The time up to which a sequence may run in this epoch. */
+    public long reached(Timing.Sequence sequence) {
+        long time = Long.MAX_VALUE;
+        for (Timing.Waiting stage : sequence.stages()) time = Math.min(time, now[stage.clock()]);
+        for (int clock : sequence.upstreamClocks()) time = Math.min(time, now[clock]);
+        for (int feeder : sequence.feeders()) time = Math.min(time, owedNow.get(feeder));
+        return time;
+    }
+
+    /** A record for the stage with that number is late if its time is earlier than this. */
+    public long lateBefore(int number) {
+        return lateBefore[number];
+    }
+
+    /** A round's blocks, each with what has been announced in that round. */
+    public synchronized List<byte[]> addTo(int round, List<byte[]> blocks) {
+        for (Timing.Sequence sequence : sequences) if (sequence.round() == round) announceDebt(sequence.number());
+        if (announced.isEmpty()) return blocks;
+        List<byte[]> longer = new ArrayList<>();
+        for (byte[] block : blocks) {
+            ByteBuffer out = ByteBuffer.allocate(block.length + announced.size() * SEGMENT_BYTES);
+            announced.forEach(out::put);
+            longer.add(out.put(block).array());
+        }
+        announced.clear();
+        return longer;
+    }
+
+    /** Before each round. */
+    public void hear(Inbox inbox) {
+        if (now.length == 0) return;
+        hear(inbox, CLOCKS, (clock, earlier, later) -> {
+            before[clock] = earlier;
+            now[clock] = later;
+        });
+        hear(inbox, DEBTS, this::noteDebt);
+        hear(
+                inbox,
+                STARTS,
+                (clock, _, _) -> sequences.stream()
+                        .flatMap(sequence -> sequence.stages().stream())
+                        .filter(stage -> stage.clock() == clock)
+                        .forEach(stage -> awaitingStart.set(stage.number())));
+        for (Timing.Sequence sequence : sequences) {
+            long owed =
+                    sequence.feeders().stream().mapToLong(owedBefore::get).min().orElse(Long.MAX_VALUE);
+            for (int clock : sequence.upstreamClocks()) owed = Math.min(owed, before[clock]);
+            for (Timing.Waiting stage : sequence.stages())
+                lateBefore[stage.number()] = Math.min(before[stage.clock()], owed);
+        }
+    }
+
+    private void noteDebt(int sequence, long before, long now) {
+        owedBefore.accumulateAndGet(sequence, before, Math::min);
+        owedNow.accumulateAndGet(sequence, now, Math::min);
+    }
+
+    /** A node that keeps up has nothing to tell, and so sends no more than its records. */
+    private void announceDebt(int feeder) {
+        boolean holdsBack = sequences.stream()
+                .filter(later -> later.feeders().contains(feeder))
+                .flatMap(later -> later.stages().stream())
+                .anyMatch(stage ->
+                        owedBefore.get(feeder) < before[stage.clock()] || owedNow.get(feeder) < now[stage.clock()]);
+        if (holdsBack) announce(DEBTS, feeder, owedBefore.get(feeder), owedNow.get(feeder));
+    }
+
+    private synchronized void announce(int bucket, int number, long before, long now) {
+        ByteBuffer segment = ByteBuffer.allocate(SEGMENT_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        segment.putInt(version).putInt(1).putInt(bucket).putInt(SEGMENT_BYTES);
+        announced.add(segment.putInt(number).putLong(before).putLong(now).array());
+    }
+
+    private static void hear(Inbox inbox, int bucket, Heard heard) {
+        Inbox.Runs runs = new Inbox.Runs();
+        inbox.pick(bucket, bucket + 1, _ -> runs, new Warmer(0));
+        for (int run = 0; run < runs.count(); run++) {
+            ByteBuffer in = ByteBuffer.wrap(inbox.block(runs.block(run))).order(ByteOrder.LITTLE_ENDIAN);
+            in.position(runs.from(run));
+            heard.accept(in.getInt(), in.getLong(), in.getLong());
+        }
+    }
+}

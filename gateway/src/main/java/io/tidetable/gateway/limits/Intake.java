@@ -1,0 +1,130 @@
+package io.tidetable.gateway.limits;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Feeds a decoder in small slices, and stops at once when paused. One socket read can hold thousands of tiny requests,
+ * which take far more memory once decoded.
+ *
+ * <p>A pause leaves further requests in the socket. But a client that writes a whole pipeline before it reads would then
+ * wait for ever, so while its replies are stuck, its bytes are read on and held here undecoded.
+ */
+public final class Intake extends ChannelDuplexHandler {
+    private static final int SLICE_BYTES = 2048;
+
+    /** The event that ends the input when requests were dropped. Its bytes follow the last answer. */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Farewell(byte[] bytes) {}
+
+    private final ArrayDeque<ByteBuf> held = new ArrayDeque<>();
+    private final Budget budget;
+    private long charged;
+    private boolean paused;
+    private boolean repliesStuck;
+    private @Nullable Farewell farewell;
+    private boolean feeding;
+
+    /** The socket has given its last byte. With epoll, to read it again would close it, with answers still to be sent. */
+    private boolean inputEnded;
+
+    private boolean endPassedOn;
+
+    public Intake(Budget budget) {
+        this.budget = budget;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf bytes = (ByteBuf) message;
+        if (farewell != null) {
+            bytes.release();
+            return;
+        }
+        held.add(bytes);
+        if (repliesStuck) {
+            budget.take(bytes.capacity());
+            charged += bytes.capacity();
+        }
+        feed(context);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            inputEnded = true;
+            feed(context);
+        } else {
+            context.fireUserEventTriggered(event);
+        }
+    }
+
+    /** Decoders ask for more whenever they lack a whole message, paused or not. */
+    @Override
+    public void read(ChannelHandlerContext context) {
+        if (!inputEnded && wantsBytes()) context.read();
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        held.forEach(ByteBuf::release);
+        held.clear();
+        giveBack(charged);
+    }
+
+    public void setPaused(ChannelHandlerContext context, boolean pause) {
+        if (paused == pause) return;
+        paused = pause;
+        feed(context);
+    }
+
+    public void setRepliesStuck(ChannelHandlerContext context, boolean stuck) {
+        repliesStuck = stuck;
+        feed(context);
+    }
+
+    /** Of the requests that came while replies were stuck. */
+    public long heldBytes() {
+        return charged;
+    }
+
+    public boolean lacksRoom() {
+        return paused && !inputEnded && !wantsBytes();
+    }
+
+    /** Reads and drops all further bytes, so that the client can finish writing and then read its answers. */
+    public void dropTheRest(ChannelHandlerContext context, Farewell last) {
+        farewell = last;
+        feed(context);
+    }
+
+    private boolean wantsBytes() {
+        return !paused || farewell != null || (repliesStuck && !budget.isSpent());
+    }
+
+    private void giveBack(long bytes) {
+        budget.giveBack(bytes);
+        charged -= bytes;
+    }
+
+    private void feed(ChannelHandlerContext context) {
+        if (feeding) return;
+        feeding = true;
+        while (!paused && !held.isEmpty()) {
+            ByteBuf first = held.getFirst();
+            boolean whole = first.readableBytes() <= SLICE_BYTES;
+            if (whole && charged > 0) giveBack(Math.min(charged, first.capacity()));
+            context.fireChannelRead(whole ? held.removeFirst() : first.readRetainedSlice(SLICE_BYTES));
+        }
+        feeding = false;
+        if (!inputEnded) context.channel().config().setAutoRead(wantsBytes());
+        if ((inputEnded || farewell != null) && held.isEmpty() && !endPassedOn) {
+            endPassedOn = true;
+            context.fireUserEventTriggered(farewell != null ? farewell : ChannelInputShutdownEvent.INSTANCE);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.tidetable.gateway.pipeline;
+
+import io.netty.channel.EventLoop;
+import io.tidetable.client.ClientOptions;
+import io.tidetable.client.Credentials;
+import io.tidetable.client.Futures;
+import io.tidetable.client.Operator;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.UnknownNameException;
+import io.tidetable.gateway.limits.GatewayLimits;
+import io.tidetable.net.transport.Sockets;
+import io.tidetable.wire.Refusal;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+
+/** The gateway's Java clients: one for each account and network thread, so that a request stays on its thread. */
+public final class Clients {
+    private record Key(EventLoop loop, Credentials credentials) {}
+
+    private final ClientOptions options;
+    private final Sockets sockets;
+    private final Map<Key, CompletableFuture<Tidetable>> clients = new ConcurrentHashMap<>();
+    private final Map<Key, Operator> operators = new ConcurrentHashMap<>();
+
+    public Clients(ClientOptions options, Sockets sockets) {
+        this.sockets = sockets;
+        this.options = options;
+    }
+
+    /** Connects on first use, and again after a failure, as while the node is starting. */
+    public CompletableFuture<Tidetable> of(Login login, EventLoop loop) {
+        Key key = new Key(loop, login.credentials());
+        CompletableFuture<Tidetable> client = clients.get(key);
+        if (client == null || client.isCompletedExceptionally()) {
+            client = Tidetable.connectAsync(options(key));
+            clients.put(key, client);
+        }
+        return client;
+    }
+
+    /** Whether the table's fields allow rows that make a large reply. Without a catalog that has the table, they may. */
+    public static boolean mayBeWide(CompletableFuture<Tidetable> client, String table) {
+        if (client.state() != Future.State.SUCCESS) return true;
+        try {
+            return client.resultNow().table(table).declaredBytes() > GatewayLimits.SMALL_REPLY_BYTES;
+        } catch (UnknownNameException _) {
+            return true;
+        }
+    }
+
+    /** For the status, which matters most when the node has not joined. */
+    public Operator operator(Login login, EventLoop loop) {
+        return operators.computeIfAbsent(new Key(loop, login.credentials()), key -> Operator.of(options(key)));
+    }
+
+    private ClientOptions options(Key key) {
+        return options.withCredentials(key.credentials.account(), key.credentials.secret())
+                .withEventLoops(key.loop, sockets.client());
+    }
+
+    /**
+     * Does work that rests on the client's catalog. If the input is found invalid, it is judged again by the current catalog,
+     * since a deploy may have added the name, the choice or the room that it lacked.
+     */
+    public static <T> CompletableFuture<T> byCurrentSchema(Tidetable client, Supplier<CompletableFuture<T>> work) {
+        int version = client.map().catalog().version();
+        return CompletableFuture.completedFuture(work)
+                .thenCompose(Supplier::get)
+                .exceptionallyCompose(failure -> {
+                    if (!(Futures.cause(failure) instanceof RefusedException refused
+                            && refused.reason() == Refusal.INVALID)) return CompletableFuture.failedFuture(failure);
+                    return client.refresh()
+                            .thenCompose(_ -> client.map().catalog().version() == version
+                                    ? CompletableFuture.failedFuture(failure)
+                                    : byCurrentSchema(client, work));
+                });
+    }
+
+    /** Fails what is under way. */
+    public void close() {
+        operators.values().forEach(Operator::close);
+        for (CompletableFuture<Tidetable> client : clients.values()) {
+            var _ = client.thenAccept(Tidetable::close);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package io.tidetable.gateway.pipeline;
+
+import io.tidetable.client.Credentials;
+import io.tidetable.gateway.request.Failure;
+import io.tidetable.net.auth.Account;
+import io.tidetable.net.auth.Accounts;
+import io.tidetable.net.auth.Right;
+import java.util.Optional;
+
+/** A checked account, with the credentials that the gateway shows the cluster so that it acts as that account. */
+public record Login(Account account, Credentials credentials) {
+    /** An empty name means no credentials. */
+    public static Optional<Login> check(Accounts accounts, String name, String secret) {
+        return accounts.authenticate(name, secret).map(account -> of(account, secret));
+    }
+
+    public static Login of(Account account, String secret) {
+        return new Login(
+                account,
+                account.equals(Account.ANONYMOUS) ? Credentials.NONE : new Credentials(account.name(), secret));
+    }
+
+    /** @throws Failure if the account lacks the right */
+    public void require(Right right) {
+        if (!account.may(right)) throw Failure.Kind.FORBIDDEN.because(account.lacks(right));
+    }
+}

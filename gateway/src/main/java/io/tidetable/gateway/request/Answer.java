@@ -1,0 +1,33 @@
+package io.tidetable.gateway.request;
+
+import io.netty.channel.ChannelHandlerContext;
+
+/** A reply, ready to be written. */
+@FunctionalInterface
+public interface Answer {
+    /** Writes without flushing, on the connection's thread. */
+    void write(ChannelHandlerContext context);
+
+    /** May be left at 0 by an answer that is always small. */
+    default int sizeBytes() {
+        return 0;
+    }
+
+    /** Of the rows that were fetched for it, of which it may show only a part. */
+    default long fetchedBytes() {
+        return sizeBytes();
+    }
+
+    /** An answer that must not follow one of a later epoch on its connection. */
+    record AtEpoch(long epoch, long fetchedBytes, Answer answer) implements Answer {
+        @Override
+        public void write(ChannelHandlerContext context) {
+            answer.write(context);
+        }
+
+        @Override
+        public int sizeBytes() {
+            return answer.sizeBytes();
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.tidetable.gateway.request;
+
+import java.util.concurrent.CompletableFuture;
+
+/** One request in a {@code Pipeline}. All methods are called on the connection's thread. */
+public interface Call {
+    Footprint footprint();
+
+    Operation operation();
+
+    /** Whether the node answers it by itself and at once. It is then never in flight, and so not refused for those that are. */
+    default boolean isLocal() {
+        return false;
+    }
+
+    /** Whether it reads rows that may be wide, as far as the schemas tell. */
+    default boolean mayReadWideRows() {
+        return false;
+    }
+
+    /** The memory that it takes while it waits to start. Only needed of a protocol that has posts of events. */
+    default long heldBytes() {
+        return 0;
+    }
+
+    /** Called on its arrival, if it cannot start at once. */
+    default void mustWait() {}
+
+    /** May throw, or fail on any thread. A read is started again if its answer would take the connection back in time. */
+    CompletableFuture<Answer> start();
+
+    /** This protocol's way to say so. */
+    Answer failed(Failure failure);
+
+    /** Called once, when the request's memory is no longer needed. */
+    void release();
+}

@@ -1,0 +1,2 @@
+/** The Redis protocol. */
+package io.tidetable.gateway.resp;

@@ -1,0 +1,145 @@
+package io.tidetable.gateway.pipeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.tidetable.gateway.limits.Budget;
+import io.tidetable.gateway.limits.Budgets;
+import io.tidetable.gateway.limits.GatewayLimits;
+import io.tidetable.gateway.limits.Intake;
+import io.tidetable.gateway.request.Answer;
+import io.tidetable.gateway.request.Call;
+import io.tidetable.gateway.request.Failure;
+import io.tidetable.gateway.request.Footprint;
+import io.tidetable.gateway.request.Operation;
+import io.tidetable.gateway.request.RequestMeters;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class PipelineTest {
+    private static final int LARGE = GatewayLimits.SMALL_REPLY_BYTES + 1;
+
+    private final Budgets budgets = new Budgets(
+            new Budget(100),
+            new Budget(0),
+            new Budget(2L * LARGE),
+            new Budget(0),
+            new Budget(5),
+            new Budget(0),
+            new Budget(0),
+            new Budget(0));
+    private final Intake intake = new Intake(budgets.pipelined());
+    private final EmbeddedChannel channel = new EmbeddedChannel(
+            intake, new Pipeline(intake, new AtOnce(), budgets, new RequestMeters(new SimpleMeterRegistry(), "test")));
+    private final List<String> written = new ArrayList<>();
+    private int begun;
+    private int released;
+
+    @Test
+    void largeAnswersThatWaitTheirTurnFillTheirBudgetWithoutStoppingSmallOnes() {
+        CompletableFuture<Answer> slow = submit();
+        for (String name : List.of("a", "b", "c")) submit().complete(answer(name, LARGE));
+        submit().complete(answer("small", 1));
+        assertThat(written).isEmpty();
+
+        slow.complete(answer("slow", 1));
+
+        assertThat(written).containsExactly("slow", "a", "b", "busy", "small");
+        assertThat(budgets.largeReplies().used()).isZero();
+    }
+
+    @Test
+    void noMoreCallsStartOnceSmallAnswersThatWaitTheirTurnHaveFilledTheirBudget() {
+        CompletableFuture<Answer> slow = submit();
+        for (int i = 0; i < 20; i++) submit().complete(answer("small", 1));
+        assertThat(begun).isEqualTo(1 + 5);
+
+        slow.complete(answer("slow", 1));
+
+        assertThat(written).hasSize(21).doesNotContain("busy");
+        assertThat(budgets.waitingReplies().used()).isZero();
+    }
+
+    @Test
+    void aConnectionGoesOnWhileOthersHoldTheBudgetForWaitingAnswers() {
+        budgets.waitingReplies().take(5);
+
+        for (String name : List.of("a", "b")) submit().complete(answer(name, 1));
+
+        assertThat(written).containsExactly("a", "b");
+    }
+
+    @Test
+    void aClosedConnectionGivesEverythingBackOnceItsCallsEnd() {
+        CompletableFuture<Answer> slow = submit();
+        submit().complete(answer("a", LARGE));
+
+        channel.close().syncUninterruptibly();
+        slow.complete(answer("slow", LARGE));
+
+        assertThat(written).isEmpty();
+        assertThat(released).isEqualTo(2);
+        assertThat(List.of(budgets.largeReplies(), budgets.inFlight(), budgets.waitingReplies()))
+                .allMatch(budget -> budget.used() == 0);
+    }
+
+    private static final class AtOnce implements Turns {
+        @Override
+        public void started() {}
+
+        @Override
+        public void flush(ChannelHandlerContext connection) {
+            connection.flush();
+        }
+    }
+
+    private Answer answer(String name, int sizeBytes) {
+        return new Answer() {
+            @Override
+            public void write(ChannelHandlerContext context) {
+                written.add(name);
+            }
+
+            @Override
+            public int sizeBytes() {
+                return sizeBytes;
+            }
+        };
+    }
+
+    private CompletableFuture<Answer> submit() {
+        CompletableFuture<Answer> outcome = new CompletableFuture<>();
+        channel.pipeline().context(intake).fireChannelRead(new Call() {
+            @Override
+            public Footprint footprint() {
+                return Footprint.NOTHING;
+            }
+
+            @Override
+            public Operation operation() {
+                return Operation.READ;
+            }
+
+            @Override
+            public CompletableFuture<Answer> start() {
+                begun++;
+                return outcome;
+            }
+
+            @Override
+            public Answer failed(Failure failure) {
+                return answer(failure.kind().code(), 1);
+            }
+
+            @Override
+            public void release() {
+                released++;
+            }
+        });
+        return outcome;
+    }
+}

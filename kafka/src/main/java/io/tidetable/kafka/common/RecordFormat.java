@@ -1,0 +1,102 @@
+package io.tidetable.kafka.common;
+
+import io.tidetable.client.Schema;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Where a source's fields lie in its records.
+ *
+ * @param dropped the names of the fields that the source keeps, though the job no longer declares them
+ * @param parts the fields that do not come from the value
+ * @param envelope the path of the object in the value that holds the other fields, with a dot after it; or empty
+ */
+public record RecordFormat(
+        Catalog.Source source, int sourceNumber, Set<String> dropped, List<RecordPart> parts, String envelope) {
+    public static final String FIELD_PREFIX = "field.";
+    public static final String ENVELOPE = "envelope";
+
+    /** @throws IllegalArgumentException with the cause */
+    public static RecordFormat parse(
+            Catalog.Source source, int number, Set<String> dropped, Map<String, String> settings) {
+        List<RecordPart> parts = new ArrayList<>();
+        settings.forEach((name, value) -> {
+            if (name.startsWith(FIELD_PREFIX))
+                parts.add(RecordPart.parse(source, name.substring(FIELD_PREFIX.length()), value));
+        });
+        String path = settings.get(ENVELOPE);
+        if (path != null && !path.matches("[^.\\s]+(\\.[^.\\s]+)*"))
+            throw new IllegalArgumentException(
+                    "envelope is a path such as payload or payload.after, not '" + path + "'");
+        var format = new RecordFormat(source, number, dropped, parts, path == null ? "" : path + ".");
+        if (path != null && format.rawField() >= 0)
+            throw new IllegalArgumentException("a single bytes field takes the whole value, so envelope cannot be set");
+        return format;
+    }
+
+    public Schema schema() {
+        return new Schema(source.name(), sourceNumber, source.fields());
+    }
+
+    /** The source's fields by their paths in the value. Those that come from elsewhere get a name that no member has. */
+    public Schema paths() {
+        List<Catalog.Field> fields = new ArrayList<>();
+        for (Catalog.Field field : source.fields()) {
+            String path = (inValue(fields.size()) ? envelope : "\0") + field.name();
+            fields.add(new Catalog.Field(
+                    path, field.type(), field.size(), field.choices(), field.least(), field.required()));
+        }
+        return new Schema(source.name(), sourceNumber, fields);
+    }
+
+    /** The number of the field that takes the value as it is, or -1. */
+    public int rawField() {
+        int[] left = declaredInValue();
+        return left.length == 1 && source.fields().get(left[0]).type() == FieldType.BYTES ? left[0] : -1;
+    }
+
+    public boolean ignoresValue() {
+        return !parts.isEmpty() && declaredInValue().length == 0;
+    }
+
+    /** An envelope says that the value is still JSON, whatever fields are left. So with one, the dropped fields count too. */
+    private int[] declaredInValue() {
+        return IntStream.range(0, source.fields().size())
+                .filter(field -> inValue(field)
+                        && (!envelope.isEmpty()
+                                || !dropped.contains(source.fields().get(field).name())))
+                .toArray();
+    }
+
+    /** The names of the fields that come from the value, with those that the job has dropped. */
+    public List<String> valueFields() {
+        return IntStream.range(0, source.fields().size())
+                .filter(this::inValue)
+                .mapToObj(field -> source.fields().get(field).name())
+                .toList();
+    }
+
+    public boolean takesTombstones() {
+        return parts.stream().anyMatch(part -> part.kind() == RecordPart.Kind.TOMBSTONE);
+    }
+
+    public boolean comesFromElsewhere(String field) {
+        for (RecordPart part : parts)
+            if (source.fields().get(part.number()).name().equals(field)) return true;
+        return false;
+    }
+
+    /** How an operator writes one of this source's settings. */
+    public String parameter(String setting) {
+        return "kafka." + source.name() + "." + setting;
+    }
+
+    private boolean inValue(int field) {
+        return parts.stream().noneMatch(part -> part.number() == field);
+    }
+}

@@ -1,0 +1,87 @@
+package io.tidetable.kafka.record;
+
+import io.tidetable.client.EventBatch;
+import io.tidetable.wire.Catalog;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/**
+ * Which fields a source's records bring, against those that it declares. A misnamed field is no error, since topics carry
+ * more than one job needs and a field may be left out. But the job then sees a default in its place. Any thread.
+ */
+public final class FieldCensus {
+    private static final int MAX_NAMES = 100;
+    private static final int NAMES_IN_NOTE = 20;
+    private static final int NAME_CHARS = 64;
+
+    private final List<Catalog.Field> declared;
+    private final Set<String> unread = ConcurrentHashMap.newKeySet();
+
+    /** Since the newest unread name first came, so that a field which its producer renames is found too. */
+    private final BitSet arrived = new BitSet();
+
+    private boolean counted;
+
+    public FieldCensus(List<Catalog.Field> declared) {
+        this.declared = declared;
+    }
+
+    /** The record that is being added to the batch has this field, which the source lacks. */
+    void onUnread(String name, EventBatch batch) {
+        String kept = name.length() > NAME_CHARS ? name.substring(0, NAME_CHARS) : name;
+        if (unread.contains(kept) || unread.size() >= MAX_NAMES) return;
+        synchronized (this) {
+            if (!unread.add(kept)) return;
+            batch.moveGivenTo(arrived);
+            arrived.clear();
+        }
+    }
+
+    synchronized void count(EventBatch batch) {
+        batch.moveGivenTo(arrived);
+        counted |= !arrived.isEmpty();
+    }
+
+    public List<String> unread() {
+        return unread.stream()
+                .map(name -> name.replaceAll("[\\p{Cc}\\p{Cs}]", "?"))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Empty until some field has arrived. */
+    public synchronized List<String> absent() {
+        return counted ? lacking() : List.of();
+    }
+
+    public synchronized List<String> lacking() {
+        return IntStream.range(0, declared.size())
+                .filter(field -> !arrived.get(field))
+                .mapToObj(field -> declared.get(field).name())
+                .toList();
+    }
+
+    /**
+     * Either list alone is usual. Both together are how a misnamed field looks.
+     *
+     * @param onPurpose the fields that are known to be missing
+     */
+    public Optional<String> note(Set<String> onPurpose) {
+        List<String> extra = unread();
+        List<String> absent =
+                absent().stream().filter(field -> !onPurpose.contains(field)).toList();
+        if (extra.isEmpty() || absent.isEmpty()) return Optional.empty();
+        return Optional.of("fields " + some(extra) + " arrive and are not read, while " + some(absent)
+                + " have not arrived since");
+    }
+
+    public static String some(List<String> names) {
+        int more = names.size() - NAMES_IN_NOTE;
+        return more <= 0 ? names.toString() : names.subList(0, NAMES_IN_NOTE) + " and " + more + " more";
+    }
+}

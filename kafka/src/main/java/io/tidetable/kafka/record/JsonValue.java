@@ -1,0 +1,117 @@
+package io.tidetable.kafka.record;
+
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.Schema;
+import io.tidetable.client.json.EventJson;
+import io.tidetable.kafka.common.RecordFormat;
+import io.tidetable.wire.KafkaEntry;
+
+/** Reads a record's value as JSON, in the forms that Kafka's producers give it. One thread. */
+final class JsonValue {
+    /** Sets the fields that do not come from the value. */
+    interface Parts {
+        /** @param deleted whether the envelope is null */
+        void fill(EventBatch event, boolean deleted);
+    }
+
+    private enum Envelope {
+        MISSING,
+        NULL,
+        OBJECT
+    }
+
+    /** A schema registry's serializers start a value with a zero and the schema's id. No JSON starts with a zero. */
+    private static final int REGISTRY_FRAME_BYTES = 5;
+
+    private final RecordFormat format;
+    private final Schema paths;
+    private final FieldCensus census;
+    private final EventJson json;
+    private final EventBatch batch;
+    private final EventBatch elements;
+
+    // The members of the present record that the source does not declare.
+    private int unread;
+    private int unreadOfConnect;
+
+    /** Of the present event. */
+    private Envelope envelope = Envelope.MISSING;
+
+    JsonValue(RecordFormat format, FieldCensus census, EventBatch batch) {
+        this.format = format;
+        this.census = census;
+        this.batch = batch;
+        paths = format.paths();
+        elements = new EventBatch(batch.source());
+        // Topics are shared, and tend to carry more than one job needs.
+        json = EventJson.ignoringUnknown(this::onUnread).withNestingListener(this::onObject);
+    }
+
+    /**
+     * Adds one entry to the batch, which for an array is a {@link KafkaEntry#BUNDLE}.
+     *
+     * @throws RefusedException naming the cause, and the setting that would cure it
+     */
+    void add(byte[] bytes, int from, int to, Parts parts) {
+        boolean framed = to - from > REGISTRY_FRAME_BYTES && bytes[from] == 0;
+        int start = framed ? from + REGISTRY_FRAME_BYTES : from;
+        startEvent();
+        try {
+            if (EventJson.isArray(bytes, start, to)) addArray(bytes, start, to, parts);
+            else json.add(bytes, start, to, paths, batch, event -> finish(event, parts));
+        } catch (RefusedException e) {
+            if (!framed || bytes[start] == '{' || bytes[start] == '[') throw e;
+            throw RefusedException.invalid(
+                    "the value has a schema registry's frame and no JSON in it, so it may be Avro or"
+                            + " Protobuf: give the source a single bytes field, and decode that in the job");
+        }
+    }
+
+    private void addArray(byte[] bytes, int from, int to, Parts parts) {
+        try {
+            json.addEach(bytes, from, to, paths, elements, event -> {
+                finish(event, parts);
+                startEvent();
+            });
+            byte[] bundle = KafkaEntry.BUNDLE.of(elements.toBytes());
+            batch.addPacked(bundle, 0, bundle.length);
+            census.count(elements);
+        } finally {
+            elements.clear();
+        }
+    }
+
+    private void startEvent() {
+        unread = 0;
+        unreadOfConnect = 0;
+        envelope = Envelope.MISSING;
+    }
+
+    /** An envelope that is not looked for, or not found, would give an event with every field at its default. */
+    private void finish(EventBatch event, Parts parts) {
+        if (unread >= 2 && unread == unreadOfConnect && event.isBlank())
+            throw RefusedException.invalid(
+                    "the value has only 'schema' and 'payload', as Kafka Connect writes it: deploy with "
+                            + format.parameter(RecordFormat.ENVELOPE) + "=payload, or payload.after for Debezium");
+        if (!format.envelope().isEmpty() && envelope == Envelope.MISSING && event.isBlank())
+            throw RefusedException.invalid(
+                    "the value lacks the object that " + format.parameter(RecordFormat.ENVELOPE) + " names");
+        parts.fill(event, envelope == Envelope.NULL);
+    }
+
+    private void onObject(String path, boolean isNull) {
+        if (!format.envelope().startsWith(path + ".")) return;
+        if (isNull) envelope = Envelope.NULL;
+        else if (format.envelope().length() == path.length() + 1) envelope = Envelope.OBJECT;
+    }
+
+    private void onUnread(String path) {
+        unread++;
+        if (format.envelope().isEmpty() && (path.equals("schema") || path.equals("payload"))) unreadOfConnect++;
+        String name = path.startsWith(format.envelope())
+                ? path.substring(format.envelope().length())
+                : path;
+        if (!format.comesFromElsewhere(name)) census.onUnread(name, batch);
+    }
+}

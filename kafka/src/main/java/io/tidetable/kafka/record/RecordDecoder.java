@@ -1,0 +1,128 @@
+package io.tidetable.kafka.record;
+
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.RefusedException;
+import io.tidetable.kafka.common.RecordFormat;
+import io.tidetable.kafka.common.RecordPart;
+import io.tidetable.kafka.common.SourceSettings;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.codec.MalformedException;
+import io.tidetable.wire.frame.Rejected;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/** Turns each record into exactly one event, or into one dead letter that says where it came from (R5). One thread. */
+public final class RecordDecoder {
+    private static final int CAUSE_CHARS = 2048;
+
+    private final RecordFormat format;
+    private final int rawField;
+    private final EventBatch batch;
+    private final FieldCensus fields;
+    private final JsonValue json;
+
+    /** For records that are only looked at, or that go to whichever job runs. */
+    public RecordDecoder(RecordFormat format, FieldCensus fields) {
+        this(format, fields, 0);
+    }
+
+    /** @param kafkaFormat the one that a job must have to get the records */
+    public RecordDecoder(RecordFormat format, FieldCensus fields, long kafkaFormat) {
+        this.format = format;
+        this.fields = fields;
+        rawField = format.rawField();
+        batch = EventBatch.ofKafkaRecords(format.schema(), kafkaFormat);
+        json = new JsonValue(format, fields, batch);
+    }
+
+    /** A decoder as a job with these parameters has for the source, if that reads Kafka. */
+    public static Optional<RecordDecoder> of(String source, List<JobSpec.Parameter> parameters, Catalog catalog) {
+        return SourceSettings.parseAll(parameters, catalog).stream()
+                .filter(settings -> settings.source().name().equals(source))
+                .findFirst()
+                .map(settings -> new RecordDecoder(
+                        settings.format(), new FieldCensus(settings.source().fields())));
+    }
+
+    /** What has been added since the last {@link #clear}. */
+    public EventBatch batch() {
+        return batch;
+    }
+
+    public void clear() {
+        fields.count(batch);
+        batch.clear();
+    }
+
+    /** A dead letter that stands for no record, so that a gap in the input stays on show until an operator removes it. */
+    public void addGap(String cause) {
+        addLetter(cause, new byte[0]);
+    }
+
+    /** Adds a dead letter's {@link KeptRecord}. One that fails again is a new letter. */
+    public void addAgain(byte[] kept) {
+        try {
+            KeptRecord record = KeptRecord.CODEC.decode(kept);
+            if (record.whole()) add(record.toRecord());
+            else reject(record, "the record was too large to keep: mend it, and produce it anew");
+        } catch (MalformedException e) {
+            addLetter("the letter holds no Kafka record", kept);
+        }
+    }
+
+    /** Whether the record became an event, and not a dead letter. */
+    public boolean add(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+        try {
+            decode(record);
+            return true;
+        } catch (RefusedException e) {
+            batch.discardEvent();
+            reject(KeptRecord.of(record), String.valueOf(e.getMessage()));
+            return false;
+        }
+    }
+
+    private void decode(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+        ByteBuffer value = record.value();
+        if (value == null) requireTombstones("the record has no value");
+        if (value != null && !format.ignoresValue()) {
+            int from = value.arrayOffset() + value.position();
+            if (rawField < 0) {
+                json.add(value.array(), from, from + value.remaining(), (event, deleted) -> {
+                    if (deleted) requireTombstones("the record's envelope is null, as in Debezium's deletes");
+                    fillParts(record, deleted, event);
+                });
+                return;
+            }
+            batch.setBytes(rawField, value.array(), from, value.remaining());
+        }
+        fillParts(record, value == null, batch);
+        batch.endEvent();
+    }
+
+    private void requireTombstones(String what) {
+        if (!format.takesTombstones())
+            throw RefusedException.invalid(
+                    what + ". To take such records, give the source a bool field, and deploy with "
+                            + format.parameter(RecordFormat.FIELD_PREFIX) + "NAME=tombstone");
+    }
+
+    private void fillParts(ConsumerRecord<ByteBuffer, ByteBuffer> record, boolean deleted, EventBatch event) {
+        for (RecordPart part : format.parts()) part.fill(record, deleted, event);
+    }
+
+    private void reject(KeptRecord record, String cause) {
+        String where = "topic " + record.topic() + ", partition " + record.partition() + ", offset " + record.offset();
+        addLetter(
+                where + ": " + cause.substring(0, Math.min(cause.length(), CAUSE_CHARS)),
+                KeptRecord.CODEC.encode(record));
+    }
+
+    private void addLetter(String cause, byte[] input) {
+        byte[] packed = new Rejected(cause, input).toEntry();
+        batch.addPacked(packed, 0, packed.length);
+    }
+}

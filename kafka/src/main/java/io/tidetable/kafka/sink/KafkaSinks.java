@@ -1,0 +1,89 @@
+package io.tidetable.kafka.sink;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tidetable.client.ClientOptions;
+import io.tidetable.core.spi.input.Sources;
+import io.tidetable.kafka.common.SinkSettings;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Problem;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Runs this node's share of the sinks that the job's parameters name. Each sink runs on one node. */
+public final class KafkaSinks implements AutoCloseable {
+    /** Unless its parameters say otherwise, a sink's budget is this share of its node's memory. */
+    private static final int BUDGET_DIVISOR = 10;
+
+    private final String self;
+    private final ClientOptions clientOptions;
+    private final MeterRegistry meters;
+    private final long defaultBudgetBytes;
+    private final Map<Sink.Task, Sink> running = new ConcurrentHashMap<>();
+    private boolean closed;
+
+    /**
+     * Starts no thread and opens no connection until a plan gives it a sink.
+     *
+     * @param memoryBytes this node's memory limit
+     */
+    public KafkaSinks(String self, ClientOptions clientOptions, MeterRegistry meters, long memoryBytes) {
+        defaultBudgetBytes = memoryBytes / BUDGET_DIVISOR;
+        this.self = self;
+        this.clientOptions = clientOptions;
+        this.meters = meters;
+    }
+
+    /** @throws IllegalArgumentException with the cause, if the parameters name a sink wrongly */
+    public static void checkParameters(List<JobSpec.Parameter> parameters, Catalog catalog) {
+        SinkSettings.parseAll(parameters, catalog);
+    }
+
+    /** Call after each change of the job or the members. It does not block. */
+    public synchronized void follow(Sources.Plan plan, Sources.Positions positions) {
+        if (closed) return;
+        List<Sink.Task> own = SinkSettings.parseAll(plan.parameters(), plan.catalog()).stream()
+                .filter(settings -> writerOf(settings.output(), plan.nodes()).equals(Optional.of(self)))
+                .map(settings -> new Sink.Task(
+                        settings,
+                        keepMillis(settings.output(), plan.catalog()),
+                        settings.budgetBytes().orElse(defaultBudgetBytes),
+                        positions))
+                .toList();
+        running.forEach((task, sink) -> {
+            if (own.contains(task)) return;
+            running.remove(task);
+            sink.close();
+        });
+        for (Sink.Task task : own) running.computeIfAbsent(task, _ -> new Sink(task, clientOptions, meters));
+    }
+
+    private static long keepMillis(String output, Catalog catalog) {
+        return catalog.tables().get(catalog.tableIndex(Outputs.PREFIX + output)).expiryMillis();
+    }
+
+    /** By rendezvous hashing, so that a sink seldom moves when another node comes or goes. */
+    public static Optional<String> writerOf(String output, List<String> nodes) {
+        return nodes.stream().max(Comparator.comparingLong(node -> {
+            byte[] pair = (output + " " + node).getBytes(StandardCharsets.UTF_8);
+            return Partitioning.hash(pair, 0, pair.length);
+        }));
+    }
+
+    public List<Problem> problems() {
+        return running.values().stream().flatMap(Sink::problems).toList();
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        running.values().forEach(Sink::close);
+        running.clear();
+    }
+}

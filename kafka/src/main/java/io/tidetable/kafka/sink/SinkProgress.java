@@ -1,0 +1,49 @@
+package io.tidetable.kafka.sink;
+
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputPage;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a sink stands, as its consumer group's offset keeps it.
+ *
+ * @param missedRecords how many were dropped before they were written, in all the sink's life
+ * @param missedMore whether there were others, whose number is unknown
+ * @param restoredFrom the cluster whose backup the sink's had been restored from when the sink began, or 0
+ */
+record SinkProgress(OutputCursor cursor, long missedRecords, boolean missedMore, long restoredFrom) {
+    private static final Pattern SAVED = Pattern.compile("(\\S+) ([0-9]{1,18})( more)?(?: from ([0-9a-f]{1,16}))?");
+
+    static SinkProgress at(OutputCursor cursor, long restoredFrom) {
+        return new SinkProgress(cursor, 0, false, restoredFrom);
+    }
+
+    /** Empty for an offset that no sink committed, as when Kafka's tools have reset the group. */
+    static Optional<SinkProgress> parse(@Nullable OffsetAndMetadata committed) {
+        Matcher saved = SAVED.matcher(committed == null ? "" : committed.metadata());
+        if (!saved.matches()) return Optional.empty();
+        return Optional.of(new SinkProgress(
+                OutputCursor.parse(saved.group(1)),
+                Long.parseLong(saved.group(2)),
+                saved.group(3) != null,
+                saved.group(4) == null ? 0 : Long.parseUnsignedLong(saved.group(4), 16)));
+    }
+
+    SinkProgress after(OutputPage page, int refused) {
+        OptionalLong gap = page.missed().map(OutputPage.Missed::records).orElse(OptionalLong.of(0));
+        return new SinkProgress(
+                page.next(), missedRecords + gap.orElse(0) + refused, missedMore || gap.isEmpty(), restoredFrom);
+    }
+
+    OffsetAndMetadata toOffset() {
+        return new OffsetAndMetadata(
+                cursor.completeEpoch(),
+                cursor + " " + missedRecords + (missedMore ? " more" : "")
+                        + (restoredFrom == 0 ? "" : " from %x".formatted(restoredFrom)));
+    }
+}

@@ -1,0 +1,100 @@
+package io.tidetable.kafka.sink;
+
+import io.tidetable.client.OutputPage;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves records from a {@link SinkQueue} into {@link SinkTransactions}, a page a step. A record that the brokers
+ * refuse for good becomes a dead letter, and the sink goes on behind it.
+ */
+final class SinkPump {
+    private static final Logger LOG = LoggerFactory.getLogger(SinkPump.class);
+
+    /** Kafka forgets a group's offset a week after its last commit, so a quiet sink commits it again. */
+    private static final Duration RENEWAL = Duration.ofMinutes(10);
+
+    private final SinkTransactions transactions;
+    private final SinkQueue queue;
+    private final PageSize pageSize;
+    private final SinkBacklog backlog;
+    private final Refusals refusals;
+    private SinkProgress progress;
+    private long writtenNanos = System.nanoTime() - RENEWAL.toNanos();
+
+    /** Takes the records that the brokers refuse. */
+    interface Refusals {
+        /**
+         * Returns once the record is safe. A writer that fails after this call makes its successor call again.
+         *
+         * @param alone a page with just that record
+         */
+        void keep(OutputPage alone, String cause);
+    }
+
+    SinkPump(
+            SinkTransactions transactions,
+            SinkProgress from,
+            SinkPages pages,
+            PageSize pageSize,
+            SinkBacklog backlog,
+            Refusals refusals) {
+        this.refusals = refusals;
+        this.transactions = transactions;
+        this.queue = new SinkQueue(pages, from.cursor(), pageSize);
+        this.pageSize = pageSize;
+        this.backlog = backlog;
+        progress = from;
+        backlog.moved(from);
+    }
+
+    void step() {
+        SinkQueue.Held next = queue.first(pageSize.records());
+        OutputPage page = next.page();
+        boolean due = System.nanoTime() - writtenNanos >= RENEWAL.toNanos()
+                || page.next().cluster() != progress.cursor().cluster();
+        if (!due && page.records().isEmpty() && page.missed().isEmpty()) queue.remove(page);
+        else {
+            long beganNanos = System.nanoTime();
+            if (!write(page)) return;
+            pageSize.onWritten(
+                    page.records().size(), page.backlog() > 0, Duration.ofNanos(System.nanoTime() - beganNanos));
+        }
+        if (page.backlog() == 0) backlog.caughtUpWith(next.askedNanos());
+    }
+
+    /**
+     * Whether the whole page was written. If not, the sink has moved on by a part of it. A broker refuses a whole batch for one
+     * record, so a record counts as refused only once it has been sent alone.
+     */
+    private boolean write(OutputPage page) {
+        SinkProgress after = progress.after(page, 0);
+        SinkTransactions.Refusal refusal =
+                transactions.write(page.records(), after).orElse(null);
+        if (refusal == null) moveOn(page, after);
+        else if (page.records().size() > 1) write(page.first(Math.max(1, refusal.index())));
+        else {
+            String cause = "topic %s refused a record of epoch %d: %s"
+                    .formatted(
+                            transactions.settings().topic(),
+                            page.records().getFirst().epoch(),
+                            transactions.settings().explain(refusal.cause()));
+            refusals.keep(page, cause);
+            LOG.error("{} has made a dead letter, since {}", transactions.settings(), cause);
+            moveOn(page, transactions.save(progress.after(page, 1)));
+        }
+        return refusal == null;
+    }
+
+    private void moveOn(OutputPage page, SinkProgress after) {
+        page.missed()
+                .ifPresent(
+                        gap -> LOG.error("{} has missed {}, which are no longer kept", transactions.settings(), gap));
+        queue.remove(page);
+        progress = after;
+        writtenNanos = System.nanoTime();
+
+        backlog.moved(after);
+    }
+}

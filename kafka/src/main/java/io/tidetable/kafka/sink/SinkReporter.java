@@ -1,0 +1,70 @@
+package io.tidetable.kafka.sink;
+
+import io.tidetable.client.Futures;
+import io.tidetable.client.OutputCursor;
+import io.tidetable.core.metadata.decision.CommittedEpoch;
+import io.tidetable.wire.catalog.SinkState;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the cluster how far a sink has got, so that the output keeps what the sink has yet to write and nothing more. It needs
+ * no broker. One thread, but for {@link #problem}.
+ */
+final class SinkReporter {
+    /** A sink that keeps up reports this often, or this many times within its output's time. So no record waits for a report. */
+    private static final long REPORT_MILLIS = 10_000, REPORTS_PER_KEEP = 8;
+
+    private final Sink.Task task;
+    private final SinkStreams streams;
+    private final Overdue overdue;
+    private volatile @Nullable String problem;
+
+    SinkReporter(Sink.Task task, SinkStreams streams, SinkPages pages) {
+        this.task = task;
+        this.streams = streams;
+        overdue = new Overdue(pages, task.keepMillis(), task.budgetBytes());
+    }
+
+    /** @param written where the brokers say that the sink stands, or null while they have not said */
+    void report(@Nullable OutputCursor written) {
+        String topic = task.settings().topic();
+        SinkState stored = streams.state();
+        SinkState last = stored.about(topic);
+        // A sink that writes a backup's records has all of this cluster's records before it.
+        OutputCursor own = written != null && SinkPages.isOwn(written, streams.cluster()) ? written : null;
+        OutputCursor from =
+                own != null ? own : last.cursor().isEmpty() ? OutputCursor.oldest() : OutputCursor.parse(last.cursor());
+        var now = new CompletableFuture<CommittedEpoch>();
+        task.positions().committed(now::complete);
+        long reachedMillis = overdue.count(from, Futures.await(now));
+        long writtenMillis = own == null ? last.writtenMillis() : Math.max(last.writtenMillis(), reachedMillis);
+        problem = overdue.records() == 0 ? null : describe();
+        boolean isNews = !stored.topic().equals(topic)
+                || overdue.isFull() != last.full()
+                || overdue.records() != last.overdueRecords()
+                || writtenMillis - last.writtenMillis()
+                        >= Math.min(REPORT_MILLIS, task.keepMillis() / REPORTS_PER_KEEP);
+        String cursor = own == null ? last.cursor() : own.toString();
+        if (isNews)
+            streams.change(state -> new SinkState(
+                    topic, cursor, writtenMillis, overdue.records(), overdue.isFull(), state.startsUsed()));
+    }
+
+    private String describe() {
+        return String.format(
+                Locale.ROOT,
+                overdue.isFull()
+                        ? "%,d records or more are past their time, and are kept for the sink. They have used up its budget of %,d bytes, so the job's events are pushed back on"
+                        : "%,d records are past their time, and are kept for the sink. Once they take %,d bytes, the job's events are pushed back on",
+                overdue.records(),
+                task.budgetBytes());
+    }
+
+    /** Any thread. */
+    @Nullable
+    String problem() {
+        return problem;
+    }
+}

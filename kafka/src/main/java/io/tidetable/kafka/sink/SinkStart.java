@@ -1,0 +1,98 @@
+package io.tidetable.kafka.sink;
+
+import io.tidetable.client.Futures;
+import io.tidetable.client.OutputCursor;
+import io.tidetable.kafka.common.SinkSettings;
+import io.tidetable.wire.catalog.Predecessor;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
+
+/**
+ * Where a sink starts whose cursor the brokers lack. On a topic that has never had a record, that is the output's first. Any
+ * other topic may hold these records already, from the cluster that was backed up or from before the cursor was lost, so the
+ * sink waits for an operator's {@code start}.
+ *
+ * <p>Parameters carry over through deploys and restores, so a start names an id, which is good once. The id is the cluster's,
+ * and the number of starts that the output has used.
+ *
+ * <p>After a restore, the first records are those of the {@link Inheritance} that no earlier cluster's sink wrote. If the
+ * earlier sink wrote records from after the backup, this cluster may make those again, so the start must accept repeats.
+ *
+ * @param committed asks the brokers where such a sink stood
+ */
+record SinkStart(
+        SinkSettings settings,
+        SinkStreams streams,
+        Inheritance inheritance,
+        BiFunction<Predecessor, String, Optional<SinkProgress>> committed) {
+    private static final String REPEAT = "+repeat";
+
+    /** @throws IllegalStateException if the sink must wait for an operator */
+    OutputCursor choose(boolean topicIsNew) {
+        long used = streams.startsUsed();
+        String named = isNamed(used) ? settings.start().split("@", 2)[0] : "";
+        if (!topicIsNew && !named.endsWith(REPEAT) && predecessorWentPastBackup())
+            throw new IllegalStateException(
+                    ("the cluster that was backed up wrote records to it after the backup, and this cluster"
+                                    + " makes those again when it gets the same input. To go on, name a new topic, or accept that they come twice:"
+                                    + " deploy with %s=oldest%s%s")
+                            .formatted(settings.startParameter(), REPEAT, id(used)));
+        String where = named.replace(REPEAT, "");
+        if (where.equals("oldest")) return inherited().orElse(OutputCursor.oldest());
+        if (!where.isEmpty())
+            return Futures.await(OutputCursor.from(where, streams.cluster().session()));
+        // The very first and not the oldest, so that the sink can count those that went before the brokers answered.
+        if (topicIsNew) return inherited().orElse(OutputCursor.fromEpoch(1));
+        throw new IllegalStateException(
+                ("it has had records, and the brokers have no cursor of this sink, as after a restore"
+                                + " or the loss of its consumer group, so records might be written twice. To go on, name a new"
+                                + " topic, or deploy with %s=WHERE%s, where WHERE is oldest, now or an epoch%s")
+                        .formatted(settings.startParameter(), id(used), inheritanceAdvice()));
+    }
+
+    private boolean predecessorWentPastBackup() {
+        if (inheritance.predecessors().stream().noneMatch(each -> each.topic().equals(settings.topic()))) return false;
+        try {
+            return inheritance
+                    .handedOver(settings.topic(), committed)
+                    .filter(inheritance::isPastBackup)
+                    .isPresent();
+        } catch (GroupAuthorizationException e) {
+            // There is no telling, and the advice on a start names the missing right.
+            return false;
+        }
+    }
+
+    private Optional<OutputCursor> inherited() {
+        return inheritance.handedOver(settings.topic(), committed).or(inheritance::oldest);
+    }
+
+    private String inheritanceAdvice() {
+        if (inheritance.predecessors().isEmpty()) return "";
+        try {
+            if (inheritance.handedOver(settings.topic(), committed).isPresent())
+                return ". Only oldest also writes the backup's records that the first cluster's sink did not";
+        } catch (GroupAuthorizationException e) {
+            return ". Only oldest also writes the backup's records, for which the account needs the right to group "
+                    + e.groupId();
+        }
+        return ". The brokers have no cursor of the first cluster's sink either, so oldest writes all of the backup's records,"
+                + " and 1 none of them";
+    }
+
+    /** Call once the brokers have a cursor, and before any record is written. */
+    void useUp() {
+        if (settings.start().isEmpty()) return;
+        long used = streams.startsUsed();
+        if (isNamed(used)) streams.change(state -> state.withStartsUsed(used + 1));
+    }
+
+    private boolean isNamed(long used) {
+        return settings.start().endsWith(id(used));
+    }
+
+    private String id(long used) {
+        return "@%x.%d".formatted(streams.cluster().map().cluster(), used);
+    }
+}

@@ -1,0 +1,136 @@
+package io.tidetable.kafka.sink;
+
+import io.tidetable.client.Tidetable;
+import io.tidetable.kafka.common.KnownBrokers;
+import io.tidetable.kafka.common.SinkSettings;
+import io.tidetable.wire.catalog.Predecessor;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/**
+ * One producer's turn at writing an output to its topic. A new writer first fences all earlier ones, which ends their
+ * {@link SinkTransactions}, and only then reads the cursor that those have committed.
+ * So it goes on exactly where the topic ends, and after any failure the thing to do is to make a new writer.
+ */
+final class SinkWriter implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    private final SinkSettings settings;
+    private final SinkStreams streams;
+    private final Tidetable cluster;
+    private final KafkaProducer<byte[], byte[]> producer;
+    private final SinkTransactions transactions;
+    private final Inheritance inheritance;
+    private final SinkProgress start;
+
+    SinkWriter(SinkSettings settings, SinkStreams streams, KnownBrokers brokers) {
+        this.settings = settings;
+        this.streams = streams;
+        this.cluster = streams.cluster();
+        String id = id(cluster.map().cluster());
+        SinkSettings reaching = settings.through(brokers);
+        ConsumerGroupMetadata group;
+        // The producer would make a topic of a mistyped name, if the broker lets it.
+        try (var consumer = consumer(reaching, id)) {
+            partitions(consumer);
+            brokers.learn(consumer.partitionsFor(settings.topic(), PATIENCE).stream()
+                    .flatMap(each -> Stream.of(each.replicas())));
+            group = consumer.groupMetadata();
+        }
+        inheritance = Inheritance.of(cluster, settings.output());
+        Optional<SinkTransactions.PredecessorGroup> predecessor = predecessorGroup(reaching);
+        producer = new KafkaProducer<>(reaching.producerConfig(id));
+        transactions = new SinkTransactions(settings, producer, group, predecessor);
+        try {
+            producer.initTransactions();
+
+            try (var consumer = consumer(reaching, id)) {
+                start = resume(consumer, reaching);
+            }
+        } catch (RuntimeException e) {
+            producer.close(Duration.ZERO);
+            throw e;
+        }
+    }
+
+    private static KafkaConsumer<byte[], byte[]> consumer(SinkSettings settings, String id) {
+        var bytes = new ByteArrayDeserializer();
+        return new KafkaConsumer<>(settings.consumerConfig(id), bytes, bytes);
+    }
+
+    private List<TopicPartition> partitions(KafkaConsumer<?, ?> consumer) {
+        List<TopicPartition> partitions = consumer.partitionsFor(settings.topic(), PATIENCE).stream()
+                .map(each -> new TopicPartition(settings.topic(), each.partition()))
+                .toList();
+        if (partitions.isEmpty()) throw new IllegalStateException("the brokers have no such topic");
+        return partitions;
+    }
+
+    private Optional<SinkTransactions.PredecessorGroup> predecessorGroup(SinkSettings reaching) {
+        List<Predecessor> all = inheritance.predecessors();
+        if (all.isEmpty()) return Optional.empty();
+        try (var consumer = consumer(reaching, id(all.getLast().cluster()))) {
+            return Optional.of(new SinkTransactions.PredecessorGroup(
+                    consumer.groupMetadata(),
+                    inheritance.before(all.size() - 1),
+                    cluster.map().cluster()));
+        }
+    }
+
+    private SinkProgress resume(KafkaConsumer<?, ?> consumer, SinkSettings reaching) {
+        var chooser = new SinkStart(
+                settings, streams, inheritance, (predecessor, topic) -> progressOf(predecessor, topic, reaching));
+        transactions.requireRealCoordinator(consumer);
+        SinkProgress found = committed(consumer, settings.topic())
+                // One that was saved while this cluster was still empty knows nothing of the backup that it has taken
+                // since.
+                .filter(own -> own.restoredFrom() == inheritance.restoredFrom())
+                .orElseGet(() -> {
+                    boolean isNew = consumer.endOffsets(partitions(consumer), PATIENCE).values().stream()
+                            .allMatch(end -> end == 0);
+                    // Saved by itself, since a first page that is aborted leaves a topic that is no longer new.
+                    return transactions.save(SinkProgress.at(chooser.choose(isNew), inheritance.restoredFrom()));
+                });
+        chooser.useUp();
+        return found;
+    }
+
+    /** It needs no fence. That sink has ended, and the brokers answer only once its last commit has gone one way or the other. */
+    private Optional<SinkProgress> progressOf(Predecessor predecessor, String topic, SinkSettings reaching) {
+        try (var consumer = consumer(reaching, id(predecessor.cluster()))) {
+            return committed(consumer, topic);
+        }
+    }
+
+    private static Optional<SinkProgress> committed(KafkaConsumer<?, ?> consumer, String topic) {
+        TopicPartition bookmark = SinkSettings.bookmark(topic);
+        return SinkProgress.parse(consumer.committed(Set.of(bookmark)).get(bookmark));
+    }
+
+    /** Of that cluster's consumer group and transactions. */
+    private String id(long ofCluster) {
+        return "tidetable-%x-%s".formatted(ofCluster, settings.output());
+    }
+
+    /** Where the topic ended when this writer was made. */
+    SinkProgress start() {
+        return start;
+    }
+
+    SinkTransactions transactions() {
+        return transactions;
+    }
+
+    @Override
+    public void close() {
+        producer.close(Duration.ZERO);
+    }
+}

@@ -1,0 +1,2 @@
+/** Writes an output to a topic, each record once. */
+package io.tidetable.kafka.sink;

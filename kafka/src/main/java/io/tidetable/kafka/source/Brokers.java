@@ -1,0 +1,165 @@
+package io.tidetable.kafka.source;
+
+import io.tidetable.kafka.common.KnownBrokers;
+import io.tidetable.kafka.common.SourceSettings;
+import io.tidetable.kafka.common.Start;
+import io.tidetable.kafka.common.Topic;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicCollection;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** What a source asks Kafka, apart from records. The calls block. */
+public final class Brokers implements AutoCloseable {
+    private static final int TIMEOUT_MILLIS = 3000;
+    private static final int CHECK_FETCH_BYTES = 1 << 20;
+
+    private final SourceSettings settings;
+    private final KnownBrokers known;
+    private final Admin admin;
+
+    public Brokers(SourceSettings settings) {
+        this(settings, new KnownBrokers());
+    }
+
+    /** @param known learns of the brokers that have the topic */
+    Brokers(SourceSettings settings, KnownBrokers known) {
+        this.settings = settings;
+        this.known = known;
+        this.admin = Admin.create(settings.adminConfig());
+    }
+
+    /** @param last the topic as it was described before, if it was. A question by its id takes one round trip, and one by name two. */
+    Topic describe(@Nullable Topic last) throws ExecutionException, InterruptedException {
+        var options = new DescribeTopicsOptions().timeoutMs(TIMEOUT_MILLIS);
+        Uuid id = last == null ? Uuid.ZERO_UUID : Uuid.fromString(last.id());
+        try {
+            if (!id.equals(Uuid.ZERO_UUID))
+                return only(admin.describeTopics(TopicCollection.ofTopicIds(List.of(id)), options)
+                        .allTopicIds()
+                        .get());
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof TimeoutException) throw e;
+        }
+        return only(admin.describeTopics(List.of(settings.topic()), options)
+                .allTopicNames()
+                .get());
+    }
+
+    private Topic only(Map<?, TopicDescription> topics) {
+        TopicDescription topic = topics.values().iterator().next();
+        known.learn(topic.partitions().stream().flatMap(partition -> partition.isr().stream()));
+        return new Topic(
+                topic.name(), topic.topicId().toString(), topic.partitions().size());
+    }
+
+    /** Whether the log has a record that the tail {@link ReadTail#excludes excludes}. The log must reach past the tail. */
+    static boolean hasExcluded(SourceSettings settings, TopicPartition partition, ReadTail tail) {
+        var bytes = new PollBudget();
+        Duration patience = Duration.ofMillis(TIMEOUT_MILLIS);
+        try (var consumer = new KafkaConsumer<>(settings.consumerConfig(CHECK_FETCH_BYTES), bytes, bytes)) {
+            long next = tail.recent().getFirst().offset();
+            OffsetAndTimestamp newer = tail.datedFrom() >= next || tail.newestMillis() == Long.MAX_VALUE
+                    ? null
+                    : consumer.offsetsForTimes(Map.of(partition, tail.newestMillis() + 1), patience)
+                            .get(partition);
+            // That may be a transaction's marker, an aborted record, or one from before the reading began.
+            if (newer != null) next = Math.clamp(newer.offset(), tail.datedFrom(), next);
+            next = Math.max(
+                    next,
+                    Objects.requireNonNull(consumer.beginningOffsets(List.of(partition), patience)
+                            .get(partition)));
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, next);
+            while (next <= tail.recent().getLast().offset()) {
+                bytes.renew();
+                for (var record : consumer.poll(patience)) if (tail.excludes(record)) return true;
+                long reached = consumer.position(partition);
+                if (reached == next) throw new TimeoutException("the leader of " + partition + " sends no records");
+                next = reached;
+            }
+            return false;
+        }
+    }
+
+    /** Leaves out a partition that has no such offset. */
+    Map<TopicPartition, Position> offsets(Collection<TopicPartition> partitions, OffsetSpec which)
+            throws ExecutionException, InterruptedException {
+        return offsets(partitions, which, settings.isolation());
+    }
+
+    /** The ends with the records of open transactions. */
+    Map<TopicPartition, Position> writtenEnds(Collection<TopicPartition> partitions)
+            throws ExecutionException, InterruptedException {
+        return offsets(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+    }
+
+    private Map<TopicPartition, Position> offsets(
+            Collection<TopicPartition> partitions, OffsetSpec which, IsolationLevel isolation)
+            throws ExecutionException, InterruptedException {
+        Map<TopicPartition, OffsetSpec> asked = new HashMap<>();
+        for (TopicPartition partition : partitions) asked.put(partition, which);
+        var options = new ListOffsetsOptions(isolation).timeoutMs(TIMEOUT_MILLIS);
+        Map<TopicPartition, Position> offsets = new HashMap<>();
+        admin.listOffsets(asked, options).all().get().forEach((partition, found) -> {
+            if (found.offset() >= 0)
+                offsets.put(partition, new Position(found.leaderEpoch().orElse(-1), found.offset()));
+        });
+        return offsets;
+    }
+
+    /**
+     * Each start has the epoch of the present leader, so that a loss before the first record is read is noticed too.
+     *
+     * @throws IllegalArgumentException if the start names a place that the topic lacks
+     */
+    Map<TopicPartition, Position> starts(Topic topic, Start start) throws ExecutionException, InterruptedException {
+        // Asked first, or a record that came between the two questions would be too new for a time and too old for the
+        // end.
+        Map<TopicPartition, Position> ends = offsets(topic.all(), OffsetSpec.latest());
+        Map<TopicPartition, Position> chosen = switch (start) {
+            case Start.Latest _ -> Map.of();
+            case Start.Time(Instant time) ->
+                offsets(topic.all(), OffsetSpec.forTimestamp(Math.max(0, time.toEpochMilli())));
+            case Start.Earliest _, Start.Offsets _ -> offsets(topic.all(), OffsetSpec.earliest());
+        };
+        Map<TopicPartition, Position> starts = new HashMap<>(ends);
+        chosen.forEach((partition, at) -> starts.merge(
+                partition, at, (end, _) -> new Position(Math.max(end.leaderEpoch(), at.leaderEpoch()), at.offset())));
+        if (start instanceof Start.Offsets(var named)) {
+            named.forEach((number, offset) -> {
+                var partition = new TopicPartition(topic.name(), number);
+                Position end = ends.get(partition);
+                if (end == null)
+                    throw new IllegalArgumentException("start names partition " + number + ", which the topic lacks");
+                if (offset > end.offset())
+                    throw new IllegalArgumentException("start names offset " + offset + " of partition " + number
+                            + ", which ends at " + end.offset());
+                starts.put(partition, new Position(end.leaderEpoch(), offset));
+            });
+        }
+        return starts;
+    }
+
+    @Override
+    public void close() {
+        admin.close(Duration.ZERO);
+    }
+}

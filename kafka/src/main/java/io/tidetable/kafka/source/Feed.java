@@ -1,0 +1,286 @@
+package io.tidetable.kafka.source;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.tidetable.client.ClientOptions;
+import io.tidetable.client.Tidetable;
+import io.tidetable.core.spi.input.Sources;
+import io.tidetable.kafka.common.KnownBrokers;
+import io.tidetable.kafka.common.SourceSettings;
+import io.tidetable.kafka.common.Topic;
+import io.tidetable.kafka.record.FieldCensus;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One topic of one source on this node. Its thread watches the topic's partitions and their ends, and keeps the share read. */
+final class Feed implements AutoCloseable {
+    /**
+     * What a feed is made for. Any change makes a new one.
+     *
+     * @param pendingBytes the most uncommitted input of this topic on this node
+     */
+    record Task(
+            SourceSettings settings,
+            boolean inEventTime,
+            List<String> nodes,
+            String self,
+            long patienceNanos,
+            int pendingBytes,
+            long kafkaFormat,
+            Sources.Positions positions) {
+        /** The stream's committed offset and state, or those of a moment ago. */
+        CompletableFuture<Reply.StreamOffset> position(String stream) {
+            var position = new CompletableFuture<Reply.StreamOffset>();
+            positions.ask(settings.sourceNumber(), stream, position::complete);
+            return position;
+        }
+
+        /** The same, for each stream whose name starts so. */
+        CompletableFuture<Map<String, Reply.StreamOffset>> streams(String prefix) {
+            var streams = new CompletableFuture<Map<String, Reply.StreamOffset>>();
+            positions.list(settings.sourceNumber(), prefix, streams::complete);
+            return streams;
+        }
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
+    private static final Duration PROBE = Duration.ofMillis(250);
+    private static final Duration RETRY = Duration.ofSeconds(1);
+
+    private static final int MAX_PROBLEMS = 8;
+
+    private final Task task;
+    private final SourceSettings settings;
+    private final ClientOptions clientOptions;
+    private final FieldCensus fields;
+    private final FeedMeters meters;
+    private final Thread thread;
+    private final long createdNanos = System.nanoTime();
+    private @Nullable Topic topic;
+    private volatile @Nullable Assignment assignment;
+    /** Null until the topic is known. */
+    private volatile @Nullable Map<TopicPartition, Progress> partitions;
+
+    /** When Kafka was last asked for the topic's partitions, and answered. */
+    private volatile long describedNanos = createdNanos;
+
+    private final KnownBrokers brokers = new KnownBrokers();
+    private final StreamUpgrade upgrade;
+
+    /** A reading that a reader has found it cannot follow. */
+    private volatile @Nullable Topic lost;
+
+    private volatile @Nullable String trouble;
+    private volatile boolean closed;
+
+    Feed(Task task, ClientOptions clientOptions, FieldCensus fields, MeterRegistry registry) {
+        this.task = task;
+        this.settings = task.settings();
+        upgrade = new StreamUpgrade(task);
+        this.clientOptions = clientOptions;
+        this.fields = fields;
+        this.meters =
+                new FeedMeters(this, Tags.of("source", settings.source().name(), "topic", settings.topic()), registry);
+        this.thread = Thread.ofPlatform()
+                .name("kafka-" + settings.source().name())
+                .daemon()
+                .unstarted(this::run);
+        thread.start();
+    }
+
+    Task task() {
+        return task;
+    }
+
+    long backlogNanos() {
+        long now = System.nanoTime();
+        Map<TopicPartition, Progress> known = partitions;
+        if (known == null) return unknownAgeNanos(now);
+        return known.values().stream()
+                .mapToLong(progress -> progress.backlogNanos(now))
+                .reduce(undescribedNanos(now), Math::max);
+    }
+
+    /** Adds what is uncommitted to the list, and returns the age of the oldest record that may not have been read. */
+    synchronized long lag(List<Sources.Sent> sent) {
+        long now = System.nanoTime();
+        if (topic == null || partitions == null) return unknownAgeNanos(now);
+        long unsentNanos = undescribedNanos(now);
+        for (Map.Entry<TopicPartition, Progress> own : partitions.entrySet()) {
+            List<Sources.Step> steps = new ArrayList<>();
+            unsentNanos = Math.max(unsentNanos, own.getValue().lag(now, steps));
+            if (!steps.isEmpty())
+                sent.add(new Sources.Sent(
+                        settings.sourceNumber(), topic.stream(own.getKey().partition()), steps));
+        }
+        return unsentNanos;
+    }
+
+    /** While the partitions are not known, one name stands for them all. */
+    synchronized List<Sources.Behind> behind() {
+        Topic known = topic;
+        long now = System.nanoTime();
+        if (known == null || partitions == null || undescribedNanos(now) > task.patienceNanos())
+            return List.of(new Sources.Behind(settings.sourceNumber(), Catalog.KAFKA_STREAM_PREFIX + settings.topic()));
+        return partitions.entrySet().stream()
+                .filter(own -> own.getValue().behind(now))
+                .map(own -> new Sources.Behind(
+                        settings.sourceNumber(), known.stream(own.getKey().partition())))
+                .toList();
+    }
+
+    /** While Kafka is silent, the topic may have gained a partition that falls to this node, though its share is empty so far. */
+    private long undescribedNanos(long now) {
+        long ageNanos = now - describedNanos;
+        return ageNanos < Progress.SILENCE_NANOS ? 0 : ageNanos;
+    }
+
+    private long unknownAgeNanos(long now) {
+        return now - createdNanos + task.patienceNanos();
+    }
+
+    /** NaN while Kafka's ends are unknown, where 0 would say that all has been read. */
+    double knownLagOffsets() {
+        Map<TopicPartition, Progress> known = partitions;
+        return trouble == null && known != null && known.values().stream().allMatch(Progress::knowsLag)
+                ? (double) lagOffsets()
+                : Double.NaN;
+    }
+
+    private long lagOffsets() {
+        Map<TopicPartition, Progress> known = partitions;
+        return known == null
+                ? 0
+                : known.values().stream().mapToLong(Progress::lagOffsets).sum();
+    }
+
+    List<String> problems() {
+        Assignment reading = assignment;
+        List<String> problems = new ArrayList<>(Stream.ofNullable(trouble).toList());
+        if (reading != null) reading.problems().limit(MAX_PROBLEMS).forEach(problems::add);
+        long backlogNanos = backlogNanos();
+        if (backlogNanos > task.patienceNanos() && lagOffsets() > 0) {
+            problems.add(String.format(
+                    Locale.ROOT, "%,d offsets and %.1f s or more behind", lagOffsets(), backlogNanos / 1e9));
+        }
+        return problems;
+    }
+
+    private void run() {
+        try {
+            while (!closed) {
+                try (Tidetable cluster = Tidetable.connect(clientOptions);
+                        var probes = new Probes(settings, brokers)) {
+                    watch(cluster, probes);
+                } catch (RuntimeException e) {
+                    report("cannot start", e);
+                    Thread.sleep(RETRY);
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Readers go on through a failed probe: Kafka's consumer finds its way back by itself. */
+    private void watch(Tidetable cluster, Probes probes) throws InterruptedException {
+        try {
+            while (!closed) {
+                long beganNanos = System.nanoTime();
+                try {
+                    upgrade.run(cluster);
+                    probe(cluster, probes);
+                    trouble = null;
+                } catch (ExecutionException | RuntimeException e) {
+                    report("cannot follow topic " + settings.topic(), e);
+                    // Kafka's admin client would wait for minutes on a connection whose other end is gone.
+                    if (e.getCause() instanceof TimeoutException) probes.close();
+                }
+                meters.show(fields);
+                // The round trips to a distant broker count as part of the pause, or its answers would grow too old.
+                Thread.sleep(trouble == null ? PROBE.minusNanos(System.nanoTime() - beganNanos) : RETRY);
+            }
+        } finally {
+            stopReading();
+            // Whoever reads next goes on from the committed offsets, so nothing is worth waiting for.
+            cluster.abort();
+            var _ = Thread.interrupted();
+        }
+    }
+
+    /** The ends are asked for while the topic is described. */
+    private void probe(Tidetable cluster, Probes probes) throws ExecutionException, InterruptedException {
+        Map<TopicPartition, Progress> before = partitions;
+        Probes.Clients clients = probes.clients(before == null ? Set.of() : before.keySet());
+        EndsProbe ends = before == null ? null : new EndsProbe(clients.ends(), before, task.inEventTime());
+        follow(cluster, clients.topic());
+        Map<TopicPartition, Progress> own = Objects.requireNonNull(partitions);
+        if (ends == null || !ends.isOf(own)) ends = new EndsProbe(clients.ends(), own, task.inEventTime());
+        ends.await();
+    }
+
+    private void follow(Tidetable cluster, Brokers admin) throws ExecutionException, InterruptedException {
+        var starter = new Starter(task, cluster);
+        Topic ending = lost;
+        if (ending != null) {
+            stopReading();
+            starter.end(ending);
+            lost = null;
+        }
+        long askedNanos = System.nanoTime();
+        Topic now = starter.current(admin.describe(topic));
+        if (!now.equals(topic)) {
+            stopReading();
+            Map<TopicPartition, Progress> own = new LinkedHashMap<>();
+            for (TopicPartition partition : now.share(task.nodes(), task.self())) {
+                own.put(partition, new Progress(System.nanoTime(), task.patienceNanos()));
+            }
+            synchronized (this) {
+                partitions = own;
+                topic = now;
+            }
+        }
+        describedNanos = askedNanos;
+        Map<TopicPartition, Progress> own = partitions;
+        if (assignment != null || own == null) return;
+        if (cluster.map().catalog().sources().size() <= settings.sourceNumber())
+            cluster.refresh().get();
+        if (own.isEmpty() || starter.start(now, own.containsKey(new TopicPartition(now.name(), 0)), admin))
+            assignment = new Assignment(task, brokers, now, own, cluster, fields, () -> lost = now);
+    }
+
+    private void stopReading() {
+        Assignment reading = assignment;
+        if (reading != null) reading.close();
+        assignment = null;
+    }
+
+    private void report(String what, Exception failure) {
+        String text = what + ": " + settings.explain(failure);
+        if (!closed && trouble == null) LOG.warn("{} {}", settings, text);
+        trouble = text;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        meters.close();
+        thread.interrupt();
+    }
+}

@@ -1,0 +1,147 @@
+package io.tidetable.kafka.source;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tidetable.client.ClientOptions;
+import io.tidetable.core.spi.input.Sources;
+import io.tidetable.kafka.common.SourceSettings;
+import io.tidetable.kafka.record.FieldCensus;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Problem;
+import io.tidetable.wire.catalog.KafkaFormat;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Reads this node's share of the Kafka topics that the job's parameters name, and sends each partition into the cluster
+ * as a stream. So offsets commit with the epoch, and Kafka is told nothing.
+ */
+public final class KafkaSources implements Sources, AutoCloseable {
+    /** P6. */
+    private static final int FRESH_INTERVALS = 2;
+
+    /** Uncommitted input on this node, of one topic and of all. */
+    private static final int TOPIC_BYTES = 32 << 20, NODE_BYTES = 128 << 20;
+
+    private final String self;
+    private final ClientOptions clientOptions;
+    private final MeterRegistry meters;
+    private final Map<SourceSettings, Feed> feeds = new ConcurrentHashMap<>();
+
+    /** The running job's sources. What is known of their fields outlasts the feeds, which each change of nodes replaces. */
+    private final Map<SourceSettings, FieldCensus> running = new ConcurrentHashMap<>();
+
+    private volatile boolean fetches;
+    private volatile boolean restoring;
+    private boolean closed;
+
+    /** Starts no thread and opens no connection until a plan names a topic. */
+    public KafkaSources(String self, ClientOptions clientOptions, MeterRegistry meters) {
+        this.self = self;
+        this.clientOptions = clientOptions;
+        this.meters = meters;
+    }
+
+    /** As {@link #check}, for a caller that has no node yet. */
+    public static void checkParameters(List<JobSpec.Parameter> parameters, Catalog catalog) {
+        SourceSettings.parseAll(parameters, catalog).forEach(SourceSettings::requireValid);
+    }
+
+    @Override
+    public void check(List<JobSpec.Parameter> parameters, Catalog catalog) {
+        checkParameters(parameters, catalog);
+    }
+
+    /** For a cluster's first job. Blocks, and refuses only a misnamed field. */
+    public static void probeFields(List<JobSpec.Parameter> parameters, Catalog catalog) {
+        TopicProbe.requireFields(SourceSettings.parseAll(parameters, catalog));
+    }
+
+    /** The job that ends a restore has been running with its fields, and nobody could give it another parameter. */
+    @Override
+    public void probe(List<JobSpec.Parameter> parameters, Catalog catalog) {
+        List<SourceSettings> sources = SourceSettings.parseAll(parameters, catalog);
+        if (restoring) TopicProbe.requireReadable(sources);
+        else TopicProbe.requireFit(sources, List.copyOf(running.keySet()));
+    }
+
+    @Override
+    public synchronized void follow(Plan plan, Positions positions) {
+        if (closed) return;
+        long patienceNanos = TimeUnit.MILLISECONDS.toNanos((long) FRESH_INTERVALS * plan.intervalMillis());
+        Map<SourceSettings, Feed.Task> tasks = new HashMap<>();
+        List<SourceSettings> sources = SourceSettings.parseAll(plan.parameters(), plan.catalog());
+        int pendingBytes = Math.min(TOPIC_BYTES, NODE_BYTES / Math.max(1, sources.size()));
+        fetches = !sources.isEmpty();
+        restoring = plan.parameters().stream()
+                .anyMatch(parameter -> parameter.name().equals(JobSpec.RESTORING));
+        running.keySet().retainAll(sources);
+        sources.forEach(this::fieldsOf);
+        if (plan.nodes().contains(self)) {
+            for (SourceSettings settings : sources) {
+                boolean inEventTime = plan.catalog().hasEventTime(settings.sourceNumber());
+                tasks.put(
+                        settings,
+                        new Feed.Task(
+                                settings,
+                                inEventTime,
+                                plan.nodes(),
+                                self,
+                                patienceNanos,
+                                pendingBytes,
+                                KafkaFormat.of(settings.source(), plan.parameters()),
+                                positions));
+            }
+        }
+        feeds.forEach((source, feed) -> {
+            if (feed.task().equals(tasks.get(source))) return;
+            feeds.remove(source);
+            feed.close();
+        });
+        tasks.forEach((source, task) ->
+                feeds.computeIfAbsent(source, _ -> new Feed(task, clientOptions, fieldsOf(task.settings()), meters)));
+    }
+
+    private FieldCensus fieldsOf(SourceSettings settings) {
+        return running.computeIfAbsent(
+                settings, _ -> new FieldCensus(settings.source().fields()));
+    }
+
+    @Override
+    public Lag lag() {
+        List<Sent> sent = new ArrayList<>();
+        long unsentNanos = 0;
+        for (Feed feed : feeds.values()) unsentNanos = Math.max(unsentNanos, feed.lag(sent));
+        return new Lag(fetches, unsentNanos, sent);
+    }
+
+    @Override
+    public List<Behind> behind() {
+        return feeds.values().stream().flatMap(feed -> feed.behind().stream()).toList();
+    }
+
+    @Override
+    public List<Problem> problems() {
+        List<Problem> problems = new ArrayList<>();
+        feeds.forEach((source, feed) -> feed.problems()
+                .forEach(problem ->
+                        problems.add(Problem.Code.KAFKA_SOURCE.fault(feed.task().settings() + ": " + problem))));
+        running.forEach((settings, fields) -> {
+            if (feeds.containsKey(settings))
+                fields.note(settings.missing())
+                        .ifPresent(note -> problems.add(Problem.Code.KAFKA_SOURCE.note(settings + ": " + note)));
+        });
+        return problems;
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        feeds.values().forEach(Feed::close);
+        feeds.clear();
+    }
+}

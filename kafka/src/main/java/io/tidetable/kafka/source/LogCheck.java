@@ -1,0 +1,107 @@
+package io.tidetable.kafka.source;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/**
+ * Finds out whether a partition's log is still the one that was read, by fetching the last record that was read again. It does so
+ * whenever the log may have been replaced: at a start, after a silence of the broker, and under a new leader. One thread.
+ */
+final class LogCheck {
+    enum State {
+        /** Or nothing speaks against it, since the records that were read have expired or been compacted away. */
+        SAME,
+        DUE,
+        /** The consumer is back at the last record that was read. */
+        FETCHING,
+        DIFFERENT
+    }
+
+    private static final int UNSEEN = -2;
+
+    private final Predicate<ReadTail> hasExcluded;
+    private State state = State.SAME;
+    private ReadTail tail = ReadTail.NONE;
+
+    /** That of the records which may follow without another check. */
+    private int leaderEpoch = UNSEEN;
+
+    private long silences;
+
+    /** @param hasExcluded asks the brokers whether the log has a record that the tail {@link ReadTail#excludes excludes} */
+    LogCheck(Predicate<ReadTail> hasExcluded) {
+        this.hasExcluded = hasExcluded;
+    }
+
+    State state() {
+        return state;
+    }
+
+    void startFrom(ReadTail stored) {
+        tail = stored;
+        state = stored.last().isEmpty() ? State.SAME : State.DUE;
+    }
+
+    /** @param read ends with that record */
+    void onRead(ReadTail read, ConsumerRecord<?, ?> last) {
+        tail = read;
+        leaderEpoch = epochOf(last);
+    }
+
+    /** The offset that the consumer must go back to, if a check begins now. */
+    OptionalLong begin(long silencesSoFar) {
+        if (state == State.SAME && silencesSoFar != silences) startFrom(tail);
+        silences = silencesSoFar;
+        if (state != State.DUE) return OptionalLong.empty();
+        state = State.FETCHING;
+        return OptionalLong.of(tail.last().orElseThrow().offset());
+    }
+
+    /** What to do with a fetch. */
+    enum Verdict {
+        APPLY,
+        /** It brought nothing, as when other partitions filled the answer, or a new leader has yet to show all of its log. */
+        FETCH_ON,
+        /** The consumer must go back to where the reading stands. */
+        GO_BACK
+    }
+
+    /** @param nextOffset where the consumer stands after those records */
+    Verdict judge(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, long nextOffset) {
+        if (isFetching(nextOffset)) return Verdict.FETCH_ON;
+        if (state == State.FETCHING) {
+            boolean found = !records.isEmpty() && isFetching(records.getFirst().offset());
+            // If it is gone, compaction has been there, or else the log is another one with a marker or an aborted
+            // record there.
+            state = (found ? tail.excludes(records.getFirst()) : hasExcluded.test(tail)) ? State.DIFFERENT : State.SAME;
+            if (leaderEpoch == UNSEEN && !records.isEmpty()) leaderEpoch = epochOf(records.getFirst());
+            return Verdict.GO_BACK;
+        }
+        if (state == State.SAME && !records.isEmpty() && epochOf(records.getFirst()) != leaderEpoch) {
+            leaderEpoch = epochOf(records.getFirst());
+            startFrom(tail);
+        }
+        return state == State.SAME ? Verdict.APPLY : Verdict.GO_BACK;
+    }
+
+    private static int epochOf(ConsumerRecord<?, ?> record) {
+        return record.leaderEpoch().orElse(-1);
+    }
+
+    boolean isFetching(long offset) {
+        return state == State.FETCHING && tail.last().orElseThrow().offset() == offset;
+    }
+
+    /** The last record that was read has expired. */
+    void onExpired() {
+        state = State.SAME;
+    }
+
+    /** The log ends before the last record that was read. */
+    void onTooShort() {
+        state = State.DIFFERENT;
+    }
+}

@@ -1,0 +1,235 @@
+package io.tidetable.kafka.source;
+
+import io.tidetable.client.Producer;
+import io.tidetable.client.ProducerOptions;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.TidetableException;
+import io.tidetable.kafka.record.RecordDecoder;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One Kafka partition as one stream, whose offsets are {@link Position}s. Whatever goes wrong, the cure is the same: ask the
+ * cluster where the stream stands, and read on from there. Used by its reader's thread.
+ */
+final class PartitionStream {
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionStream.class);
+    private static final int BATCH_BYTES = 256 << 10;
+    private static final Duration RETRY = Duration.ofMillis(100);
+    private static final Duration RETRY_CLOSED = Duration.ofMinutes(1);
+
+    final TopicPartition partition;
+    final Progress progress;
+    final LogCheck check;
+
+    private final Tidetable cluster;
+    private final Supplier<CompletableFuture<Optional<PartitionState>>> committed;
+    private final ProducerOptions options;
+
+    /** Whether the cluster may refuse this partition until another has caught up, which the same thread may have to read. */
+    private final boolean inEventTime;
+
+    private record Jump(PartitionState to, String why) {}
+
+    /** A move in the log that waits for room in the producer. */
+    private @Nullable Jump jump;
+
+    private @Nullable CompletableFuture<Optional<PartitionState>> position;
+    private @Nullable Producer producer;
+    /** As of the last batch that the producer was given. Null while the partition is not being read. */
+    private @Nullable PartitionState handed;
+
+    private long resumeNanos = System.nanoTime();
+    private AtomicBoolean broken = new AtomicBoolean();
+    private volatile @Nullable String problem;
+
+    /** @param committed asks the cluster where the partition stands. The answer is empty if its stream has been closed. */
+    PartitionStream(
+            TopicPartition partition,
+            Progress progress,
+            Tidetable cluster,
+            Supplier<CompletableFuture<Optional<PartitionState>>> committed,
+            LogCheck check,
+            ProducerOptions options,
+            boolean inEventTime) {
+        this.inEventTime = inEventTime;
+        this.partition = partition;
+        this.progress = progress;
+        this.cluster = cluster;
+        this.committed = committed;
+        this.check = check;
+
+        this.options = options;
+    }
+
+    /** Takes the next step towards reading, without blocking. Whether the partition may be fetched now. */
+    boolean prepare(Consumer<Position> seek, RecordDecoder events) {
+
+        if (producer != null && broken.get()) rewindAfter(RETRY);
+        if (producer != null) return finishJump(events) && !(inEventTime && progress.stalled(System.nanoTime()));
+        if (System.nanoTime() - resumeNanos < 0) return false;
+        if (position == null) position = committed.get();
+        if (!position.isDone()) return false;
+        CompletableFuture<Optional<PartitionState>> answer = position;
+        position = null;
+        PartitionState stored = answer.join().orElse(null);
+        if (stored == null) {
+            stop("stream " + options.stream() + " has been closed for good", RETRY_CLOSED);
+            return false;
+        }
+        long offset = stored.next().streamOffset();
+        broken = new AtomicBoolean();
+        producer = cluster.producer(options.withStream(options.stream(), offset));
+        progress.onRewound(offset, System.nanoTime());
+        handed = stored;
+        check.startFrom(stored.tail());
+        seek.accept(stored.next());
+        return true;
+    }
+
+    /** Null while the partition is not being read. */
+    @Nullable
+    PartitionState state() {
+        return handed;
+    }
+
+    /** How far records have been handed over, or null while the partition is not being read. */
+    @Nullable
+    Position handed() {
+        return handed == null ? null : handed.next();
+    }
+
+    /**
+     * Sends the records, and covers every offset before {@code next}. Waits while too much is uncommitted.
+     *
+     * @return false if it gave up waiting, so that the records from {@link #handed} on must be fetched again
+     */
+    boolean send(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, OffsetAndMetadata next, RecordDecoder events)
+            throws InterruptedException {
+        Position from = handed();
+        if (from == null) return true;
+        int first = 0;
+        for (int end = 1; end <= records.size(); end++) {
+            ConsumerRecord<ByteBuffer, ByteBuffer> record = records.get(end - 1);
+            events.add(record);
+            if (events.batch().sizeBytes() < BATCH_BYTES) continue;
+            if (!handUnlessStalled(
+                    events, records.subList(first, end), from.advance(record.offset() + 1, record.leaderEpoch())))
+                return false;
+            first = end;
+        }
+        return handUnlessStalled(
+                events, records.subList(first, records.size()), from.advance(next.offset(), next.leaderEpoch()));
+    }
+
+    /** @param records those that the events were decoded from */
+    private boolean handUnlessStalled(
+            RecordDecoder events, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, Position next)
+            throws InterruptedException {
+        Producer sender = Objects.requireNonNull(producer);
+        if (inEventTime && !progress.awaitCommits(() -> sender.hasRoomFor(events.batch()))) {
+            events.clear();
+            return false;
+        }
+        PartitionState after = Objects.requireNonNull(handed).after(records, next);
+        if (!records.isEmpty()) check.onRead(after.tail(), records.getLast());
+        hand(events, after);
+        return true;
+    }
+
+    /** Goes on elsewhere in the log. The dead letter that says why commits with the move, so exactly once. */
+    void jump(PartitionState to, String why, RecordDecoder events) {
+        LOG.warn("Kafka source '{}': {}", options.source(), why);
+        check.startFrom(to.tail());
+        jump = new Jump(to, why);
+        var _ = finishJump(events);
+    }
+
+    /** Whether no move is left to hand over. */
+    private boolean finishJump(RecordDecoder events) {
+        if (jump == null) return true;
+        events.addGap(jump.why);
+        if (inEventTime && producer != null && !producer.hasRoomFor(events.batch())) {
+            events.clear();
+            return false;
+        }
+        hand(events, jump.to);
+        jump = null;
+        return true;
+    }
+
+    private void hand(RecordDecoder events, PartitionState after) {
+        long to = after.next().streamOffset();
+        if (producer != null && to > producer.nextOffset()) {
+            AtomicBoolean flag = broken;
+            CompletableFuture<Long> sent = producer.send(events.batch(), to, after.toStreamState());
+            handed = after;
+            progress.onHanded(to, System.nanoTime());
+            var _ = sent.whenComplete((epoch, failure) -> {
+                if (failure == null) progress.onCommitted(to, System.nanoTime());
+                else if (!flag.getAndSet(true))
+                    LOG.debug("Stream {} rewinds: {}", options.stream(), failure.getMessage());
+            });
+            problem = null;
+        }
+        events.clear();
+    }
+
+    /**
+     * As {@link #stop}, while the other partitions go on. In event time what was read may commit only once this thread has read
+     * those, so it does not wait: the reader meets the cause again, and stops the partition then.
+     */
+    void stopAlone(String why, Duration retry) {
+        if (inEventTime && producer != null && progress.hasUncommitted()) report(why);
+        else stop(why, retry);
+    }
+
+    private void report(String why) {
+        if (!why.equals(problem)) LOG.warn("Kafka source '{}': {}", options.source(), why);
+        problem = why;
+    }
+
+    /** Lets what was read commit, which may be the last chance for it, and then tries again now and then. */
+    void stop(String why, Duration retry) {
+        report(why);
+        try {
+            if (producer != null) producer.flush();
+        } catch (TidetableException e) {
+            LOG.debug("Stream {} rewinds: {}", options.stream(), e.getMessage());
+        }
+        rewindAfter(retry);
+    }
+
+    void onCaughtUp() {
+        problem = null;
+        progress.onCaughtUp(System.nanoTime());
+    }
+
+    void rewindAfter(Duration pause) {
+        if (producer != null) producer.abort();
+        producer = null;
+        handed = null;
+        jump = null;
+        position = null;
+        resumeNanos = System.nanoTime() + pause.toNanos();
+    }
+
+    /** Any thread. */
+    @Nullable
+    String problem() {
+        return problem;
+    }
+}

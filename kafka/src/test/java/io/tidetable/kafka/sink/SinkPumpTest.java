@@ -1,0 +1,250 @@
+package io.tidetable.kafka.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidetable.client.OutputCursor;
+import io.tidetable.kafka.common.SinkSettings;
+import io.tidetable.wire.catalog.Predecessor;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SinkPumpTest {
+    private static final SinkSettings SETTINGS =
+            new SinkSettings("out", "out", "", "", Map.of("bootstrap.servers", "127.0.0.1:1"));
+
+    private final FakeLog log = new FakeLog();
+    private final PageSize pageSize = new PageSize();
+    private final List<String> letters = new ArrayList<>();
+    private boolean refusing = true;
+    private boolean lettersFail;
+
+    /** Refuses each record whose key is X. */
+    private final MockProducer<byte[], byte[]> producer =
+            new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer()) {
+                @Override
+                public synchronized Future<RecordMetadata> send(
+                        ProducerRecord<byte[], byte[]> record, Callback callback) {
+                    if (!refusing || record.key()[0] != 'X') return super.send(record, callback);
+                    var refusal = new RecordTooLargeException("too large");
+                    callback.onCompletion(null, refusal);
+                    throw new KafkaException(refusal);
+                }
+            };
+
+    @BeforeEach
+    void begin() {
+        producer.initTransactions();
+    }
+
+    @Test
+    void aRefusedRecordBecomesADeadLetterAloneAndThoseBehindItAreWritten() {
+        String many = "c".repeat(3 * PageSize.FIRST);
+        log.add("a", "X", "b", many, "X", "d");
+
+        run(pump(log.inheritance().oldest().orElseThrow()));
+
+        assertThat(written()).isEqualTo("ab" + many + "d");
+        assertThat(letters)
+                .containsExactly(
+                        "X: topic out refused a record of epoch 2: too large",
+                        "X: topic out refused a record of epoch 5: too large");
+        assertThat(committed().missedRecords()).isEqualTo(2);
+    }
+
+    @Test
+    void aBurstBehindARefusedRecordIsWritten() {
+        String burst = "b".repeat(100_000);
+        log.add("X", burst, "c");
+        SinkPump pump = pump(log.inheritance().oldest().orElseThrow());
+
+        do pump.step();
+        while (committed().cursor().cluster() != 0);
+
+        assertThat(committed().missedRecords()).isOne();
+        assertThat(written().equals(burst + "c")).isTrue();
+    }
+
+    @Test
+    void aRefusedRecordKeepsItsPlaceUntilItsLetterIsStoredAlsoForAnotherWriter() {
+        log.add("a", "b", "X", "c");
+        lettersFail = true;
+        assertThatThrownBy(() -> run(pump(log.inheritance().oldest().orElseThrow())))
+                .hasMessage("no quorum");
+        log.expireThrough(2);
+        refusing = false;
+
+        run(pump(committed().cursor()));
+
+        assertThat(written()).isEqualTo("abXc");
+        assertThat(committed().missedRecords()).isZero();
+    }
+
+    @Test
+    void aCursorIsPastTheBackupOnceItHasPassedARecordThatTheBackupLacks() {
+        log.add("ab", "c");
+        OutputCursor end = log.inheritance()
+                .read(log.inheritance().oldest().orElseThrow(), 100)
+                .next();
+        var later = new FakeLog();
+        later.add("ab", "c", "a");
+        OutputCursor past = later.inheritance().read(end, 100).next();
+
+        assertThat(log.inheritance().isPastBackup(end)).isFalse();
+        assertThat(log.inheritance().isPastBackup(past)).isTrue();
+    }
+
+    @Test
+    void aRestoredSinkGoesOnWhereTheLastThatWroteStoppedThoughItsWritersChange() {
+        Predecessor first = log.add("ab", "cdefgh", "ij");
+        log.add("kl", "m");
+        pageSize.onFailed();
+        SinkPump old = pump(log.inheritance().oldest().orElseThrow());
+        for (int page = 0; page < 2; page++) old.step();
+        assertThat(written()).as("the old sink stops inside an epoch").hasSize(3);
+
+        Optional<SinkProgress> left = Optional.of(committed());
+        OutputCursor at = log.inheritance()
+                .handedOver("out", (each, _) -> left.filter(_ -> each.equals(first)))
+                .orElseThrow();
+        for (; at.cluster() != 0; at = committed().cursor()) {
+            pageSize.onFailed();
+            pump(at).step();
+        }
+        assertThat(written()).matches("[ab]{2}[c-h]{6}[ij]{2}[kl]{2}m");
+        assertThat(written().chars()).doesNotHaveDuplicates();
+        assertThat(committed().missedRecords()).isZero();
+    }
+
+    @Test
+    void inheritedRecordsThatExpireUnwrittenAreMissed() {
+        log.add("ab", "c");
+        log.expireThrough(2);
+        run(pump(log.inheritance().oldest().orElseThrow()));
+        assertThat(committed().missedRecords()).isEqualTo(3);
+    }
+
+    @Test
+    void aSecondRestoreOfOneBackupFindsWhatTheFirstHasWritten() {
+        log.add("ab", "c");
+        run(pump(log.inheritance().oldest().orElseThrow()));
+        OutputCursor second =
+                log.inheritance().handedOver("out", (_, _) -> committed("old")).orElseThrow();
+        run(pump(second));
+        assertThat(written()).hasSize(3);
+    }
+
+    @Test
+    void soDoesOneIntoTheNewTopicThatTheFirstWroteTo() {
+        log.add("ab", "c");
+        Map<String, SinkProgress> byTopic = Map.of(
+                "out",
+                SinkProgress.at(OutputCursor.fromEpoch(1), 0),
+                "renamed",
+                SinkProgress.at(OutputCursor.fromEpoch(2), 0));
+        for (String topic : List.of("renamed", "unused"))
+            assertThat(log.inheritance().handedOver(topic, (_, asked) -> Optional.ofNullable(byTopic.get(asked))))
+                    .map(OutputCursor::fromEpoch)
+                    .hasValue(topic.equals("renamed") ? 2L : 1L);
+    }
+
+    @Test
+    void aCursorThatASpareSavedBeforeItsRestoreIsPassedOver() {
+        Predecessor first = log.add("a", "b");
+        Predecessor spare = log.add("c");
+        for (long restoredFrom : List.of(0L, first.cluster())) {
+            var saved = SinkProgress.parse(
+                    SinkProgress.at(OutputCursor.fromEpoch(1), restoredFrom).toOffset());
+            Optional<SinkProgress> original = Optional.of(SinkProgress.at(OutputCursor.fromEpoch(2), 0));
+            assertThat(log.inheritance().handedOver("out", (each, _) -> each.equals(spare) ? saved : original))
+                    .map(OutputCursor::cluster)
+                    .hasValue((restoredFrom == 0 ? first : spare).cluster());
+        }
+    }
+
+    @Test
+    void aCoordinatorThatAnswersWhileTheCursorIsPendingIsNotBelieved() {
+        var transactions = new SinkTransactions(SETTINGS, producer, group("id"), Optional.empty());
+        try (var deposed = new MockConsumer<>("none");
+                var real = new MockConsumer<>("none") {
+                    @Override
+                    public synchronized Map<TopicPartition, OffsetAndMetadata> committed(
+                            Set<TopicPartition> partitions, Duration timeout) {
+                        if (producer.transactionInFlight()) throw new TimeoutException("unstable");
+                        return Map.of();
+                    }
+                }) {
+            assertThatThrownBy(() -> transactions.requireRealCoordinator(deposed))
+                    .hasMessageContaining("cut off");
+            transactions.requireRealCoordinator(real);
+        }
+        assertThat(committed("id")).isEmpty();
+    }
+
+    private static ConsumerGroupMetadata group(String id) {
+        var bytes = new ByteArrayDeserializer();
+        try (var consumer = new KafkaConsumer<>(SETTINGS.consumerConfig(id), bytes, bytes)) {
+            return consumer.groupMetadata();
+        }
+    }
+
+    private SinkPump pump(OutputCursor from) {
+        var old = new SinkTransactions.PredecessorGroup(group("old"), 0, -1);
+        return new SinkPump(
+                new SinkTransactions(SETTINGS, producer, group("id"), Optional.of(old)),
+                SinkProgress.at(from, 0),
+                log,
+                pageSize,
+                new SinkBacklog("out", new SimpleMeterRegistry()),
+                (alone, cause) -> {
+                    if (lettersFail) throw new IllegalStateException("no quorum");
+                    letters.add(alone.records().getFirst().key() + ": " + cause);
+                });
+    }
+
+    /** More steps than any test needs. */
+    private static void run(SinkPump pump) {
+        for (int step = 0; step < 50; step++) pump.step();
+    }
+
+    private String written() {
+        return producer.history().stream()
+                .map(record -> new String(record.key(), StandardCharsets.UTF_8))
+                .collect(Collectors.joining());
+    }
+
+    private SinkProgress committed() {
+        return committed("id").orElseThrow();
+    }
+
+    private Optional<SinkProgress> committed(String group) {
+        return producer.consumerGroupOffsetsHistory().reversed().stream()
+                .filter(offsets -> offsets.containsKey(group))
+                .findFirst()
+                .flatMap(offsets -> SinkProgress.parse(offsets.get(group).get(SinkSettings.bookmark("out"))));
+    }
+}

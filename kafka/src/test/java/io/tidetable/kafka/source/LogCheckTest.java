@@ -1,0 +1,154 @@
+package io.tidetable.kafka.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.kafka.source.LogCheck.State;
+import io.tidetable.kafka.source.LogCheck.Verdict;
+import io.tidetable.kafka.upgrade.ReleasedMarks;
+import io.tidetable.wire.Reply;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Offsets 30 to 59 have been read, in leader epoch 1. */
+class LogCheckTest {
+    private final List<ConsumerRecord<ByteBuffer, ByteBuffer>> read = LongStream.range(30, 60)
+            .mapToObj(offset -> record(1, offset, "read"))
+            .toList();
+
+    private final PartitionState state = PartitionState.begin("id", new Position(1, 30), false, ReleasedMarks.NONE)
+            .after(read.subList(0, 27), new Position(1, 57))
+            .after(read.subList(27, 30), new Position(1, 60));
+
+    /** What Kafka has now before offset 60. */
+    private List<ConsumerRecord<ByteBuffer, ByteBuffer>> log = read;
+
+    private final LogCheck check = new LogCheck(tail -> log.stream().anyMatch(tail::excludes));
+
+    @BeforeEach
+    void read() {
+        check.onRead(state.tail(), read.getLast());
+        assertThat(check.begin(0)).isEmpty();
+    }
+
+    @Test
+    void theLogOfAnEarlierLeaderThatComesBackIsNotReadOn() {
+        assertThat(fetch(record(0, 60, "first"))).isEqualTo(Verdict.GO_BACK);
+        assertThat(check.begin(0)).hasValue(59);
+        assertThat(fetch(record(0, 59, "first"))).isEqualTo(Verdict.GO_BACK);
+        assertThat(check.state()).isEqualTo(State.DIFFERENT);
+    }
+
+    @Test
+    void aCleanElectionCostsOneCheck() {
+        assertThat(fetch(record(2, 60, "next"))).isEqualTo(Verdict.GO_BACK);
+        assertThat(check.begin(0)).hasValue(59);
+        assertThat(fetch(read.getLast())).isEqualTo(Verdict.GO_BACK);
+        assertThat(check.begin(0)).isEmpty();
+        assertThat(fetch(record(2, 60, "next"))).isEqualTo(Verdict.APPLY);
+    }
+
+    @Test
+    void aFetchThatBringsNothingProvesNothing() {
+        log = List.of(record(1, 58, "would be taken for another log's"));
+        assertThat(check.begin(1)).hasValue(59);
+        assertThat(check.judge(List.of(), 59)).isEqualTo(Verdict.FETCH_ON);
+        assertThat(check.state()).isEqualTo(State.FETCHING);
+        fetch(read.getLast());
+        assertThat(check.state()).isEqualTo(State.SAME);
+    }
+
+    /** The topic's present policy says nothing of what it was, and is not asked for. */
+    @Test
+    void aSilenceIsCheckedOnceAndRecordsThatWereCompactedAwayProveNothing() {
+        assertThat(afterGapAtTheLastRecord(read.get(3), read.get(25))).isEqualTo(State.SAME);
+        assertThat(check.begin(1)).isEmpty();
+        assertThat(fetch(record(1, 60, "next"))).isEqualTo(Verdict.APPLY);
+    }
+
+    @Test
+    void aRestoredLogThatHasAMarkerWhereTheLastRecordWasIsNotReadOnThoughItsTimestampsAreOld() {
+        assertThat(afterGapAtTheLastRecord(record(1, 58, "of another log"))).isEqualTo(State.DIFFERENT);
+    }
+
+    @Test
+    void norIsThatOfACompactedTopicWithAnotherRecordAmongTheLastFew() {
+        assertThat(afterGapAtTheLastRecord(record(1, 52, "of another log"))).isEqualTo(State.DIFFERENT);
+    }
+
+    @Test
+    void norOneWithANewerRecordFurtherBack() {
+        assertThat(afterGapAtTheLastRecord(record(1, 30, 1701, "of another log")))
+                .isEqualTo(State.DIFFERENT);
+    }
+
+    @Test
+    void recordsFromBeforeTheReadingBeganProveNothing() {
+        assertThat(afterGapAtTheLastRecord(record(1, 29, 1701, "never read"))).isEqualTo(State.SAME);
+    }
+
+    @Test
+    void theNextReaderGetsTheStateAndBelievesOnlyItsLastRecordUnderAnotherIsolation() {
+        var stream = new Reply.StreamOffset(0, "s", state.next().streamOffset(), state.toStreamState());
+
+        assertThat(PartitionState.resume(stream, false)).isEqualTo(state);
+        ReadTail other = PartitionState.resume(stream, true).tail();
+        assertThat(other.excludes(record(1, 58, 1701, "aborted"))).isFalse();
+        assertThat(other.excludes(record(1, 59, "of another log"))).isTrue();
+    }
+
+    @Test
+    void aReleasedMarkHoldsOnlyInItsLeaderEpochAndUntilTheNextRecord() {
+        int checksum = ReleasedMarks.narrow(RecordFingerprint.of(read.get(20)).checksum());
+        var marks = new ReleasedMarks(((50 + 1) * 16 + 1) * 56_250L + checksum, 0, 31, 1);
+        PartitionState released = PartitionState.begin("id", new Position(1, 55), false, marks);
+
+        assertThat(read).noneMatch(released.tail()::excludes);
+        assertThat(released.tail().excludes(record(1, 50, "of another log"))).isTrue();
+        assertThat(read)
+                .noneMatch(released.after(read.subList(25, 27), new Position(1, 57))
+                        .tail()::excludes);
+        assertThat(PartitionState.begin("id", new Position(2, 55), false, marks).tail())
+                .isEqualTo(ReadTail.NONE);
+    }
+
+    @SafeVarargs
+    @SuppressWarnings("varargs")
+    private State afterGapAtTheLastRecord(ConsumerRecord<ByteBuffer, ByteBuffer>... left) {
+        log = List.of(left);
+        assertThat(check.begin(1)).hasValue(59);
+        assertThat(fetch(record(1, 60, "next"))).isEqualTo(Verdict.GO_BACK);
+        return check.state();
+    }
+
+    private Verdict fetch(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+        return check.judge(List.of(record), record.offset() + 1);
+    }
+
+    private static ConsumerRecord<ByteBuffer, ByteBuffer> record(int leaderEpoch, long offset, String value) {
+        return record(leaderEpoch, offset, 1700, value);
+    }
+
+    private static ConsumerRecord<ByteBuffer, ByteBuffer> record(
+            int leaderEpoch, long offset, long millis, String value) {
+        return new ConsumerRecord<>(
+                "clicks",
+                0,
+                offset,
+                millis,
+                TimestampType.CREATE_TIME,
+                0,
+                0,
+                null,
+                ByteBuffer.wrap(value.getBytes(UTF_8)),
+                new RecordHeaders(),
+                Optional.of(leaderEpoch));
+    }
+}

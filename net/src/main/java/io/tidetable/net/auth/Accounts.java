@@ -1,0 +1,132 @@
+package io.tidetable.net.auth;
+
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Who may call a node, on any of its ports. Safe to share between threads. */
+public final class Accounts {
+    private static final byte[] NO_HASH = new byte[32];
+
+    private record Watch(String account, Channel connection) {}
+
+    private final boolean open;
+    private final Map<String, AccountsFile.Entry> builtIn = new HashMap<>();
+    private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
+    private volatile Map<String, AccountsFile.Entry> entries = Map.of();
+
+    private Accounts(boolean open) {
+        this.open = open;
+    }
+
+    /** No accounts: every caller is {@link Account#ANONYMOUS}. Only for a node that listens on loopback alone. */
+    public static Accounts openOnLoopback() {
+        return new Accounts(true);
+    }
+
+    /**
+     * @param openOnLoopback whether callers without credentials are {@link Account#ANONYMOUS}; only for a node that
+     *     listens on loopback alone
+     * @throws IOException naming the line, if the file is not an {@link AccountsFile}
+     */
+    public static Accounts load(Path file, boolean openOnLoopback) throws IOException {
+        Accounts accounts = new Accounts(openOnLoopback);
+        accounts.reload(file);
+        return accounts;
+    }
+
+    /** Adds an account that is in no file. */
+    public synchronized Accounts with(Account account, String secret) {
+        builtIn.put(account.name(), new AccountsFile.Entry(account, AccountsFile.hash(secret)));
+        replace(entries);
+        return this;
+    }
+
+    /**
+     * Takes the file as it is now, and ends the connections of each account that is gone or changed.
+     *
+     * @return the names of the accounts that are new, gone or changed
+     * @throws IOException naming the line, if the file is not an {@link AccountsFile}; nothing then changes
+     */
+    public synchronized Set<String> reload(Path file) throws IOException {
+        return change(AccountsFile.read(file));
+    }
+
+    /**
+     * Follows a file that cannot be trusted, as far as it takes access away. An account goes if the file does not name it
+     * or gives it another secret, and loses the rights that the file leaves out. An account whose only line is faulty stays.
+     *
+     * @return the names of the accounts that are gone or changed
+     * @throws IOException if the file is missing or lacks its header; nothing then changes
+     */
+    public synchronized Set<String> revokeBy(Path file) throws IOException {
+        AccountsFile.Contents contents = AccountsFile.readLeniently(file);
+        Map<String, AccountsFile.Entry> kept = new HashMap<>();
+        entries.forEach((name, entry) -> {
+            AccountsFile.Entry listed = contents.entries().get(name);
+            if (listed == null) {
+                if (contents.faults().containsKey(name)) kept.put(name, entry);
+            } else if (Arrays.equals(listed.hash(), entry.hash())) {
+                Set<Right> rights = entry.account().rights().stream()
+                        .filter(listed.account()::may)
+                        .collect(Collectors.toSet());
+                kept.put(name, new AccountsFile.Entry(new Account(name, rights), entry.hash()));
+            }
+        });
+        return change(kept);
+    }
+
+    private Set<String> change(Map<String, AccountsFile.Entry> listed) {
+        Map<String, AccountsFile.Entry> before = entries;
+        replace(listed);
+        Set<String> changed = Stream.concat(before.keySet().stream(), entries.keySet().stream())
+                .filter(name -> !Objects.equals(before.get(name), entries.get(name)))
+                .collect(Collectors.toCollection(TreeSet::new));
+        for (Watch watch : watches) {
+            if (changed.contains(watch.account)) {
+                var _ = watch.connection.close();
+            }
+        }
+        return changed;
+    }
+
+    /** As {@link #authenticate(String, String)}, for a connection that stays logged in: it is closed if its account changes. */
+    public Optional<Account> authenticate(String name, String secret, Channel connection) {
+        Optional<Account> account = authenticate(name, secret);
+        if (account.isEmpty() || name.isEmpty()) return account;
+        Watch watch = new Watch(name, connection);
+        if (watches.add(watch)) connection.closeFuture().addListener(_ -> watches.remove(watch));
+        // A reload since the first look may have missed the watch.
+        return authenticate(name, secret);
+    }
+
+    /** Whether callers need no credentials. */
+    public boolean isOpen() {
+        return open;
+    }
+
+    /** An empty name means no credentials. The time taken does not depend on how much of the secret is right. */
+    public Optional<Account> authenticate(String name, String secret) {
+        if (name.isEmpty()) return open ? Optional.of(Account.ANONYMOUS) : Optional.empty();
+        AccountsFile.Entry entry = entries.get(name);
+        boolean matches = MessageDigest.isEqual(AccountsFile.hash(secret), entry == null ? NO_HASH : entry.hash());
+        return matches && entry != null ? Optional.of(entry.account()) : Optional.empty();
+    }
+
+    private void replace(Map<String, AccountsFile.Entry> listed) {
+        Map<String, AccountsFile.Entry> all = new HashMap<>(listed);
+        all.putAll(builtIn);
+        entries = Map.copyOf(all);
+    }
+}

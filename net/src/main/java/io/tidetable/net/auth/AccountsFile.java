@@ -1,0 +1,132 @@
+package io.tidetable.net.auth;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * The file of accounts: a header, then {@code NAME RIGHT,RIGHT SHA256} on each line.
+ *
+ * <p>Secrets are 256 random bits and never chosen by people, so a plain hash protects them, and is cheap enough to check
+ * on every HTTP request.
+ */
+public final class AccountsFile {
+    private static final String HEADER = "tidetable-accounts 1";
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}");
+    private static final int SECRET_BYTES = 32;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    record Entry(Account account, byte[] hash) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Entry that && account.equals(that.account) && Arrays.equals(hash, that.hash);
+        }
+
+        @Override
+        public int hashCode() {
+            return account.hashCode();
+        }
+    }
+
+    /** @param faults what is wrong with each line that cannot be used, by the line's first word */
+    record Contents(Map<String, Entry> entries, SequencedMap<String, String> faults) {}
+
+    private AccountsFile() {}
+
+    /**
+     * Adds an account, making the file if need be, readable by its owner alone.
+     *
+     * @return the new secret, which is stored nowhere
+     * @throws IllegalArgumentException if the name is taken or not valid, or there are no rights
+     */
+    public static String add(Path file, String name, Set<Right> rights) throws IOException {
+        checkName(name);
+        if (rights.isEmpty()) throw new IllegalArgumentException("account '" + name + "' needs at least one right");
+        if (Files.notExists(file)) {
+            Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            append(file, HEADER);
+        }
+        if (read(file).containsKey(name)) throw new IllegalArgumentException("account '" + name + "' exists already");
+        byte[] random = new byte[SECRET_BYTES];
+        RANDOM.nextBytes(random);
+        String secret = HexFormat.of().formatHex(random);
+        String labels = rights.stream().sorted().map(Right::label).collect(Collectors.joining(","));
+        append(file, name + " " + labels + " " + HexFormat.of().formatHex(hash(secret)));
+        return secret;
+    }
+
+    /** @throws IOException naming the first line that is wrong */
+    static Map<String, Entry> read(Path file) throws IOException {
+        Contents contents = readLeniently(file);
+        if (!contents.faults().isEmpty())
+            throw new IOException(contents.faults().firstEntry().getValue());
+        return contents.entries();
+    }
+
+    /** @throws IOException if the file is missing or lacks the header, and so says nothing of any account */
+    static Contents readLeniently(Path file) throws IOException {
+        List<String> lines = Files.readAllLines(file, StandardCharsets.ISO_8859_1);
+        if (lines.isEmpty() || !lines.getFirst().strip().equals(HEADER))
+            throw new IOException(file + " does not start with '" + HEADER + "'");
+        Map<String, Entry> entries = new HashMap<>();
+        SequencedMap<String, String> faults = new LinkedHashMap<>();
+        for (int i = 1; i < lines.size(); i++) {
+            String line = lines.get(i).strip();
+            if (line.isEmpty() || line.startsWith("#")) continue;
+            String[] words = line.split("\\s+", -1);
+            try {
+                if (entries.putIfAbsent(words[0], parse(words)) != null)
+                    throw new IllegalArgumentException("the account is listed twice");
+            } catch (IllegalArgumentException e) {
+                faults.putIfAbsent(words[0], file + ", line " + (i + 1) + ": " + e.getMessage());
+            }
+        }
+        return new Contents(entries, faults);
+    }
+
+    static byte[] hash(String secret) {
+        try {
+            return MessageDigest.getInstance("SHA-256").digest(secret.getBytes(StandardCharsets.UTF_8));
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every Java runtime has SHA-256", e);
+        }
+    }
+
+    private static Entry parse(String[] words) {
+        if (words.length != 3 || words[2].length() != 64)
+            throw new IllegalArgumentException("expected a name, rights and a SHA-256 hash");
+        checkName(words[0]);
+        Set<Right> rights =
+                Arrays.stream(words[1].split(",", -1)).map(Right::ofLabel).collect(Collectors.toSet());
+        return new Entry(new Account(words[0], rights), HexFormat.of().parseHex(words[2]));
+    }
+
+    private static void checkName(String name) {
+        if (!NAME.matcher(name).matches())
+            throw new IllegalArgumentException("an account's name is 1 to 64 letters, digits and the signs _ . @ -");
+        if (name.equals(Account.ANONYMOUS.name()))
+            throw new IllegalArgumentException("the name '" + name + "' is kept for callers without credentials");
+    }
+
+    private static void append(Path file, String line) throws IOException {
+        String text = Files.readString(file);
+        String start = text.isEmpty() || text.endsWith("\n") ? "" : "\n";
+        Files.writeString(file, start + line + "\n", StandardOpenOption.APPEND, StandardOpenOption.SYNC);
+    }
+}

@@ -1,0 +1,85 @@
+package io.tidetable.net.auth;
+
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.frame.Resent;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Optional;
+
+/** What an account may do. No right implies another. */
+public enum Right {
+    READ,
+    UPDATE,
+    INGEST,
+    ADMIN;
+
+    /** The right that a request needs, or none if any account may send it. */
+    public static Optional<Right> neededFor(Request request) {
+        return switch (request) {
+            case Request.Hello _,
+                    Request.MeantFor _,
+                    Request.GetMap _,
+                    Request.GetStandbys _,
+                    Request.GetEpoch _,
+                    Request.AwaitEpoch _,
+                    Request.Sync _ -> Optional.empty();
+            case Request.Read _,
+                    Request.Pin _,
+                    Request.Scan _,
+                    Request.ScanFrom _,
+                    Request.ReadOutput _,
+                    Request.ScanStreams _,
+                    Request.ScanChecksums _,
+                    Request.GetUsage _,
+                    Request.GetStatus _ -> Optional.of(READ);
+            case Request.Update _ -> Optional.of(UPDATE);
+            case Request.Produce batch when togglesResends(batch) -> Optional.of(UPDATE);
+            case Request.Produce batch -> Optional.of(batch.closes() ? ADMIN : INGEST);
+            case Request.Admin _,
+                    Request.GetTicket _,
+                    Request.Ticketed _,
+                    Request.GetPurge _,
+                    Request.GetErasures _,
+                    Request.RestoreStream _,
+                    Request.ScanKeys _,
+                    Request.GetErasedIds _,
+                    Request.RestoreKeys _ -> Optional.of(ADMIN);
+            case Request.ProgressReport _, Request.Leave _ -> Optional.of(INGEST);
+        };
+    }
+
+    /** An erasure does that too, and its account need not be one that ingests. */
+    private static boolean togglesResends(Request.Produce batch) {
+        return batch.count() == 0
+                && batch.to() - batch.from() == 1
+                && !batch.closes()
+                && batch.stream().equals(Resent.STREAM);
+    }
+
+    /**
+     * The right that a batch needs beside {@link #INGEST}, if its source or stream is built in and so does more than
+     * bring the job an event.
+     */
+    public static Optional<Right> alsoNeededFor(String source, String stream) {
+        if (stream.startsWith(Catalog.KAFKA_STREAM_PREFIX)) return Optional.of(ADMIN);
+        boolean changesRows = source.startsWith(Catalog.IMPORT_PREFIX) || source.startsWith(Catalog.RETRY_PREFIX);
+        // Such a stream carries dead letters, or says which of them count as sent.
+        boolean marksLetters = stream.startsWith(Catalog.RESEND_STREAM + "-");
+        return changesRows || marksLetters ? Optional.of(UPDATE) : Optional.empty();
+    }
+
+    /** The name that files and messages use. */
+    public String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** @throws IllegalArgumentException if no right has that label */
+    public static Right ofLabel(String label) {
+        return Arrays.stream(values())
+                .filter(right -> right.label().equals(label))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "unknown right '" + label + "': use read, update, ingest or admin"));
+    }
+}

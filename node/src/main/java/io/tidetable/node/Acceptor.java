@@ -1,0 +1,136 @@
+package io.tidetable.node;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.concurrent.Future;
+import io.tidetable.net.transport.Transport;
+import io.tidetable.node.link.Admission;
+import io.tidetable.node.link.PeerTrust;
+import io.tidetable.node.link.TcpLinks;
+import io.tidetable.node.port.ClientPort;
+import io.tidetable.wire.Request;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** The port that clients and peers share. It outlives incarnations, and sorts connections by their first bytes. */
+public final class Acceptor implements AutoCloseable {
+    /** Where the running incarnation takes its connections. */
+    public record Rooms(ClientPort clients, TcpLinks links) {}
+
+    private static final byte TLS_HANDSHAKE = 0x16;
+    private static final long INTRODUCTION_SECONDS = 10;
+    /** Connections that have not yet said who they are. */
+    private static final int MAX_STRANGERS = 4096;
+
+    private final EventLoopGroup loops;
+    private final PeerTrust trust;
+    private final Semaphore strangers = new Semaphore(MAX_STRANGERS);
+    private volatile Optional<Rooms> rooms = Optional.empty();
+    private Optional<Channel> listening = Optional.empty();
+
+    private Acceptor(PeerTrust trust, int threads) {
+        this.trust = trust;
+        loops = Transport.loops("clients", threads);
+    }
+
+    /** @throws IOException if the port cannot be bound */
+    public static Acceptor open(InetSocketAddress address, PeerTrust trust, int threads) throws IOException {
+        Acceptor acceptor = new Acceptor(trust, threads);
+        ChannelFuture bound = new ServerBootstrap()
+                .group(acceptor.loops)
+                .channel(Transport.serverSocket())
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        acceptor.greet(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (bound.isSuccess()) {
+            acceptor.listening = Optional.of(bound.channel());
+            return acceptor;
+        }
+        acceptor.close();
+        throw new IOException(
+                "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
+    }
+
+    int port() {
+        return ((InetSocketAddress) listening.orElseThrow().localAddress()).getPort();
+    }
+
+    /** Between incarnations, clients are hung up on, and peers learn that the one they knew is gone. */
+    public void leadTo(Optional<Rooms> next) {
+        rooms = next;
+    }
+
+    @Override
+    public void close() {
+        // First, or a late connection could be handed to a loop that has ended, for which Netty logs a stack trace.
+        listening.ifPresent(port -> port.close().awaitUninterruptibly(2, TimeUnit.SECONDS));
+        Transport.stop(loops);
+    }
+
+    private void greet(Channel channel) {
+        if (!strangers.tryAcquire()) {
+            var _ = channel.close();
+            return;
+        }
+        Future<?> deadline = Transport.closeAfter(channel, INTRODUCTION_SECONDS);
+        AtomicBoolean stranger = new AtomicBoolean(true);
+        Runnable introduced = () -> {
+            if (!stranger.getAndSet(false)) return;
+            deadline.cancel(false);
+            strangers.release();
+        };
+        var _ = channel.closeFuture().addListener(_ -> introduced.run());
+        channel.pipeline().addLast(new Sorter(introduced));
+    }
+
+    private final class Sorter extends ByteToMessageDecoder {
+        private final Runnable introduced;
+
+        Sorter(Runnable introduced) {
+            this.introduced = introduced;
+        }
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+            if (in.readableBytes() < Integer.BYTES) return;
+            Channel channel = context.channel();
+            Optional<Rooms> running = rooms;
+            int magic = in.getInt(in.readerIndex());
+            boolean encrypted = trust.tls().isPresent() && in.getByte(in.readerIndex()) == TLS_HANDSHAKE;
+            if (magic == Admission.MAGIC) {
+                in.skipBytes(Integer.BYTES);
+                context.pipeline().addLast(Admission.handler(channel, trust, running.map(Rooms::links), introduced));
+            } else if (running.isPresent() && (encrypted || magic == Request.MAGIC)) {
+                running.get().clients.accept(channel, encrypted, introduced);
+            } else {
+                in.skipBytes(in.readableBytes());
+                var _ = channel.close();
+                return;
+            }
+            context.pipeline().remove(this);
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            var _ = context.close();
+        }
+    }
+}

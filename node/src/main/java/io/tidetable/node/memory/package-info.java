@@ -1,0 +1,2 @@
+/** Measures the process's memory, and holds it against its limits. */
+package io.tidetable.node.memory;

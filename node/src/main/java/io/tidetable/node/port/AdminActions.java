@@ -1,0 +1,49 @@
+package io.tidetable.node.port;
+
+import io.tidetable.wire.Deployment;
+import io.tidetable.wire.Request;
+import java.util.stream.Collectors;
+
+/** Admin requests in words for the log. A job's parameter values stay out, since they may be secrets. */
+final class AdminActions {
+    private static final int MAX_LOGGED_DUTIES = 20;
+
+    private AdminActions() {}
+
+    static String describe(Request.Admin request) {
+        return switch (request) {
+            case Request.Deploy deploy -> describe(deploy.deployment());
+            case Request.RestoreJob _ -> "replace the job and the tables with a backup's";
+            case Request.Drain drain -> (drain.draining() ? "drain " : "undrain ") + printable(drain.node());
+            case Request.HandOver handOver -> "hand over the partitions of " + printable(handOver.node());
+            case Request.Retire retire -> "retire " + printable(retire.node());
+            case Request.AcceptClock _ -> "accept the clocks";
+            case Request.AcceptReplay _ -> "accept replayed state";
+            case Request.Purge purge -> "remove the history up to epoch " + purge.epoch() + ", for an erasure";
+            case Request.RecordErasure record ->
+                "record what erasure " + record.erasure().number() + " waits for";
+            case Request.GetKeyFields _ -> "fetch the fields that hold keys, for an erasure";
+            case Request.GetJob _ -> "fetch the job";
+        };
+    }
+
+    private static String describe(Deployment deployment) {
+        String action = deployment.keepsJar()
+                ? "change the job's parameters"
+                : "deploy a jar of " + deployment.job().jar().length + " bytes";
+        return deployment.droppedDuties().stream()
+                .limit(MAX_LOGGED_DUTIES)
+                .map(duty -> ", and drop " + printable(duty.toString()))
+                .collect(Collectors.joining("", action, ""));
+    }
+
+    static String describe(Request.Produce batch, String source) {
+        return "%s stream '%s' of source '%s'"
+                .formatted(batch.closes() ? "close" : "send to", printable(batch.stream()), printable(source));
+    }
+
+    /** A caller's text must not forge a line of the log. */
+    private static String printable(String text) {
+        return text.substring(0, Math.min(text.length(), 64)).replaceAll("[^\\w.:*-]", "?");
+    }
+}

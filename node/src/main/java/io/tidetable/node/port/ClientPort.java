@@ -1,0 +1,133 @@
+package io.tidetable.node.port;
+
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadEventLoop;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import io.tidetable.core.spi.Caller;
+import io.tidetable.core.spi.engine.Lookups;
+import io.tidetable.net.transport.SparseLog;
+import io.tidetable.node.port.released.Dialect;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.codec.Format;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** One incarnation's client connections. Requests are handled on the loops that read them. */
+public final class ClientPort implements AutoCloseable {
+    static final int MAX_READ_BYTES = 64 << 10;
+
+    private static final SparseLog LOG = new SparseLog(ClientPort.class);
+
+    private final ClientPolicy policy;
+    private final EventLoop protocol;
+    private final Duration pace;
+    private final BiConsumer<Request, Caller> node;
+    private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+    private final Map<EventLoop, Mailbox> mailboxes = new ConcurrentHashMap<>();
+    private final Map<EventLoop, ReadBatch> readBatches = new ConcurrentHashMap<>();
+    private final Consumer<Lookups> reads;
+    private final Budget requestBudget;
+    private final ReplyBudget replyBudget;
+
+    /**
+     * @param protocol the loop from which most late replies come
+     * @param pace the time between two turns of a busy loop
+     * @param reads answers what it can of a batch; the node then gets the rest one by one
+     */
+    public ClientPort(
+            ClientPolicy policy,
+            EventLoop protocol,
+            Duration pace,
+            BiConsumer<Request, Caller> node,
+            Consumer<Lookups> reads) {
+        this.policy = policy;
+        this.protocol = protocol;
+        this.pace = pace;
+        this.node = node;
+        this.reads = reads;
+        requestBudget = new Budget(policy.limits().bufferBytes());
+        replyBudget = new ReplyBudget(policy.limits().bufferBytes());
+    }
+
+    /**
+     * Adds the handlers for a client whose first bytes are yet to be passed on.
+     *
+     * @param admitted told once the client has said who it is
+     */
+    public void accept(Channel channel, boolean encrypted, Runnable admitted) {
+        channels.add(channel);
+        boolean room = channels.size() <= limits().connections();
+        channel.config().setWriteBufferWaterMark(ReplyWriter.PAUSE);
+        // A buffer that shrinks to the usual packet is often filled, which costs another system call.
+        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1024, 2048, MAX_READ_BYTES));
+        if (encrypted)
+            channel.pipeline().addLast(policy.tls().orElseThrow().server().newHandler(channel.alloc()));
+        ClientSession session = new ClientSession(channel, this, hello -> {
+            Greeting greeting = greet(hello, channel, encrypted, room);
+            if (greeting instanceof Greeting.TurnedAway away)
+                LOG.warn("turned away a client from {}: {}", channel.remoteAddress(), away.message());
+            else admitted.run();
+            return greeting;
+        });
+        channel.pipeline().addLast(new RequestDecoder(session, requestBudget), session);
+    }
+
+    public int connections() {
+        return channels.size();
+    }
+
+    /** When this returns, no request is being handled any more. */
+    @Override
+    public void close() {
+        channels.close().awaitUninterruptibly();
+    }
+
+    void handle(Request request, Caller caller) {
+        node.accept(request, caller);
+    }
+
+    Mailbox mailbox(EventLoop loop) {
+        return mailboxes.computeIfAbsent(loop, _ -> new Mailbox(loop, protocol));
+    }
+
+    ReadBatch readBatch(EventLoop loop) {
+        return readBatches.computeIfAbsent(
+                loop, _ -> new ReadBatch((SingleThreadEventLoop) loop, pace, reads, meters()));
+    }
+
+    ReplyBudget replyBudget() {
+        return replyBudget;
+    }
+
+    ClientLimits limits() {
+        return policy.limits();
+    }
+
+    RequestMeters meters() {
+        return policy.meters();
+    }
+
+    private Greeting greet(Request.Hello hello, Channel channel, boolean encrypted, boolean room) {
+        if (Format.numbered(hello.wireVersion()).isEmpty())
+            return new Greeting.TurnedAway(Refusal.INVALID, Dialect.unsupported(hello.wireVersion()));
+        if (policy.tls().isPresent() && !encrypted)
+            return new Greeting.TurnedAway(Refusal.UNAUTHENTICATED, "this node takes only TLS connections");
+        if (!room)
+            return new Greeting.TurnedAway(
+                    Refusal.BUSY, "this node has its limit of " + limits().connections() + " connections");
+        return policy.accounts()
+                .authenticate(hello.account(), hello.secret(), channel)
+                .<Greeting>map(Greeting.Welcomed::new)
+                .orElseGet(() -> new Greeting.TurnedAway(
+                        Refusal.UNAUTHENTICATED,
+                        hello.account().isEmpty() ? "this node needs credentials" : "unknown account or wrong secret"));
+    }
+}

@@ -1,0 +1,2 @@
+/** The clients and the operator of a simulated cluster. */
+package io.tidetable.simulator.client;

@@ -1,0 +1,2 @@
+/** Disks that lose and tear what was not synced. */
+package io.tidetable.simulator.disk;

@@ -1,0 +1,2 @@
+/** The faults, and when they strike. */
+package io.tidetable.simulator.fault;

@@ -1,0 +1,2 @@
+/** Virtual time, random draws and the trace. */
+package io.tidetable.simulator.time;

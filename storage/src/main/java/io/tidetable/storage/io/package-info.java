@@ -1,0 +1,2 @@
+/** Files, checksummed frames, and the threads that read and write them. */
+package io.tidetable.storage.io;

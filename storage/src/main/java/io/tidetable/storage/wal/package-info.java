@@ -1,0 +1,2 @@
+/** The journal of updates, with its group commit. */
+package io.tidetable.storage.wal;

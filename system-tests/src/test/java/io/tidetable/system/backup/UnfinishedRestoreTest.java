@@ -1,0 +1,97 @@
+package io.tidetable.system.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.client.Tidetable;
+import io.tidetable.system.support.LedgerCluster;
+import io.tidetable.system.support.Run;
+import io.tidetable.tools.backup.BackupCatalog;
+import io.tidetable.tools.backup.BackupManifest;
+import io.tidetable.tools.backup.BackupRows;
+import io.tidetable.tools.backup.RestoreTarget;
+import io.tidetable.tools.cluster.LocalCluster;
+import io.tidetable.tools.input.Spool;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A restore that stopped after its rows is run again. */
+class UnfinishedRestoreTest extends LedgerCluster {
+    private static LocalCluster.Options small;
+    private static Path keysOnly;
+    private static Path backup;
+    private static Path events;
+
+    @BeforeAll
+    static void backUpBeforeAndAfterEvents() throws IOException {
+        small = LocalCluster.Options.DEFAULTS.with("partitions", 2).with("job", jar);
+        run("update", "totals", "eve", "--add", "sum=3", "--id", "once").json();
+        keysOnly = backUp("keys");
+        events = file(payment("ann", 5));
+        run("ingest", events).json();
+        backup = backUp("offsets");
+    }
+
+    @Test
+    void itGoesOnOnlyWithTheFirstRunsLifetimes() throws IOException {
+        try (var second = LocalCluster.start(folder.resolve("second"), small)) {
+            loadRows(backup, second, RestoreTarget::markLoaded);
+
+            assertThat(Run.on(second, "restore", backup, "--restart-lifetimes").error())
+                    .contains("without --restart-lifetimes");
+            Run.on(second, "restore", backup).json();
+            assertThat(Run.on(second, "restore", backup, "--restart-lifetimes").error())
+                    .contains("without --restart-lifetimes");
+            assertThat(Run.on(second, "ingest", events).json().get("applied").asInt())
+                    .isZero();
+        }
+    }
+
+    @Test
+    void oneThatWasGivenUpBeforeItsOffsetsIsRefused() throws IOException {
+        try (var third = LocalCluster.start(folder.resolve("third"), small)) {
+            loadRows(backup, third, RestoreTarget::markLoaded);
+            giveUp(third);
+
+            assertThat(Run.on(third, "restore", backup).error()).contains("given up");
+        }
+    }
+
+    @Test
+    void soIsOneThatLacksOnlyItsIdempotencyKeys() throws IOException {
+        try (var fourth = LocalCluster.start(folder.resolve("fourth"), small)) {
+            loadRows(keysOnly, fourth, _ -> {});
+            giveUp(fourth);
+
+            assertThat(Run.on(fourth, "restore", keysOnly).error()).contains("given up");
+        }
+    }
+
+    private static Path backUp(String name) {
+        run("backup", folder.resolve(name)).json();
+        return folder.resolve(name);
+    }
+
+    private static void giveUp(LocalCluster restored) {
+        Run.on(restored, "job", "deploy", "--drop-param", JobSpec.RESTORING).json();
+    }
+
+    /** The first steps of a restore without options. */
+    private static void loadRows(Path backup, LocalCluster into, Consumer<RestoreTarget> then) throws IOException {
+        BackupManifest manifest = BackupManifest.read(backup);
+        Catalog catalog = BackupCatalog.read(backup, manifest);
+        try (Tidetable client = into.connect();
+                var rows = new BackupRows(backup, manifest, catalog, true, _ -> {})) {
+            rows.readAll();
+            var target = new RestoreTarget(client, manifest);
+            target.begin(manifest.job(backup), catalog);
+            target.fixTtls(true);
+            for (Spool spool : rows.spools().values()) spool.sendRows(client, target.streamPrefix(), false);
+            then.accept(target);
+        }
+    }
+}

@@ -1,0 +1,262 @@
+package io.tidetable.system.data;
+
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Tidetable;
+import io.tidetable.system.support.LedgerCluster;
+import io.tidetable.system.support.Run;
+import io.tidetable.tools.upgrade.ReleasedFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which files {@code ingest} goes on with, which it refuses, and which are new. */
+@Tag(LedgerCluster.SHORT_EPOCHS)
+class EditedFilesTest extends LedgerCluster {
+    private static final String HEADER = "user,amount_cents,note\n";
+
+    @Test
+    void aFileThatEqualsAnotherOrBeginsWithItIsRefusedUntilTheUserDecides() throws IOException {
+        String one = csv("days", 1, 1);
+        String stream = streamOf(run("ingest", file(one)));
+        for (Path other : List.of(file(one), file(csv("days", 1, 2)))) {
+            assertThat(run("ingest", other).error())
+                    .contains("Nothing was applied", "--same-as " + stream, "--apply-whole");
+            assertThat(applied(other, "--apply-whole")).isPositive();
+            assertThat(List.of(applied(other, "--apply-whole"), applied(other), applied(other, "--same-as", stream)))
+                    .containsOnly(0);
+            Files.writeString(other, rows("days", 100, 100), APPEND);
+            assertThat(applied(other)).isOne();
+        }
+        assertThat(sum("days")).isEqualTo(1 + 101 + 103);
+    }
+
+    @Test
+    void aRotatedLogIsNewAndItsOldPartGoesOnUnderItsNewName() throws IOException {
+        Path log = file(csv("rotated", 1, 3));
+        String stream = streamOf(run("ingest", log));
+        Files.writeString(log, rows("rotated", 4, 4), APPEND);
+        Path old = Files.move(log, folder.resolve("rotated.1"));
+        Files.writeString(log, csv("rotated", 5, 6));
+
+        assertThat(run("ingest", log).err()).contains("all events of this one are new");
+        assertThat(run("ingest", old).error()).contains(log.toString(), "--same-as " + stream);
+        assertThat(applied(old, "--same-as", stream)).isOne();
+        assertThat(List.of(
+                        applied(old, "--same-as", stream), applied(old, "--apply-whole"), applied(old), applied(log)))
+                .containsOnly(0);
+        assertThat(sum("rotated")).isEqualTo(21);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"first", "middle", "last", "removed", "added", "trimmed", "resaved", "most"})
+    void aFileThatIsEditedInPlaceIsRefusedAndGoesOnAfterItsOldEvents(String edit) throws IOException {
+        String old = csv(edit, 1, 9);
+        Path file = file(old);
+        String stream = streamOf(run("ingest", file));
+        String grown = old + rows(edit, 100, 100);
+        Files.writeString(
+                file,
+                switch (edit) {
+                    case "first" -> grown.replace(",1,", ",0,");
+                    case "middle" -> grown.replace(",5,", ",0,");
+                    case "last" -> grown.replace(",9,", ",0,");
+                    case "removed" -> grown.replace(rows(edit, 5, 5), "");
+                    case "added" -> grown.replace(rows(edit, 5, 5), rows(edit, 20, 22) + rows(edit, 5, 5));
+                    case "trimmed" -> grown.replace(rows(edit, 1, 7), "");
+                    case "resaved" ->
+                        grown.replace(edit, '"' + edit + '"').replace(',', ';').replace("\n", "\r\n");
+                    default -> grown.replaceAll(",[2-8],", ",0,");
+                });
+        assertThat(run("ingest", file).error()).contains("Nothing was applied", "--same-as " + stream);
+        assertThat(applied(file, "--same-as", stream)).isOne();
+        assertThat(applied(file)).isZero();
+        assertThat(sum(edit)).isEqualTo(145);
+    }
+
+    @Test
+    void aFileWhoseSkippedLinesAreMendedIsRefusedAndOnceAcceptedGrowsAsBefore() throws IOException {
+        String mended = csv("mended", 1, 4);
+        Path file = file(mended.replace(",2,", ",?,"));
+        String stream = streamOf(run("ingest", file, "--skip-bad-lines"));
+        Files.writeString(file, mended);
+        assertThat(run("ingest", file).error()).contains("--apply-whole");
+        assertThat(run("ingest", file, "--same-as", stream).err()).contains("a file of their own");
+        assertThat(applied(file(csv("mended", 2, 2)))).isOne();
+        Files.writeString(file, rows("mended", 5, 5), APPEND);
+        assertThat(applied(file)).isOne();
+        assertThat(sum("mended")).isEqualTo(15);
+    }
+
+    @Test
+    void anOlderCopyAndAJoinOfFilesAreRefused() throws IOException {
+        String stream = streamOf(run("ingest", file(csv("joined", 1, 10))));
+        run("ingest", file(csv("joined", 21, 30))).json();
+        Path older = file(csv("joined", 1, 2));
+        assertThat(run("ingest", older).error()).contains("--same-as " + stream);
+        assertThat(applied(older, "--same-as", stream)).isZero();
+        assertThat(run("ingest", file(csv("joined", 1, 30))).error()).contains("would count twice");
+        assertThat(sum("joined")).isEqualTo(55 + 255);
+    }
+
+    @Test
+    void anEarlierLineThatEqualsTheLastEventIsNotTakenForIt() throws IOException {
+        String start = csv("equal", 1, 4);
+        String stream = streamOf(run("ingest", file(start + rows("equal", 2, 2))));
+        for (String copy : List.of(start, start + rows("equal", 20, 21)))
+            assertThat(run("ingest", file(copy), "--same-as", stream).error()).contains("cannot tell where");
+        assertThat(sum("equal")).isEqualTo(12);
+    }
+
+    @Test
+    void sameAsIsRefusedWhereNothingShowsThePlace() throws IOException {
+        String stream = streamOf(run("ingest", file(csv("lost", 1, 3))));
+        assertThat(run("ingest", file(csv("lost", 7, 12)), "--same-as", stream).error())
+                .contains("none of its lines");
+        assertThat(run("ingest", file(csv("lost", 3, 4) + rows("lost", 3, 4)), "--same-as", stream)
+                        .error())
+                .contains("2 of its lines");
+        assertThat(run("ingest", file(csv("lost", 7, 9)), "--same-as", "file-typo")
+                        .error())
+                .contains("no file's stream 'file-typo'");
+        assertThat(sum("lost")).isEqualTo(6);
+    }
+
+    @Test
+    void aLastLineWithoutItsEndIsSentButNotTwice() throws IOException {
+        Path whole = file(HEADER + "unended,1,");
+        Path half = file("user,amount_cents\nhalf,1");
+        for (Path file : List.of(whole, half)) assertThat(applied(file)).isOne();
+        Files.writeString(whole, "\nunended,2,", APPEND);
+        Files.writeString(half, "2\nhalf,100\n", APPEND);
+        assertThat(applied(whole)).isOne();
+        String refusal = run("ingest", half).error();
+        assertThat(refusal).contains("more text in line 2", "Nothing was applied");
+        assertThat(applied(half, "--same-as", refusal.replaceAll("(?s).*--same-as (\\S+).*", "$1")))
+                .isOne();
+        assertThat(List.of(sum("unended"), sum("half"))).containsExactly(3, 101);
+    }
+
+    @Test
+    void aFileInAnotherEncodingGrowsToo() throws IOException {
+        Path file = file(("\uFEFF" + csv("wide", 1, 2)).getBytes(UTF_16LE));
+        assertThat(applied(file)).isEqualTo(2);
+        Files.write(file, rows("wide", 3, 3).getBytes(UTF_16LE), APPEND);
+        assertThat(applied(file)).isOne();
+    }
+
+    @Test
+    void filesThatDifferOnlyInWhatTheJobIgnoresAreBothApplied() throws IOException {
+        for (String hour : List.of("a", "b")) {
+            run("ingest", file("request," + HEADER + hour + ",ignored,1,\n")).json();
+            String json = "{\"id\":\"" + hour + "\",\"user\":\"ignored\",\"amount_cents\":1,\"note\":null}";
+            run("ingest", file(json), "--ignore-unknown").json();
+        }
+        assertThat(sum("ignored")).isEqualTo(4);
+    }
+
+    @Test
+    void runsThatOverlapOnAGrowingFileApplyEachLineOnce() throws Exception {
+        Path log = file(csv("race", 1, 1));
+        var runs = IntStream.rangeClosed(2, 7)
+                .mapToObj(cents -> {
+                    var started = inThread(log);
+                    append(log, rows("race", cents, cents));
+                    return started;
+                })
+                .toList();
+        runs.forEach(started -> started.join().json());
+        run("ingest", log).json();
+        assertThat(sum("race")).isEqualTo(28);
+    }
+
+    @Test
+    void ofEqualFilesThatAreSentAtOnceOnlyOneIsSaidToBeApplied() throws IOException {
+        String text = csv("twins", 1, 3);
+        var runs = Stream.of(file(text), file(text), file(text))
+                .map(EditedFilesTest::inThread)
+                .toList();
+        assertThat(runs.stream().map(started -> started.join().exitCode())).containsExactlyInAnyOrder(0, 1, 1);
+        assertThat(sum("twins")).isEqualTo(6);
+    }
+
+    /** {@code ReleasedFilesTest} has the files of 0.6.0. */
+    @Test
+    void aFileThatVersion05SentIsKnownWhenItHasGrownOrBeenEdited() throws Exception {
+        byte[] old = csv("old", 1, 600).getBytes(UTF_8);
+        int start = ReleasedFiles.standardLengths().floor((long) old.length).intValue();
+        try (Tidetable client = cluster.connect()) {
+            var events = new EventBatch(client.source("payments"));
+            client.send("file-start-" + sha256(Arrays.copyOf(old, start)), 0, old.length, events)
+                    .join();
+            for (int cents = 1; cents <= 600; cents++)
+                events.setString(0, "old").setLong(1, cents).endEvent();
+            client.send("file-" + sha256(old), 0, events).join();
+        }
+        assertThat(run("ingest", file(csv("old", 1, 599) + rows("old", 0, 0))).error())
+                .contains("--apply-whole");
+        assertThat(applied(file(csv("old", 1, 601)))).isOne();
+        assertThat(run("ingest", file(csv("old", 1, 602))).error()).contains("--same-as file-" + sha256(old));
+        assertThat(sum("old")).isEqualTo(601 * 602 / 2);
+    }
+
+    private static String sha256(byte[] bytes) throws Exception {
+        return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
+    }
+
+    private static CompletableFuture<Run> inThread(Path file) {
+        return CompletableFuture.supplyAsync(
+                () -> run("ingest", file), task -> Thread.ofPlatform().start(task));
+    }
+
+    /** A little later, so that each run reads another length. */
+    private static void append(Path file, String text) {
+        try {
+            Thread.sleep(150);
+            Files.writeString(file, text, APPEND);
+        } catch (IOException | InterruptedException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private static int applied(Path file, String... options) {
+        return run(Stream.concat(Stream.of("ingest", file), Stream.of(options)).toArray())
+                .json()
+                .get("applied")
+                .asInt();
+    }
+
+    private static String streamOf(Run run) {
+        return run.json().get("stream").asString();
+    }
+
+    private static int sum(String user) {
+        return row(user).get("sum").asInt();
+    }
+
+    private static String csv(String user, int first, int last) {
+        return HEADER + rows(user, first, last);
+    }
+
+    private static String rows(String user, int first, int last) {
+        return IntStream.rangeClosed(first, last)
+                .mapToObj(cents -> user + "," + cents + ",\n")
+                .collect(Collectors.joining());
+    }
+}

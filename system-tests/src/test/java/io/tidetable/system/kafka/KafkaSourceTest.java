@@ -1,0 +1,262 @@
+package io.tidetable.system.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidetable.system.support.Run;
+import io.tidetable.tools.cluster.LocalNode;
+import io.tidetable.wire.JobSpec;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.junit.jupiter.api.Test;
+
+class KafkaSourceTest extends KafkaFixture {
+    @Test
+    void startsOnceAtTheLatestAndReadsLaterPartitionsWhole() throws Exception {
+        broker.createTopic(topic, 2);
+        send(0, 1, 10);
+        deploy("start", "latest");
+        awaitStarts(1);
+        stopReading();
+        broker.admin()
+                .createPartitions(Map.of(topic, NewPartitions.increaseTo(3)))
+                .all()
+                .get();
+        for (int partition = 0; partition < 3; partition++) send(partition, 11, 20);
+        deploy("start", "latest");
+        for (int partition = 0; partition < 3; partition++) awaitEvents(partition, LongStream.rangeClosed(11, 20));
+
+        broker.admin()
+                .createPartitions(Map.of(topic, NewPartitions.increaseTo(4)))
+                .all()
+                .get();
+        send(3, 1, 5);
+        awaitEvents(3, LongStream.rangeClosed(1, 5));
+    }
+
+    /** A consumer follows the name, and would read the new topic's records into the old one's streams too. */
+    @Test
+    void aTopicThatIsMadeAgainIsReadOnce() throws Exception {
+        int partitions = 5;
+        broker.createTopic(topic, partitions);
+        deploy();
+        awaitStarts(1);
+        awaitStale(false);
+        broker.admin().deleteTopics(List.of(topic)).all().get();
+        broker.createTopic(topic, partitions);
+        for (int partition = 0; partition < partitions; partition++) send(partition, 1, 10);
+        awaitProblem("it has a new id");
+        deploy("start", "earliest@" + broker.topicId(topic));
+        awaitStarts(2);
+        for (int partition = 0; partition < partitions; partition++) send(partition, 11, 20);
+        for (int partition = 0; partition < partitions; partition++)
+            awaitEvents(partition, LongStream.rangeClosed(1, 20));
+    }
+
+    /** One fetch brings them all, and the budget ends several polls in the middle of it. */
+    @Test
+    void largeCompressedRecordsAreEachReadOnce() throws Exception {
+        broker.createTopic(topic, 1);
+        try (var zipping = broker.producer(Map.of("compression.type", "gzip"))) {
+            for (int number = 1; number <= 40; number++) {
+                String value = event(0, number).value().replace("[1]", "[" + " ".repeat(900_000) + "]");
+                zipping.send(new ProducerRecord<>(topic, number % 2 == 0 ? null : "key", value))
+                        .get();
+            }
+        }
+        deploy();
+        awaitEvents(0, LongStream.rangeClosed(1, 40));
+    }
+
+    @Test
+    void startsAtNamedOffsetsOrATime() throws Exception {
+        broker.createTopic(topic, 2);
+        for (int partition = 0; partition < 2; partition++) send(partition, 1, 10);
+        deploy("start", "1:7");
+        awaitEvents(0, LongStream.rangeClosed(1, 10));
+        awaitEvents(1, LongStream.rangeClosed(8, 10));
+
+        topic += "Timed";
+        broker.createTopic(topic, 1);
+        Instant base = Instant.now();
+        for (int number = 1; number <= 9; number++) {
+            producer.send(new ProducerRecord<>(
+                            topic,
+                            0,
+                            base.plusSeconds(number).toEpochMilli(),
+                            null,
+                            event(0, number).value()))
+                    .get();
+        }
+        deploy("start", base.plusMillis(3500).toString());
+        awaitEvents(0, LongStream.rangeClosed(4, 9));
+    }
+
+    @Test
+    void expiredOffsetsStopTheirStreamUntilTheyAreGivenUp() throws Exception {
+        broker.createTopic(topic, 2);
+        send(0, 1, 5);
+        deploy();
+        awaitEvents(0, LongStream.rangeClosed(1, 5));
+        stopReading();
+        client.session().sync();
+        send(0, 6, 20);
+        broker.admin()
+                .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(12)))
+                .all()
+                .get();
+
+        deploy();
+        awaitProblem("offsets 5 to 11 of topic " + topic + ", partition 0 expired");
+        send(1, 1, 3);
+        awaitEvents(1, LongStream.rangeClosed(1, 3));
+        awaitEvents(0, LongStream.rangeClosed(1, 5));
+        awaitStale(true);
+        assertThat(client.status().join().problems()).anyMatch(problem -> problem.contains("15 offsets and"));
+
+        deploy("expired", "skip");
+        awaitEvents(0, LongStream.rangeClosed(1, 20).filter(number -> number <= 5 || number > 12));
+        awaitStale(false);
+        assertThat(deadLetters())
+                .singleElement()
+                .matches(letter -> letter.getString("cause").matches("offsets 5 to 11 .* were skipped"));
+    }
+
+    @Test
+    void credentialsPassThroughAndStayOutOfLogs() throws Exception {
+        broker.createTopic(topic, 1);
+        send(0, 1, 3);
+        assertThatThrownBy(() -> deploy("start", "soon")).hasMessageContaining("start is earliest");
+        assertThatThrownBy(() -> deployWithPassword("not-the-" + Broker.PASSWORD))
+                .hasMessageContaining("Authentication failed")
+                .hasMessageNotContaining(Broker.PASSWORD);
+        deployWithPassword(Broker.PASSWORD);
+        awaitEvents(0, LongStream.rangeClosed(1, 3));
+        for (LocalNode node : cluster.nodes()) assertThat(node.log()).content().doesNotContain(Broker.PASSWORD);
+    }
+
+    private void deployWithPassword(String password) {
+        deploy(
+                "bootstrap.servers",
+                broker.securedAddress(),
+                "security.protocol",
+                "SASL_PLAINTEXT",
+                "sasl.mechanism",
+                "PLAIN",
+                "sasl.jaas.config",
+                "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"reader\" password=\"%s\";"
+                        .formatted(password));
+    }
+
+    @Test
+    void connectionsThatAreNeverAnsweredNorClosedAreGivenUp() throws Exception {
+        broker.createTopic(topic, 1);
+        send(0, 1, 3);
+        try (var front = new HungFront(broker.address())) {
+            deploy("bootstrap.servers", front.address());
+            awaitProblem("no broker answers");
+            front.recover();
+            awaitEvents(0, LongStream.rangeClosed(1, 3));
+            awaitStale(false);
+            stopReading();
+        }
+    }
+
+    @Test
+    void aDeployWithoutParametersGoesOnReadingAndADroppedSourceTakesItsGaugesAlong() throws Exception {
+        broker.createTopic(topic, 1);
+        deploy();
+        client.admin().deploy(new JobSpec(jar, List.of()));
+        send(0, 1, 3);
+        awaitEvents(0, LongStream.rangeClosed(1, 3));
+        soon().untilAsserted(() -> assertThat(metrics())
+                .contains("tidetable_kafka_lag_offsets{source=\"events\",topic=\"" + topic + "\"} 0.0"));
+
+        stopReading();
+        soon().untilAsserted(() -> assertThat(metrics()).isEmpty());
+    }
+
+    @Test
+    void recordsThatCouldNotBeDecodedAreSentAgainOnceTheSettingsFit() throws Exception {
+        broker.createTopic(topic, 1);
+        String payload = "{\"payload\": {\"video\": \"v\", \"watch_ms\": %d}, \"schema\": {}}";
+        List<Header> view = List.of(new RecordHeader("kind", "view".getBytes(StandardCharsets.UTF_8)));
+        List<String> values =
+                List.of(payload.formatted(1), "[%s, %s]".formatted(payload.formatted(2), payload.formatted(3)), "{bad");
+        for (String value : values)
+            producer.send(new ProducerRecord<>(topic, 0, 3L, topic + "-0", value, view))
+                    .get();
+        deploy();
+        soon().until(() -> deadLetters().size() == 3);
+        assertThat(Run.on(cluster, "dead-letters", "list").json().toString())
+                .contains("kafka.events.envelope=payload", "\"headers\":{\"kind\":\"view\"},\"value\":\"{bad\"");
+
+        deploy("envelope", "payload", "field.viewer", "key", "field.type", "header:kind", "field.ts", "timestamp");
+        Run.on(cluster, "dead-letters", "resend").json();
+        awaitEvents(0, LongStream.rangeClosed(1, 3));
+        producer.send(new ProducerRecord<>(topic, 0, 4L, topic + "-0", "\0\0\0\0\7" + payload.formatted(4), view))
+                .get();
+        awaitEvents(0, LongStream.rangeClosed(1, 4));
+        assertThat(deadLetters())
+                .singleElement()
+                .matches(letter -> letter.getString("cause").contains("offset 2: malformed JSON"));
+    }
+
+    @Test
+    void aDeployIsRefusedForAMisnamedFieldUnlessThatIsMissingOnPurpose() throws Exception {
+        broker.createTopic(topic, 2);
+        producer.send(new ProducerRecord<>(topic, event(0, 1).value().replace("watch_ms", "watchMs")))
+                .get();
+
+        assertThatThrownBy(this::deploy).hasMessageContainingAll("[extra, watchMs]", "kafka.events.missing=watch_ms");
+        assertThat(client.session().get("viewers", topic + "-0").row()).isNull();
+        deploy("missing", "watch_ms");
+        soon().until(() -> client.session().get("viewers", topic + "-0").row() != null);
+    }
+
+    @Test
+    void aMisnamedFieldIsNamedInStatusAndMetrics() throws Exception {
+        broker.createTopic(topic, 1);
+        deploy();
+        producer.send(new ProducerRecord<>(topic, event(0, 1).value().replace("watch_ms", "watchMs")))
+                .get();
+        awaitProblem("[extra, watchMs] arrive and are not read, while [watch_ms] have not arrived since");
+        soon().until(() -> client.status().join().healthy());
+        soon().untilAsserted(() -> assertThat(metrics())
+                .contains(
+                        "tidetable_kafka_unread_field{field=\"watchMs\",source=\"events\",topic=\"" + topic + "\"} 1.0",
+                        "tidetable_kafka_absent_field{field=\"watch_ms\",source=\"events\",topic=\"" + topic
+                                + "\"} 1.0"));
+    }
+
+    @Test
+    void aDeployIsRefusedForWhatTheBrokersLackButNotForTheirSilence() throws Exception {
+        broker.createTopic(topic, 1);
+        int version = client.admin().job().version();
+        assertThatThrownBy(() -> deploy("topic", "mistyped")).hasMessageContaining("no topic 'mistyped'");
+        assertThatThrownBy(() -> deploy("start", "0:7")).hasMessageContaining("which ends at 0");
+        assertThatThrownBy(() -> deploy("start", "1:0")).hasMessageContaining("which the topic lacks");
+        assertThat(client.admin().job().version()).isEqualTo(version);
+
+        try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            deploy("bootstrap.servers", "127.0.0.1:" + silent.getLocalPort());
+            awaitProblem("no broker answers");
+            soon().untilAsserted(() -> assertThat(metrics())
+                    .filteredOn(line -> line.contains("lag_offsets"))
+                    .isNotEmpty()
+                    .allMatch(line -> line.endsWith("NaN")));
+            stopReading();
+        }
+    }
+}

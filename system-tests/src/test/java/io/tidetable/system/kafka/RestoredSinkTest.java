@@ -1,0 +1,139 @@
+package io.tidetable.system.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Futures;
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputPage;
+import io.tidetable.client.Tidetable;
+import io.tidetable.system.support.Run;
+import io.tidetable.tools.cluster.LocalCluster;
+import io.tidetable.wire.JobSpec;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A sink through a backup and a restore, on clusters of its own. */
+class RestoredSinkTest extends KafkaFixture {
+    private static final String TOPIC = "restored";
+    private static final String SINK = "kafka.output-activity.";
+
+    @Test
+    void recordsThatTheSinkHadYetToWriteReachKafkaOnceAndNoFollower() throws Exception {
+        broker.createTopic(TOPIC, 3);
+        String backup = folder.resolve("behind").toString();
+        try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                LocalCluster first = start("first");
+                Tidetable client = first.connect()) {
+            deploy(
+                    client,
+                    Map.of(
+                            "output_seconds",
+                            "600",
+                            SINK + "topic",
+                            TOPIC,
+                            SINK + "bootstrap.servers",
+                            broker.address()));
+            send(client, 0, 100);
+            KafkaSinkTest.consume(TOPIC, 100);
+            deploy(
+                    client,
+                    Map.of(SINK + "topic", TOPIC, SINK + "bootstrap.servers", "127.0.0.1:" + silent.getLocalPort()));
+            awaitProblem(client, "no broker answers");
+            send(client, 100, 3000);
+            Run.on(first, "backup", backup).json();
+        }
+        try (LocalCluster second = start("second");
+                Tidetable client = second.connect()) {
+            Run.on(second, "restore", backup).json();
+            Futures.await(client.refresh());
+            OutputPage gap = client.readOutput("activity", OutputCursor.oldest(), 1, Duration.ZERO);
+            assertThat(gap.records()).isEmpty();
+            assertThat(gap.missed()).isPresent();
+            assertThat(client.readOutput("activity", gap.next(), 1, Duration.ZERO)
+                            .missed())
+                    .isEmpty();
+            assertThat(client.readOutput("bans", OutputCursor.oldest(), 1, Duration.ZERO)
+                            .missed())
+                    .isEmpty();
+            send(client, 3000, 3100);
+            deploy(client, Map.of(SINK + "bootstrap.servers", broker.address()));
+            awaitProblem(client, "Only oldest also writes the backup's records");
+            deploy(
+                    client,
+                    Map.of(SINK + "start", "oldest@%x.0".formatted(client.map().cluster())));
+
+            List<Activity.Seen> seen = KafkaSinkTest.consume(TOPIC, 3100);
+            for (int viewer = 0; viewer < 50; viewer++) {
+                String name = "v" + viewer;
+                assertThat(seen.stream()
+                                .filter(one -> one.viewer().equals(name))
+                                .map(Activity.Seen::number))
+                        .containsExactlyElementsOf(LongStream.iterate(viewer, n -> n < 3100, n -> n + 50)
+                                .boxed()
+                                .toList());
+            }
+        }
+    }
+
+    @Test
+    void aSinkWhosePredecessorWentPastTheBackupStartsOnlyIfItIsToldToRepeatRecords() throws Exception {
+        broker.createTopic(topic, 3);
+        String backup = folder.resolve("overtaken").toString();
+        deploy(
+                client,
+                Map.of("output_seconds", "600", SINK + "topic", topic, SINK + "bootstrap.servers", broker.address()));
+        send(client, 0, 100);
+        Run.on(cluster, "backup", backup).json();
+        send(client, 100, 150);
+        broker.consume(topic, 150);
+        cluster.stop();
+
+        try (LocalCluster follower = start("heir");
+                Tidetable client = follower.connect()) {
+            Run.on(follower, "restore", backup).json();
+            Futures.await(client.refresh());
+            send(client, 100, 160);
+            String id = "@%x.0".formatted(client.map().cluster());
+            deploy(client, Map.of(SINK + "start", "oldest" + id));
+            awaitProblem(client, "start=oldest+repeat" + id);
+            assertThat(broker.consume(topic, 150)).hasSize(150);
+
+            deploy(client, Map.of(SINK + "start", "oldest+repeat" + id));
+            assertThat(broker.consume(topic, 210)).hasSize(210);
+        }
+    }
+
+    private static LocalCluster start(String name) throws Exception {
+        return LocalCluster.start(folder.resolve(name), LocalCluster.Options.DEFAULTS.with("partitions", 16));
+    }
+
+    private static void deploy(Tidetable client, Map<String, String> changed) {
+        List<JobSpec.Parameter> parameters = changed.entrySet().stream()
+                .map(each -> new JobSpec.Parameter(each.getKey(), each.getValue()))
+                .toList();
+        client.admin().deploy(new JobSpec(jar, parameters), Set.of());
+        client.session().sync();
+    }
+
+    private static void send(Tidetable client, long from, long to) {
+        var batch = new EventBatch(client.source("events"));
+        for (long number = from; number < to; number++) {
+            Map<String, Object> event = Map.of("viewer", "v" + number % 50, "video", "v", "type", "view", "ts", number);
+            event.forEach((field, value) -> batch.set(batch.source().field(field), value));
+            batch.endEvent();
+        }
+        Futures.await(client.send("numbers", from, batch));
+    }
+
+    private static void awaitProblem(Tidetable client, String text) {
+        soon().untilAsserted(() ->
+                assertThat(Futures.await(client.status()).problems()).anyMatch(problem -> problem.contains(text)));
+    }
+}

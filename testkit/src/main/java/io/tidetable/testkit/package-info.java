@@ -1,0 +1,2 @@
+/** Runs a job in a unit test, on the real engine and with no cluster. */
+package io.tidetable.testkit;

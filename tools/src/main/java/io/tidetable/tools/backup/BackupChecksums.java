@@ -1,0 +1,71 @@
+package io.tidetable.tools.backup;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The part of a backup's manifest that shows damage: a checksum of every other file, and one of the manifest itself. */
+public final class BackupChecksums {
+    private static final String FILES = "files";
+    private static final String OWN = "crc32c";
+
+    private BackupChecksums() {}
+
+    /** Call once all other files are written. */
+    static ObjectNode addTo(ObjectNode manifest, Path dir) throws IOException {
+        ObjectNode files = manifest.putObject(FILES);
+        try (Stream<Path> listed = Files.list(dir)) {
+            for (Path file : listed.sorted().toList())
+                files.put(file.getFileName().toString(), of(file));
+        }
+        return manifest.put(OWN, of(manifest));
+    }
+
+    /** A manifest that has checksums is held to them whatever format it names, since the damage may be in that number. */
+    static boolean areIn(JsonNode manifest) {
+        return manifest.has(OWN) || manifest.has(FILES);
+    }
+
+    static void verify(ObjectNode manifest, Path manifestFile) throws IOException {
+        JsonNode own = manifest.path(OWN);
+        if (!own.isInt() || own.intValue() != of(manifest.deepCopy().without(OWN))) throw damaged(manifestFile, "");
+        for (Map.Entry<String, JsonNode> entry : manifest.path(FILES).properties()) {
+            Path file = manifestFile.resolveSibling(entry.getKey());
+            boolean needed = !entry.getKey().startsWith(BackupOutputs.FILE_PREFIX);
+            if (!Files.exists(file)) {
+                if (needed) throw new IOException(file + " is missing from the backup");
+            } else if (of(file) != entry.getValue().intValue()) {
+                throw damaged(file, needed ? "" : ". A restore does not need it, so move it away to go on");
+            }
+        }
+    }
+
+    static int of(JsonNode json) {
+        return of(JsonMapper.shared().writeValueAsBytes(json));
+    }
+
+    public static int of(byte[] bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return (int) crc.getValue();
+    }
+
+    private static int of(Path file) throws IOException {
+        try (var in = new CheckedInputStream(Files.newInputStream(file), new CRC32C())) {
+            in.transferTo(OutputStream.nullOutputStream());
+            return (int) in.getChecksum().getValue();
+        }
+    }
+
+    private static IOException damaged(Path file, String advice) {
+        return new IOException(file + " is damaged: its checksum is wrong" + advice);
+    }
+}

@@ -1,0 +1,133 @@
+package io.tidetable.tools.backup;
+
+import io.tidetable.node.security.PrivateFiles;
+import io.tidetable.tools.backup.upgrade.RestoredSources;
+import io.tidetable.tools.text.JsonObjects;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Restoring;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * What a backup folder holds. It is written last, so a folder without it is no backup.
+ *
+ * @param id names the streams of a restore, so that one can be run again
+ * @param sources the live ones, whose fields say how the records of dead letters are packed
+ */
+public record BackupManifest(
+        int format,
+        String id,
+        long epoch,
+        Clock clock,
+        int jarCrc32c,
+        List<JobSpec.Parameter> parameters,
+        List<Table> tables,
+        List<Catalog.Source> sources,
+        List<Offset> streams) {
+    /**
+     * Format 1 has neither rows' deadlines, idempotency keys nor a catalog. Format 2 lacks {@link BackupChecksums}, batch time, expiries
+     * that were yet to be reported, and the bytes of strings that are not UTF-8. Format 3 does not mark the lines
+     * of rows that had expired. Format 4 lacks the streams' states.
+     */
+    public static final int FORMAT = 5;
+
+    public static final String JAR = "job.jar";
+
+    private static final String FILE = "backup.json";
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .build();
+
+    public record Table(String name, long rows) {}
+
+    /** Batch time and the calendar's at one moment of the backup. Formats 1 and 2 do not say, and have zeros. */
+    public record Clock(long batchMillis, long calendarMillis) {
+        public static final Clock UNKNOWN = new Clock(0, 0);
+    }
+
+    /** @param source in formats 1 and 2, as {@link RestoredSources#role} names it */
+    public record Offset(String source, String stream, long nextOffset) {}
+
+    public static BackupManifest read(Path dir) throws IOException {
+        Path file = dir.resolve(FILE);
+        if (Files.isRegularFile(dir))
+            throw new IOException(dir
+                    + " is a file, and a backup is a folder. Unpack an archive first, or load an export with import.");
+        if (!Files.isRegularFile(file)) throw new IOException(dir + " is not a finished backup: it has no " + FILE);
+        try {
+            var json = MAPPER.readTree(file);
+            int format = json.path("format").asInt(0);
+            if (format < 1 || format > FORMAT)
+                throw new IOException(file + " has format " + format + ", and this version reads up to " + FORMAT);
+            if (format >= 3 || BackupChecksums.areIn(json)) BackupChecksums.verify(json.asObject(), file);
+            json.asObject().putIfAbsent("clock", MAPPER.valueToTree(Clock.UNKNOWN));
+            return MAPPER.readerFor(BackupManifest.class)
+                    .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+                    .readValue(json);
+        } catch (JacksonException e) {
+            throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    /** Named by number, since a table's name need not suit a file system. */
+    public static Path tableFile(Path dir, int index) {
+        return dir.resolve("table-" + index + ".jsonl.gz");
+    }
+
+    public static void writeDurably(Path file, byte[] bytes) throws IOException {
+        PrivateFiles.write(file, bytes);
+    }
+
+    public void write(Path dir) throws IOException {
+        var json = BackupChecksums.addTo(MAPPER.valueToTree(this), dir);
+        writeDurably(dir.resolve(FILE), MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(json));
+    }
+
+    public JobSpec job(Path dir) throws IOException {
+        byte[] jar = Files.readAllBytes(dir.resolve(JAR));
+        if (BackupChecksums.of(jar) != jarCrc32c)
+            throw new IOException(dir.resolve(JAR) + " is damaged: its checksum is wrong");
+        return new JobSpec(jar, parameters);
+    }
+
+    public boolean hasDeadlinesAndKeys() {
+        return format >= 2;
+    }
+
+    /** Whether every value and every source's name is as the cluster had it. */
+    public boolean isExact() {
+        return format >= 3;
+    }
+
+    boolean hasTypedCatalog() {
+        return format >= 5;
+    }
+
+    Restoring restoring() {
+        return new Restoring(id, clock.batchMillis, clock.calendarMillis);
+    }
+
+    public long rows() {
+        return tables.stream().mapToLong(Table::rows).sum();
+    }
+
+    public String summary() {
+        return rows() + " rows in " + tables.size() + " tables, " + streams.size() + " streams and the job, at epoch "
+                + epoch;
+    }
+
+    public Object summaryJson() {
+        return JsonObjects.object()
+                .put("epoch", epoch)
+                .put("rows", rows())
+                .put("tables", tables.size())
+                .put("streams", streams.size());
+    }
+}

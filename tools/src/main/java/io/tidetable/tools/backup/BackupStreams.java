@@ -1,0 +1,96 @@
+package io.tidetable.tools.backup;
+
+import io.tidetable.client.Snapshot;
+import io.tidetable.client.Tidetable;
+import io.tidetable.tools.input.Groups;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.StreamState;
+import io.tidetable.wire.catalog.SinkState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A backup's streams: their offsets, which the manifest lists, their states, and the checksums that resends are compared with (P2). */
+public final class BackupStreams {
+    private static final String FILE = "checksums.json";
+    private static final int STREAMS_AT_ONCE = 1000;
+
+    /** @param state backups before format 5 have none */
+    public record Entry(BackupManifest.Offset offset, List<Reply.Checksum> checksums, byte @Nullable [] state) {
+        StreamState streamState() {
+            return state == null ? StreamState.NONE : new StreamState(state);
+        }
+    }
+
+    private BackupStreams() {}
+
+    /** Writes the checksums, and returns the offsets. */
+    public static List<BackupManifest.Offset> write(Snapshot snapshot, Path dir) throws IOException {
+        List<BackupManifest.Offset> offsets = new ArrayList<>();
+        List<Entry> entries = new ArrayList<>();
+        for (Reply.StreamChecksums stream : snapshot.checksums()) {
+            Reply.StreamOffset at = stream.position();
+            Catalog.Source source = snapshot.catalog().sources().get(at.source());
+            if (!maySendAgain(source, at.stream())) continue;
+            offsets.add(new BackupManifest.Offset(source.name(), at.stream(), at.nextOffset()));
+            if (!stream.checksums().isEmpty() || !at.state().isEmpty())
+                entries.add(new Entry(
+                        offsets.getLast(), stream.checksums(), at.state().bytes()));
+        }
+        BackupManifest.writeDurably(dir.resolve(FILE), JsonMapper.shared().writeValueAsBytes(entries));
+        return offsets;
+    }
+
+    /**
+     * A source that the job has dropped counts too: once a deploy brought it back, its events would be applied twice. The
+     * streams of an earlier restore do not, since they would make the next cluster look restored. Nor do
+     * those of sinks, which speak of this cluster's epochs.
+     */
+    private static boolean maySendAgain(Catalog.Source source, String stream) {
+        return !Catalog.isReplaced(source.name())
+                && !SinkState.isStream(stream)
+                && !(source.name().startsWith(Catalog.IMPORT_PREFIX) && RestoreTarget.isLoadingStream(stream));
+    }
+
+    /** Format 1 has none. */
+    public static Map<BackupManifest.Offset, Entry> readChecksums(Path dir, BackupManifest manifest)
+            throws IOException {
+        Path file = dir.resolve(FILE);
+        Map<BackupManifest.Offset, Entry> checksums = new HashMap<>();
+        if (!manifest.hasDeadlinesAndKeys()) return checksums;
+        if (!Files.exists(file)) throw new IOException(file + " is missing from the backup");
+        try {
+            for (Entry entry : JsonMapper.shared().readValue(file, Entry[].class)) checksums.put(entry.offset, entry);
+        } catch (JacksonException e) {
+            throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
+        }
+        // In format 2 neither file has a checksum, so only this shows damage to an offset or to a stream's name.
+        if (!new HashSet<>(manifest.streams()).containsAll(checksums.keySet()))
+            throw new IOException(dir + " is damaged: " + FILE + " and the manifest disagree about a stream");
+        return checksums;
+    }
+
+    public static void restore(
+            Tidetable client,
+            List<BackupManifest.Offset> offsets,
+            Map<BackupManifest.Offset, Entry> checksums,
+            UnaryOperator<String> sourceHere) {
+        Catalog catalog = client.map().catalog();
+        Groups.inGroups(offsets, STREAMS_AT_ONCE, offset -> {
+            int source = catalog.sourceIndex(sourceHere.apply(offset.source()));
+            Entry entry = checksums.getOrDefault(offset, new Entry(offset, List.of(), null));
+            var position = new Reply.StreamOffset(source, offset.stream(), offset.nextOffset(), entry.streamState());
+            return client.admin().restoreStream(new Reply.StreamChecksums(position, entry.checksums()));
+        });
+    }
+}

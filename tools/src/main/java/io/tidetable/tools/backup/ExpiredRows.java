@@ -1,0 +1,57 @@
+package io.tidetable.tools.backup;
+
+import io.tidetable.client.Row;
+import io.tidetable.client.Schema;
+import io.tidetable.client.json.ExportJson;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.TimerDates;
+import io.tidetable.wire.catalog.Deadlines;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Finds the rows of a backup that were gone at its batch time. One that an unfired timer kept past its deadline was not.
+ *
+ * @param timers the {@link TimerDates} of the table's fields
+ */
+public record ExpiredRows(Schema table, Map<String, Long> timers, long timeMillis) implements ExportJson.Expiry {
+    /** @throws IOException if a backup of that catalog could not tell which rows have expired, and which of those are to be reported */
+    public static void requireKnown(Catalog catalog) throws IOException {
+        if (!catalog.undatedWatches().isEmpty())
+            throw new IOException("an earlier release did not record since when the job takes the changes of "
+                    + catalog.undatedWatches()
+                    + ". Give that date as 'tidetable status' says, and then run this again");
+        if (!TimerDates.areUnnamed(catalog)) return;
+        for (int table = 0; table < catalog.tables().size(); table++)
+            if (catalog.isWatched(table) && catalog.tables().get(table).expiryMillis() > 0)
+                throw new IOException(
+                        "an earlier release deployed the job, and did not record which fields are timers. So"
+                                + " a backup cannot tell which rows of '"
+                                + catalog.tables().get(table).name()
+                                + "' have expired. Run 'tidetable job deploy --again' once, and then this again");
+    }
+
+    /** Empty if the backup holds no such rows of that table. */
+    public static Optional<ExportJson.Expiry> in(Catalog catalog, String name, BackupManifest.Clock clock) {
+        int number = catalog.tableIndex(name);
+        if (clock.batchMillis() == 0 || !catalog.isWatched(number)) return Optional.empty();
+        var table = new Schema(name, number, catalog.tables().get(number).fields());
+        Map<String, Long> dates = TimerDates.of(catalog);
+        Map<String, Long> timers = new LinkedHashMap<>();
+        for (Catalog.Field field : table.fields())
+            Optional.ofNullable(dates.get(name + "." + field.name()))
+                    .ifPresent(since -> timers.put(field.name(), since));
+        return Optional.of(new ExpiredRows(table, timers, clock.batchMillis()));
+    }
+
+    @Override
+    public boolean hasPassed(long deadline, byte[] bytes, int from, int to) {
+        if (deadline == Deadlines.NEVER || deadline > timeMillis) return false;
+        var row = new Row(table, Arrays.copyOfRange(bytes, from, to));
+        return timers.entrySet().stream()
+                .noneMatch(timer -> TimerDates.keeps(row.getLong(timer.getKey()), timer.getValue(), deadline));
+    }
+}

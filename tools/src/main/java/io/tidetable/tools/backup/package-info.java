@@ -1,0 +1,2 @@
+/** The files of a backup, and how they are restored. */
+package io.tidetable.tools.backup;

@@ -1,0 +1,117 @@
+package io.tidetable.tools.cluster;
+
+import io.tidetable.client.ClientOptions;
+import io.tidetable.client.Operator;
+import io.tidetable.client.TidetableException;
+import io.tidetable.wire.Status;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+
+/** Asks a local cluster whether it serves. */
+final class Readiness {
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    private final ClientOptions client;
+    private final Optional<SSLSocketFactory> tls;
+    private long lastIncompleteNanos = System.nanoTime();
+    private Optional<Status> stale = Optional.empty();
+
+    Readiness(ClusterFolder folder) throws IOException {
+        client = folder.clientOptions().withTimeout(TIMEOUT);
+        tls = folder.usesTls() ? Optional.of(trusting(folder.secrets().authority())) : Optional.empty();
+    }
+
+    /**
+     * Every partition is served, and every node is a member that serves its own.
+     *
+     * @param catchUp for how long that does not count while reads are stale
+     */
+    boolean serves(List<LocalNode> nodes, Duration catchUp) {
+        Optional<Status> whole = nodes.stream().allMatch(this::isReady)
+                ? status().filter(status ->
+                        !status.controller().isEmpty() && status.partitions().recovering() == 0)
+                : Optional.empty();
+        if (whole.isEmpty()) lastIncompleteNanos = System.nanoTime();
+        stale = whole.filter(status -> !status.serving());
+        return whole.isPresent() && (stale.isEmpty() || System.nanoTime() - lastIncompleteNanos > catchUp.toNanos());
+    }
+
+    /** What the status named, if reads were stale at the last look. */
+    List<String> whyStale() {
+        return stale.map(Status::problems).orElse(List.of());
+    }
+
+    boolean isRetired(LocalNode node) {
+        return status().stream()
+                .flatMap(status -> status.nodes().stream())
+                .anyMatch(member ->
+                        member.id().equals(node.id()) && member.state().equals("retired"));
+    }
+
+    String problems(List<LocalNode> nodes) {
+        Stream<String> unready = nodes.stream().filter(node -> !isReady(node)).map(node -> node.id() + " is not ready");
+        List<String> reported = status().map(Status::problems).orElse(List.of("no node gives the status"));
+        return Stream.concat(reported.stream(), unready).collect(Collectors.joining("; "));
+    }
+
+    private boolean isReady(LocalNode node) {
+        try {
+            URI probe = URI.create(
+                    (tls.isPresent() ? "https://" : "http://") + node.address().http() + "/readyz");
+            HttpURLConnection call = (HttpURLConnection) probe.toURL().openConnection(Proxy.NO_PROXY);
+            tls.ifPresent(sockets -> ((HttpsURLConnection) call).setSSLSocketFactory(sockets));
+            call.setConnectTimeout((int) TIMEOUT.toMillis());
+            call.setReadTimeout((int) TIMEOUT.toMillis());
+            try {
+                return call.getResponseCode() == HttpURLConnection.HTTP_OK;
+            } finally {
+                call.disconnect();
+            }
+        } catch (IOException notListening) {
+            return false;
+        }
+    }
+
+    /** Empty if no node answers. */
+    private Optional<Status> status() {
+        try (Operator cluster = Operator.of(client)) {
+            return Optional.of(cluster.status().join());
+        } catch (TidetableException | CompletionException unreachable) {
+            return Optional.empty();
+        }
+    }
+
+    private static SSLSocketFactory trusting(Path authority) throws IOException {
+        try (InputStream pem = Files.newInputStream(authority)) {
+            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+            store.load(null, null);
+            store.setCertificateEntry(
+                    "authority", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trust.init(store);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, trust.getTrustManagers(), null);
+            return context.getSocketFactory();
+        } catch (GeneralSecurityException e) {
+            throw new IOException("cannot trust " + authority + ": " + e.getMessage(), e);
+        }
+    }
+}

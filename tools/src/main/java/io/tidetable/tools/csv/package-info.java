@@ -1,0 +1,2 @@
+/** Reads events from CSV files. */
+package io.tidetable.tools.csv;

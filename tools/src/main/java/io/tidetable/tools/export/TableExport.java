@@ -1,0 +1,109 @@
+package io.tidetable.tools.export;
+
+import io.tidetable.client.RowPage;
+import io.tidetable.client.Snapshot;
+import io.tidetable.client.TidetableException;
+import io.tidetable.client.json.ExportJson;
+import io.tidetable.client.json.JsonText;
+import io.tidetable.storage.io.Durably;
+import io.tidetable.tools.text.Progress;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a snapshot's table as JSON Lines. Each page is formatted, and zipped, on the thread that fetched it. */
+public final class TableExport {
+    private static final int THREADS = Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 4, 16);
+
+    private TableExport() {}
+
+    /** The file appears only once it is whole and on disk. It is gzipped if its name ends in .gz. Returns the rows written. */
+    public static long toFile(Snapshot snapshot, String table, Path file) throws IOException {
+        return toFile(snapshot, table, null, file);
+    }
+
+    /** @param expiry with one, the lines say when their rows expire and whether they have, as in a backup */
+    public static long toFile(Snapshot snapshot, String table, ExportJson.@Nullable Expiry expiry, Path file)
+            throws IOException {
+        boolean zip = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
+        if (Files.exists(file) && !Files.isRegularFile(file)) throw new IOException(file + " is not a regular file");
+        // Only its owner can read a temporary file, and the rows may be personal.
+        Path partial =
+                Files.createTempFile(file.toAbsolutePath().resolveSibling("."), file.getFileName() + ".", ".partial");
+        try (OutputStream out = Files.newOutputStream(partial)) {
+            if (zip) out.write(zipped(new byte[0])); // so that an empty table gives valid gzip too
+            long rows = write(snapshot, table, expiry, out, zip ? TableExport::zipped : UnaryOperator.identity());
+            Durably.replace(file, partial);
+            return rows;
+        } finally {
+            Files.deleteIfExists(partial);
+        }
+    }
+
+    public static long toStream(Snapshot snapshot, String table, OutputStream out) {
+        try {
+            return write(snapshot, table, null, out, UnaryOperator.identity());
+        } catch (TidetableException e) {
+            throw new IllegalStateException(
+                    "the export of " + table + " is incomplete; run it again: " + e.getMessage(), e);
+        }
+    }
+
+    private static long write(
+            Snapshot snapshot,
+            String table,
+            ExportJson.@Nullable Expiry expiry,
+            OutputStream out,
+            UnaryOperator<byte[]> finish) {
+        LongAdder rows = new LongAdder();
+        var layouts = PackedRecords.areIn(table) ? PackedRecords.layouts(table, snapshot.catalog()) : null;
+        try (Progress progress = Progress.ofRecords(table, Progress.UNKNOWN)) {
+            Consumer<RowPage> writer = page -> {
+                JsonText text = new JsonText(4 * page.bytes().length);
+                int count = ExportJson.write(
+                        text, page, snapshot.epoch(), expiry != null ? expiry : ExportJson.Expiry.NONE, layouts);
+                append(out, finish.apply(text.toBytes()));
+                rows.add(count);
+                progress.add(count);
+            };
+            if (expiry != null) snapshot.scanWithDeadlines(table, THREADS, writer);
+            else snapshot.scan(table, THREADS, writer);
+        }
+        return rows.sum();
+    }
+
+    private static void append(OutputStream out, byte[] bytes) {
+        try {
+            synchronized (out) {
+                out.write(bytes);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Gzip members that follow one another are one gzip file. */
+    private static byte[] zipped(byte[] text) {
+        ByteArrayOutputStream zipped = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(zipped, 1 << 16) {
+            {
+                def.setLevel(Deflater.BEST_SPEED);
+            }
+        }) {
+            out.write(text);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return zipped.toByteArray();
+    }
+}

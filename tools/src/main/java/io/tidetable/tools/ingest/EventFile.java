@@ -1,0 +1,122 @@
+package io.tidetable.tools.ingest;
+
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.Schema;
+import io.tidetable.client.json.EventJson;
+import io.tidetable.tools.csv.CsvEvents;
+import io.tidetable.tools.csv.CsvHeader;
+import io.tidetable.tools.csv.CsvOptions;
+import io.tidetable.tools.csv.HeaderSearch;
+import io.tidetable.tools.input.ColumnNames;
+import io.tidetable.tools.input.Fingerprint;
+import io.tidetable.tools.input.InputOptions;
+import io.tidetable.tools.input.JsonLinesReader;
+import io.tidetable.tools.input.LineListener;
+import io.tidetable.tools.input.Remarks;
+import io.tidetable.tools.input.Spool;
+import io.tidetable.wire.Catalog;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.function.Consumer;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Reads a file of events, as JSON Lines or CSV, in the way that the options ask. */
+public final class EventFile {
+    private static final int SNIFFED_BYTES = 1 << 16;
+
+    @Mixin
+    private InputOptions options = new InputOptions();
+
+    @Mixin
+    private CsvOptions csv = new CsvOptions();
+
+    @Option(
+            names = "--column",
+            paramLabel = "FIELD=NAME",
+            description = "Read a field from the CSV column or the JSON member of that name. May be repeated.")
+    private Map<String, String> columns = new LinkedHashMap<>();
+
+    /** @param firstLine the first that may be an event, without spaces around it */
+    record Content(Fingerprint fingerprint, String firstLine) {}
+
+    public Remarks remarks(Consumer<String> say) {
+        return options.remarks(say);
+    }
+
+    /** @param hashed the lengths of the starts that the fingerprint is to have */
+    Content read(EventInput file, NavigableSet<Long> hashed, Spool spool, Remarks remarks, LineListener listener)
+            throws IOException {
+        Schema names = asNamedInFile(spool.source());
+        EventJson json = options.json(remarks);
+        JsonLinesReader.LineFormat events = (text, from, to, batch) -> json.add(text, from, to, names, batch);
+        StringBuilder firstLine = new StringBuilder();
+        Fingerprint fingerprint = options.read(file.name(), file.file(), hashed, file.growing(), input -> {
+            String start = input.peek(SNIFFED_BYTES);
+            Optional<CsvHeader> header =
+                    startsAsJson(start) ? Optional.empty() : new HeaderSearch(start, names, csv.quotes()).find();
+            firstLine.append(firstLine(start, header));
+            if (header.isPresent()) {
+                // The rows that a stream has may be older than a key that a deploy has added.
+                header.get().check(remarks.judgesAll() ? names : names.withoutRules(0, 0));
+                new CsvEvents(spool, remarks, csv, header.get(), new ColumnNames(names), listener).read(input);
+            }
+            // The first line may be a comment or be cut, and is then a bad line like any other.
+            else if (startsAsJson(start) || start.contains("\n{"))
+                new JsonLinesReader(events, spool, remarks, listener).read(input);
+            else throw unknownFormat(names);
+        });
+        return new Content(fingerprint, firstLine.toString());
+    }
+
+    Fingerprint fingerprint(EventInput file, NavigableSet<Long> hashed) throws IOException {
+        return options.read(
+                file.name(),
+                file.file(),
+                hashed,
+                false,
+                input -> input.text().transferTo(OutputStream.nullOutputStream()));
+    }
+
+    private static String firstLine(String start, Optional<CsvHeader> header) {
+        return start.lines()
+                .skip(header.map(CsvHeader::line).orElse(0))
+                .map(String::strip)
+                .filter(line -> header.isPresent() ? !line.isEmpty() : line.startsWith("{"))
+                .findFirst()
+                .orElse("");
+    }
+
+    private static boolean startsAsJson(String text) {
+        String start = text.stripLeading();
+        return start.isEmpty() || start.startsWith("{") || start.startsWith("[");
+    }
+
+    private static RefusedException unknownFormat(Schema source) {
+        List<String> fields = source.fields().stream().map(Catalog.Field::name).toList();
+        return RefusedException.invalid("this is neither JSON Lines nor CSV with a header that names fields of '"
+                + source.name() + "': " + String.join(", ", fields) + ". --column reads a field from another name");
+    }
+
+    private Schema asNamedInFile(Schema source) {
+        List<Catalog.Field> fields = new ArrayList<>(source.fields());
+        columns.forEach((name, column) -> {
+            Catalog.Field field = fields.get(source.field(name));
+            fields.set(
+                    source.field(name),
+                    new Catalog.Field(
+                            column, field.type(), field.size(), field.choices(), field.least(), field.required()));
+        });
+        List<String> names = fields.stream().map(Catalog.Field::name).toList();
+        for (String column : columns.values())
+            if (names.indexOf(column) != names.lastIndexOf(column))
+                throw new IllegalArgumentException("--column: two fields would be read from '" + column + "'");
+        return new Schema(source.name(), source.number(), fields, source.firstWidth());
+    }
+}

@@ -1,0 +1,222 @@
+package io.tidetable.tools.ingest;
+
+import io.tidetable.client.Futures;
+import io.tidetable.client.Schema;
+import io.tidetable.client.Tidetable;
+import io.tidetable.tools.ingest.stream.FileIndex;
+import io.tidetable.tools.ingest.stream.FilePath;
+import io.tidetable.tools.ingest.stream.FileState;
+import io.tidetable.tools.ingest.stream.LinePlace;
+import io.tidetable.tools.text.Printable;
+import io.tidetable.tools.upgrade.ReleasedFiles;
+import io.tidetable.wire.Reply;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the stream of a file for which the user named none. The first rule that fits decides.
+ *
+ * <ol>
+ *   <li>A file that has a stream's path, and begins with the bytes that the stream remembers, goes on with that stream.
+ *   <li>With {@code --same-as}, the file goes on with that stream.
+ *   <li>A file that begins with the whole of one that an earlier release took goes on with that file's stream.
+ *   <li>Without {@code --apply-whole}, a file is refused if it has a stream's first event, or has a stream's path and holds
+ *       that stream's last event.
+ *   <li>Any other file gets a new stream.
+ * </ol>
+ */
+public final class FileStreams {
+    /**
+     * @param adopted whether the stream's state does not describe this file yet, although the stream has events
+     * @param remark what the user should be told once the file has passed its checks, or nothing
+     */
+    public record Found(Start start, boolean adopted, String remark) {}
+
+    private final Tidetable client;
+    private final Schema source;
+    private final EventInput input;
+    private final FilePath path;
+    private final Opening opening;
+    private final FileIndex byPath;
+
+    /** One for each hash of the opening, so the last is that of the first event. */
+    private final List<FileIndex> byFirstEvent;
+
+    private final Map<String, Reply.StreamOffset> known = new LinkedHashMap<>();
+    private final List<Survey> surveys = new ArrayList<>();
+
+    /** @param sameAs a stream to look at, beside those that share the file's path or first event */
+    public FileStreams(Tidetable client, Schema source, EventInput input, @Nullable String sameAs) throws IOException {
+        this.client = client;
+        this.source = source;
+        this.input = input;
+        path = input.path();
+        var askedByPath = FileIndex.ofPath(client, source, path);
+        opening = Opening.of(input, source);
+        byFirstEvent = awaitAll(opening.hashes().stream().map(hash -> FileIndex.ofFirstEvent(client, source, hash)));
+        byPath = Futures.await(askedByPath);
+        Stream<String> names = Stream.concat(byPath.streams().stream(), withFirstEvent().stream());
+        for (var stream : awaitAll(Stream.concat(names, Stream.ofNullable(sameAs))
+                .distinct()
+                .map(name -> client.stream(source.name(), name)))) {
+            known.put(stream.stream(), stream);
+            FileState.of(stream).ifPresent(state -> surveys.add(new Survey(stream.stream(), state)));
+        }
+        Survey.take(surveys, input, source);
+    }
+
+    public Found find(@Nullable String sameAs, boolean applyWhole, Resumption.Trust trust) throws IOException {
+        if (opening.hashes().isEmpty()) return new Found(Start.ofNew(ownPrefix() + 0), false, "");
+        for (Survey survey : surveys)
+            if (hadPath(survey) && survey.isSameFile())
+                return new Found(Start.of(survey.stream, survey.state), false, "");
+        if (sameAs != null) return sameAs(sameAs, trust);
+        // Another run has found that this file is new, and has committed nothing so far.
+        for (String stream : withFirstEvent())
+            if (stream.startsWith(ownPrefix()) && offsetOf(stream) == 0)
+                return new Found(Start.ofNew(stream), false, "");
+
+        ReleasedFiles.Match released = new ReleasedFiles(client, source).find(opening.firstLine(), input::hashes);
+        Optional<Reply.StreamOffset> old =
+                released.stream().filter(stream -> FileState.of(stream).isEmpty());
+        if (old.isPresent()) {
+            boolean certain = released.sameContent() && trust == Resumption.Trust.NONE;
+            return new Found(
+                    compared(
+                            old.get().stream(),
+                            old.get().nextOffset(),
+                            certain ? Resumption.Trust.SAME_CONTENT : trust),
+                    true,
+                    released.sameContent()
+                            ? ""
+                            : "this file begins with the whole of one that an earlier release sent, so it goes on with"
+                                    + " that stream. To apply all of it, give --stream a new name");
+        }
+        if (!applyWhole) refuseIfKnown(released);
+        boolean pathIsKnown = surveys.stream().anyMatch(this::hadPath);
+        return new Found(
+                Start.ofNew(ownPrefix() + byFirstEvent.getLast().changes()),
+                false,
+                pathIsKnown ? "another file had this path before, so all events of this one are new" : "");
+    }
+
+    /**
+     * Lists the stream under the file's first event and path. Call it before anything is sent.
+     *
+     * @throws Overtaken if the stream is new, and a file with the same first event has meanwhile got another stream
+     */
+    public void record(Start start, long firstEvent) throws Overtaken {
+        if (opening.hashes().isEmpty()) throw new Overtaken();
+        String stream = start.stream();
+        if (start.offset() == 0) {
+            if (firstEvent != opening.firstEvent()
+                    || !byFirstEvent.getLast().tryToAdd(stream).streams().contains(stream)) throw new Overtaken();
+        } else if (firstEvent == opening.firstEvent()) byFirstEvent.getLast().add(stream);
+        else Futures.await(FileIndex.ofFirstEvent(client, source, firstEvent)).add(stream);
+        byPath.add(stream);
+    }
+
+    private Found sameAs(String stream, Resumption.Trust trust) throws IOException {
+        long offset = offsetOf(stream);
+        if (offset == 0 && withFirstEvent().contains(stream)) return new Found(Start.ofNew(stream), false, "");
+        if (offset == 0 || !stream.startsWith(FileIndex.PREFIX))
+            throw new IOException(Printable.printable("--same-as: source '" + source.name() + "' has no file's stream '"
+                    + stream + "'. A stream with a name of your own goes on with --stream."));
+        Survey survey = surveys.stream()
+                .filter(each -> each.stream.equals(stream))
+                .findFirst()
+                .orElse(null);
+        if (survey == null) return new Found(compared(stream, offset, trust), true, "");
+        Start start = Start.of(stream, survey.state);
+        if (survey.isSameFile()) return new Found(start, true, "");
+        boolean sameFirstEvent = survey.hasSameBytes() || opening.hashes().contains(survey.state.firstEvent());
+        if (sameFirstEvent && survey.endsEarlier())
+            return new Found(
+                    start.pastAll(survey.records()),
+                    false,
+                    "this file ends before line " + survey.state.last().line()
+                            + ", where the stream stands, so it is taken for an older copy");
+        LinePlace place = survey.endOfTakenEvents(sameFirstEvent);
+        return new Found(
+                start.inCopy(opening.firstEvent(), place),
+                true,
+                "going on after line " + place.line() + ". Changes in that line or above it are not applied");
+    }
+
+    private void refuseIfKnown(ReleasedFiles.Match released) throws IOException {
+        for (Survey survey : surveys) {
+            boolean likely = survey.hasSameBytes() || (hadPath(survey) && survey.holdsLastEvent());
+            if (likely) throw refusal(survey);
+        }
+        for (Survey survey : surveys) if (withFirstEvent().contains(survey.stream)) throw refusal(survey);
+        if (!withFirstEvent().isEmpty())
+            throw refusal(
+                    "has the first event of another file", withFirstEvent().getFirst());
+        if (released.stream().isPresent())
+            throw refusal("begins with the whole of another file", released.stream().get().stream());
+        if (released.knownStart() && opening.hashes().size() == 1)
+            throw new IOException("this file begins as one that an earlier release sent, but is not that file."
+                    + " Nothing was applied, since the events that they share would count twice. To send only what"
+                    + " follows that file's events, give --same-as the stream that the earlier run printed. If all"
+                    + " events of this file are new, use --apply-whole.");
+    }
+
+    private IOException refusal(Survey survey) {
+        if (survey.hasSameBytes() && !survey.isSameFile())
+            return refusal(
+                    "has more text in line " + survey.state.last().line() + " than "
+                            + survey.state.path().text() + " had",
+                    survey.stream);
+        String shared = survey.isSameFile()
+                ? "begins with the whole of"
+                : withFirstEvent().contains(survey.stream) ? "has the first event of" : "holds the last event of";
+        String earlier = hadPath(survey)
+                ? "the file that had this path before"
+                : survey.state.path().text();
+        return refusal(shared + " " + earlier, survey.stream);
+    }
+
+    private static IOException refusal(String finding, String stream) {
+        return new IOException(Printable.printable("this file " + finding
+                + ", which another run has taken. Nothing was"
+                + " applied, since the events that they share would count twice. If this is that file, moved or"
+                + " edited, send only what follows its events with --same-as " + stream + " or, if all events of this"
+                + " file are new, use --apply-whole."));
+    }
+
+    private Start compared(String stream, long committed, Resumption.Trust trust) throws IOException {
+        return new Resumption(client, source, input, stream, committed).find(trust);
+    }
+
+    private boolean hadPath(Survey survey) {
+        return byPath.streams().contains(survey.stream) || survey.state.path().hash() == path.hash();
+    }
+
+    private List<String> withFirstEvent() {
+        return byFirstEvent.reversed().stream()
+                .flatMap(index -> index.streams().stream())
+                .toList();
+    }
+
+    private long offsetOf(String stream) {
+        return Objects.requireNonNull(known.get(stream)).nextOffset();
+    }
+
+    /** Starts the names of the streams that are made for files with this path and first event. */
+    private String ownPrefix() {
+        return "%s%016x%016x-"
+                .formatted(FileIndex.PREFIX, path.hash(), opening.hashes().isEmpty() ? 0 : opening.firstEvent());
+    }
+
+    private static <T> List<T> awaitAll(Stream<CompletableFuture<T>> questions) {
+        return questions.toList().stream().map(Futures::await).toList();
+    }
+}

@@ -1,0 +1,58 @@
+package io.tidetable.tools.ingest;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tidetable.client.Schema;
+import io.tidetable.tools.input.Remarks;
+import io.tidetable.tools.input.UnfitInputException;
+import io.tidetable.tools.text.Printable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Option;
+
+/**
+ * Refuses an input in which a field seems to be misnamed. An input may lack a field, and it may have names that the job
+ * does not know. Both together are how a misnamed field looks, and each record would get that field's default.
+ */
+public final class MissingFields {
+    private static final int NAMES_SHOWN = 10;
+
+    @Option(
+            names = "--missing",
+            paramLabel = "FIELD",
+            split = ",",
+            description = "A field that the input lacks on purpose, although the input has names that are no fields.")
+    private List<String> onPurpose = new ArrayList<>();
+
+    /**
+     * @param named the numbers of the fields that some record has
+     * @param dropped the fields that the running job no longer declares
+     * @param mend says how to have a field read from another name
+     */
+    public void check(Schema schema, BitSet named, Set<String> dropped, Remarks remarks, String mend)
+            throws IOException {
+        onPurpose.forEach(schema::field);
+        List<String> missing = IntStream.range(0, schema.fields().size())
+                .filter(field -> !named.get(field))
+                .mapToObj(field -> schema.fields().get(field).name())
+                .filter(field -> !dropped.contains(field) && !onPurpose.contains(field))
+                .toList();
+        if (missing.isEmpty() || remarks.unknownNames().isEmpty()) return;
+        throw new UnfitInputException(
+                Printable.printable(("no record has the field %s, and the job does not know the input's %s. Nothing"
+                                + " was sent. If a field is misnamed, %s. If it is missing on purpose, and is to have"
+                                + " its default, use --missing %s")
+                        .formatted(quoted(missing), quoted(remarks.unknownNames()), mend, String.join(",", missing))),
+                null);
+    }
+
+    private static String quoted(Collection<String> names) {
+        return names.stream().sorted().limit(NAMES_SHOWN).collect(joining("', '", "'", "'"))
+                + (names.size() > NAMES_SHOWN ? " and " + (names.size() - NAMES_SHOWN) + " more" : "");
+    }
+}

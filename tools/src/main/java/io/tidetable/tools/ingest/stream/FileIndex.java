@@ -1,0 +1,73 @@
+package io.tidetable.tools.ingest.stream;
+
+import io.tidetable.client.ConflictException;
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Futures;
+import io.tidetable.client.OverlapException;
+import io.tidetable.client.Schema;
+import io.tidetable.client.Tidetable;
+import io.tidetable.wire.StreamState;
+import io.tidetable.wire.codec.StoredCodec;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * The streams of the latest files that had one path, or one first event. The list is the state of a stream without events.
+ * That stream's offset counts the changes, so of two runs that change the list at once, only one succeeds.
+ *
+ * @param streams newest first
+ */
+public record FileIndex(Tidetable client, Schema source, String name, long changes, List<String> streams) {
+    /** Starts the names of the streams of files, and of their indexes. */
+    public static final String PREFIX = "file-";
+
+    private static final int MAX_STREAMS = 8;
+    private static final StoredCodec<State> CODEC = StoredCodec.of(State.class);
+
+    record State(List<String> streams) {}
+
+    public static CompletableFuture<FileIndex> ofPath(Tidetable client, Schema source, FilePath path) {
+        return read(client, source, PREFIX + "path-" + HexFormat.of().toHexDigits(path.hash()));
+    }
+
+    public static CompletableFuture<FileIndex> ofFirstEvent(Tidetable client, Schema source, long hash) {
+        return read(client, source, PREFIX + "first-" + HexFormat.of().toHexDigits(hash));
+    }
+
+    private static CompletableFuture<FileIndex> read(Tidetable client, Schema source, String name) {
+        return client.stream(source.name(), name)
+                .thenApply(found -> new FileIndex(client, source, name, found.nextOffset(), decode(found.state())));
+    }
+
+    /** Adds the stream, unless the list has been changed since it was read. Returns the list as it is afterwards. */
+    public FileIndex tryToAdd(String stream) {
+        if (streams.contains(stream)) return this;
+        try {
+            var after = Futures.await(client.send(name, changes, changes + 1, new EventBatch(source), with(stream)));
+            return new FileIndex(client, source, name, after.nextOffset(), decode(after.state()));
+        } catch (ConflictException | OverlapException overtaken) {
+            return Futures.await(read(client, source, name));
+        }
+    }
+
+    /** Adds the stream, whatever other runs add meanwhile. */
+    public void add(String stream) {
+        FileIndex index = this;
+        while (!index.streams.contains(stream)) index = index.tryToAdd(stream);
+    }
+
+    private StreamState with(String stream) {
+        for (int count = MAX_STREAMS; ; count--) {
+            byte[] state = CODEC.encode(new State(Stream.concat(Stream.of(stream), streams.stream())
+                    .limit(count)
+                    .toList()));
+            if (state.length <= StreamState.MAX_BYTES) return new StreamState(state);
+        }
+    }
+
+    private static List<String> decode(StreamState state) {
+        return state.isEmpty() ? List.of() : CODEC.decode(state.bytes()).streams();
+    }
+}

@@ -1,0 +1,41 @@
+package io.tidetable.wire.catalog;
+
+import io.tidetable.wire.Duty;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * What a deploy makes of the running job's duties.
+ *
+ * @param named the duties that the deploy may drop. One that the running job lacks is ignored, so that a deploy can be run again.
+ */
+public record DutyChange(List<Duty> running, List<Duty> next, List<Duty> named) {
+    /** Whether the new job has duties, and none of the running job's. */
+    public boolean isAnotherJob() {
+        return !next.isEmpty() && Collections.disjoint(running, next);
+    }
+
+    /**
+     * Why the deploy must be refused, if it must.
+     *
+     * @param hasBacklog asked of the duties that matter {@linkplain Duty.Kind#onlyWithBacklog only with a backlog}
+     */
+    public Optional<String> problem(Predicate<Duty> hasBacklog) {
+        List<Duty> kept = named.stream().filter(next::contains).toList();
+        if (!kept.isEmpty())
+            return Optional.of(
+                    "the new job still has " + kept + ". --drop only lets a deploy go without what it names");
+        List<Duty> lost = running.stream()
+                .filter(duty -> !next.contains(duty) && !named.contains(duty))
+                .filter(duty -> !duty.kind().onlyWithBacklog() || hasBacklog.test(duty))
+                .toList();
+        if (lost.isEmpty()) return Optional.empty();
+        return Optional.of("under the new job, "
+                + lost.stream().map(Duty::loss).collect(Collectors.joining("; "))
+                + ". Nothing has changed. To accept that, deploy with"
+                + lost.stream().map(duty -> " --drop " + duty).collect(Collectors.joining()));
+    }
+}

@@ -1,0 +1,57 @@
+package io.tidetable.wire.erasure;
+
+import io.tidetable.wire.codec.Tag;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * Something that still holds an erased key, and that an erasure must wait for because others were promised it. The control
+ * log stores these, so none of them has the key or a hash of it.
+ */
+public sealed interface KeyHolder {
+    /** Completes "the erasure waits for". */
+    String describe();
+
+    /**
+     * Records that name a key and wait for the watermark under another. Folding them may make the erased rows again.
+     *
+     * @param throughMillis the event time of the newest
+     * @param round 1, and one more each time that the folded records have made others wait
+     * @param namedRows how many rows the erasure has, as a check on a caller who gives them again
+     */
+    @Tag(0x51a1)
+    record WaitingRecords(List<String> tables, long throughMillis, int round, int namedRows) implements KeyHolder {
+        @Override
+        public String describe() {
+            return "records that wait in %s, until event time has passed %s"
+                    .formatted(String.join(", ", tables), Instant.ofEpochMilli(throughMillis));
+        }
+    }
+
+    /**
+     * @param throughEpoch that of the newest record of this cluster that names a key, or 0
+     * @param inherited the row keys of the last such chunk in each shard of a {@code Predecessor}
+     */
+    @Tag(0x51a2)
+    record OutputRecords(String table, long throughEpoch, List<String> inherited) implements KeyHolder {
+        @Override
+        public String describe() {
+            return "records of %s, until their time has passed and any sink has written them".formatted(table);
+        }
+    }
+
+    /**
+     * The ids of updates to the erased rows under their callers' own keys. Each is a hash of both keys, and stays for as long
+     * as a retry is promised its first answer.
+     *
+     * @param throughEpoch they were all saved by this epoch
+     * @param untilMillis the batch time until which some stay at least
+     */
+    @Tag(0x51a3)
+    record RequestIds(long throughEpoch, long untilMillis) implements KeyHolder {
+        @Override
+        public String describe() {
+            return "the request ids of recent updates under idempotency keys, until their key-lifetime has passed";
+        }
+    }
+}
