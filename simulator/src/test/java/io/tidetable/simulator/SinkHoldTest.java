@@ -98,7 +98,7 @@ class SinkHoldTest extends OutputScript {
                 0,
                 new byte[0],
                 0,
-                new SinkState(topic, "", writtenMillis, overdue, full, 0).toStreamState());
+                new SinkState(topic, "", writtenMillis, overdue, full, false, 0).toStreamState());
         assertThat(answer(leader(), batch)).isInstanceOf(Reply.Committed.class);
         world.timeline.runFor(2 * SECOND);
     }

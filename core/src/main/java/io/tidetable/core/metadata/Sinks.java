@@ -17,9 +17,10 @@ public record Sinks(ClusterState state) {
         return outputs().filter(output -> said(output).full()).toList();
     }
 
-    /** Whether the output keeps records past their time for its sink. They would go with the sink. */
-    public boolean holdsOverdue(String output) {
-        return said(output).overdueRecords() > 0;
+    /** Whether the output keeps records for its sink alone: those past their time, or a backup's. They would go with the sink. */
+    public boolean holdsBacklog(String output) {
+        SinkState sink = said(output);
+        return sink.overdueRecords() > 0 || sink.owesBackup();
     }
 
     /** The decision that brings the outputs' holds up to date, unless they are. */

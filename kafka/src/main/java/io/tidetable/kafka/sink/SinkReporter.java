@@ -19,6 +19,7 @@ final class SinkReporter {
     private final Sink.Task task;
     private final SinkStreams streams;
     private final Overdue overdue;
+    private @Nullable Boolean inherits;
     private volatile @Nullable String problem;
 
     SinkReporter(Sink.Task task, SinkStreams streams, SinkPages pages) {
@@ -40,19 +41,31 @@ final class SinkReporter {
         task.positions().committed(now::complete);
         long reachedMillis = overdue.count(from, Futures.await(now));
         long writtenMillis = own == null ? last.writtenMillis() : Math.max(last.writtenMillis(), reachedMillis);
-        problem = overdue.records() == 0 ? null : describe();
+        boolean owesBackup = own == null && (written != null || last.cursor().isEmpty()) && inherits();
         boolean isNews = !stored.topic().equals(topic)
                 || overdue.isFull() != last.full()
+                || owesBackup != last.owesBackup()
                 || overdue.records() != last.overdueRecords()
                 || writtenMillis - last.writtenMillis()
                         >= Math.min(REPORT_MILLIS, task.keepMillis() / REPORTS_PER_KEEP);
         String cursor = own == null ? last.cursor() : own.toString();
+        problem = describe(last.owesBackup() && owesBackup);
         if (isNews)
             streams.change(state -> new SinkState(
-                    topic, cursor, writtenMillis, overdue.records(), overdue.isFull(), state.startsUsed()));
+                    topic, cursor, writtenMillis, overdue.records(), overdue.isFull(), owesBackup, state.startsUsed()));
     }
 
-    private String describe() {
+    /** Whether a restore has loaded records for the sink. No sink runs during a restore, so the answer holds. */
+    private boolean inherits() {
+        if (inherits == null)
+            inherits =
+                    Inheritance.of(streams.cluster(), streams.output()).oldest().isPresent();
+        return inherits;
+    }
+
+    private @Nullable String describe(boolean owesBackup) {
+        if (overdue.records() == 0)
+            return owesBackup ? "the backup's records are kept for the sink until it has written them" : null;
         return String.format(
                 Locale.ROOT,
                 overdue.isFull()

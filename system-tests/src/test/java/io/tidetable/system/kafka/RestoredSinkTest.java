@@ -62,6 +62,10 @@ class RestoredSinkTest extends KafkaFixture {
             assertThat(client.readOutput("bans", OutputCursor.oldest(), 1, Duration.ZERO)
                             .missed())
                     .isEmpty();
+            awaitProblem(client, "the backup's records are kept for the sink");
+            assertThat(Run.on(second, "job", "deploy", "--drop-param", SINK + "*")
+                            .error())
+                    .contains("--drop sink:activity");
             send(client, 3000, 3100);
             deploy(client, Map.of(SINK + "bootstrap.servers", broker.address()));
             awaitProblem(client, "Only oldest also writes the backup's records");
@@ -79,6 +83,9 @@ class RestoredSinkTest extends KafkaFixture {
                                 .boxed()
                                 .toList());
             }
+            soon().untilAsserted(() -> assertThat(Run.on(second, "job", "deploy", "--drop-param", SINK + "*")
+                            .err())
+                    .doesNotContain("--drop sink:"));
         }
     }
 

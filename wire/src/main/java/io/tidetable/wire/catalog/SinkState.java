@@ -11,16 +11,23 @@ import java.util.Optional;
  * What a Kafka sink tells the cluster. It is the state of the sink's {@link #stream}, in {@link Catalog#LETTER_SOURCE}, which
  * every job has. The brokers alone know exactly where the sink stands, so this is always a little behind.
  *
- * @param topic the topic that the next four components are about
+ * @param topic the topic that the next five components are about
  * @param cursor a place in the output that the sink has reached, or empty
  * @param writtenMillis the topic has every record whose batch time is this or earlier
  * @param overdueRecords how many records are past their time, and are kept only for the sink
  * @param full whether those records have used up the sink's budget
+ * @param owesBackup whether a restore has loaded records that the sink may not have written yet
  * @param startsUsed how many starts an operator has given the sink, for any topic
  */
 public record SinkState(
-        String topic, String cursor, long writtenMillis, long overdueRecords, boolean full, long startsUsed) {
-    public static final SinkState NONE = new SinkState("", "", 0, 0, false, 0);
+        String topic,
+        String cursor,
+        long writtenMillis,
+        long overdueRecords,
+        boolean full,
+        boolean owesBackup,
+        long startsUsed) {
+    public static final SinkState NONE = new SinkState("", "", 0, 0, false, false, 0);
 
     /** What the names of a sink's parameters start with. No source has a dash in its name. */
     public static final String PARAMETER_PREFIX = "kafka.output-";
@@ -79,10 +86,10 @@ public record SinkState(
 
     /** This state if it is about that topic, or else that of a sink which has written nothing. */
     public SinkState about(String wanted) {
-        return topic.equals(wanted) ? this : new SinkState(wanted, "", 0, 0, false, startsUsed);
+        return topic.equals(wanted) ? this : new SinkState(wanted, "", 0, 0, false, false, startsUsed);
     }
 
     public SinkState withStartsUsed(long used) {
-        return new SinkState(topic, cursor, writtenMillis, overdueRecords, full, used);
+        return new SinkState(topic, cursor, writtenMillis, overdueRecords, full, owesBackup, used);
     }
 }

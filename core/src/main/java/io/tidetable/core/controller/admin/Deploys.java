@@ -112,7 +112,7 @@ public final class Deploys {
     }
 
     private boolean hasBacklog(Duty duty) {
-        if (duty.kind() == Duty.Kind.SINK) return new Sinks(context.state()).holdsOverdue(duty.name());
+        if (duty.kind() == Duty.Kind.SINK) return new Sinks(context.state()).holdsBacklog(duty.name());
         return coordinator.waitingRecords().mayBeIn(duty.heldTable());
     }
 
