@@ -31,7 +31,7 @@ public final class Fingerprints {
     private static final int DROP_DIVISOR = 8;
 
     private interface Filter {
-        boolean keeps(long fingerprint, long seconds, int tag);
+        boolean keeps(long fingerprint, long seconds, long tag);
     }
 
     private final OffHeap memory;
@@ -45,6 +45,8 @@ public final class Fingerprints {
 
     /** Keys with this date or an earlier one may have been dropped. */
     private volatile long forgottenSeconds;
+
+    private volatile boolean hasErasureMarks;
 
     public Fingerprints(OffHeap memory) {
         this.memory = memory;
@@ -64,7 +66,7 @@ public final class Fingerprints {
     }
 
     /** A key that is already there keeps its date. */
-    public synchronized void add(long fingerprint, long timeMillis, int tag) {
+    public synchronized void add(long fingerprint, long timeMillis, long tag) {
         put(fingerprint, FingerprintPage.seconds(timeMillis), tag);
     }
 
@@ -83,16 +85,21 @@ public final class Fingerprints {
     }
 
     /** The same for a key of a row with that tag, erased or not. */
-    public synchronized long knownSinceMillis(int tag) {
+    public synchronized long knownSinceMillis(long tag) {
         return madeSince(Math.max(forgottenSeconds, dateOf(erasureMark(tag))));
+    }
+
+    /** Whether any row here may have been erased. Any thread. */
+    public boolean hasErasureMarks() {
+        return hasErasureMarks;
     }
 
     private static long madeSince(long usedSeconds) {
         return usedSeconds == 0 ? 0 : (usedSeconds + CLOCK_LEAD_SECONDS) * 1000;
     }
 
-    /** Drops the fingerprints that may be of a row with that tag. One mark stays, with the date of the newest. */
-    public synchronized void forget(int tag) {
+    /** Drops the fingerprints of the row with that tag, and those of unknown rows. One mark stays, with the date of the newest. */
+    public synchronized void forget(long tag) {
         long markSeconds = 0;
         for (Shard shard : shards()) {
             long[] newest = {0};
@@ -106,8 +113,9 @@ public final class Fingerprints {
         if (markSeconds > 0) put(erasureMark(tag), markSeconds, RowTag.NONE);
     }
 
-    private static long erasureMark(int tag) {
-        return of(-1, -tag);
+    /** Rows share a mark, so it says too little to confirm a guess. Another row's mark only shortens how far back a row's keys count as known. */
+    private static long erasureMark(long tag) {
+        return of(-1, -RowTag.blurred(tag));
     }
 
     public synchronized long bytes() {
@@ -178,12 +186,13 @@ public final class Fingerprints {
         return shard.fingerprint(slot) == 0 ? 0 : shard.seconds(slot);
     }
 
-    private void put(long fingerprint, long seconds, int tag) {
+    private void put(long fingerprint, long seconds, long tag) {
         if (closed) return;
         if (directory.length == 0) directory = new Shard[] {newShard(0, 0, MIN_SLOTS)};
         Shard shard = shardOf(fingerprint);
         int slot = shard.slotOf(fingerprint);
         boolean isMark = tag == RowTag.NONE;
+        if (isMark) hasErasureMarks = true;
         if (shard.fingerprint(slot) == 0) {
             shard.put(slot, fingerprint, seconds, tag);
             if (shard.count >= FULL_LOAD * shard.slots) grow(shard);

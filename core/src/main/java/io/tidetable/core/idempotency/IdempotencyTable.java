@@ -84,7 +84,7 @@ public final class IdempotencyTable {
                     out.putLong(untilMillis)
                             .putLong(0)
                             .putLong(0)
-                            .putLong(DATE)
+                            .putLong(DATE).putLong(0)
                             .putLong(0)
                             .putLong(0);
                 for (int field = 0; field < WIDTH; field++) out.putLong(entries[at + field]);
@@ -98,11 +98,11 @@ public final class IdempotencyTable {
     private static final int BODY = 2;
     private static final int STAMP = 3;
     private static final int POSITION = 4;
-    /** | its {@link RowTag}: 16 | the epoch in which it expires: 48 | */
     private static final int EXPIRES = 5;
+    /** Its {@link RowTag}. Checkpoints of 0.6.0 and earlier releases lack this word. */
+    private static final int TAG = 6;
 
-    private static final int TAG_SHIFT = 48;
-    private static final int WIDTH = 6;
+    private static final int WIDTH = 7;
     /**
      * In a checkpoint, an entry with this stamp is no id. Its first word is the batch time until which the ids behind it
      * stay. Checkpoints of earlier releases have none.
@@ -157,7 +157,17 @@ public final class IdempotencyTable {
 
     /** A caller's key that was made after this time is recognised if it was used. It is 0 if no key has been forgotten. */
     public long knownSinceMillis(Context context) {
-        long since = fingerprints.knownSinceMillis();
+        return withAnswers(fingerprints.knownSinceMillis(), context);
+    }
+
+    /** The same for the keys of one row, which an erasure of that row's key in any table has dropped. */
+    public long knownSinceMillis(byte[] rowKey, Context context) {
+        return fingerprints.hasErasureMarks()
+                ? withAnswers(fingerprints.knownSinceMillis(RowTag.of(rowKey)), context)
+                : knownSinceMillis(context);
+    }
+
+    private static long withAnswers(long since, Context context) {
         return since == 0 ? 0 : Math.min(since, answersSinceMillis(context));
     }
 
@@ -176,17 +186,17 @@ public final class IdempotencyTable {
      * @param restored the {@link FingerprintPage}s that it has brought from a backup
      * @param erased the {@link RowTag}s of the rows that it has erased
      */
-    public record Applied(long[] entries, long timeMillis, List<byte[]> restored, List<Integer> erased) {
+    public record Applied(long[] entries, long timeMillis, List<byte[]> restored, List<Long> erased) {
         public static Applied of(List<LogEntry> updates, long timeMillis) {
             int most = updates.size();
             for (LogEntry entry : updates) most += RestoredKeys.most(entry);
             LongBuffer out = LongBuffer.allocate(most * WIDTH);
             List<byte[]> restored = new ArrayList<>(0);
-            List<Integer> erased = new ArrayList<>(0);
+            List<Long> erased = new ArrayList<>(0);
             for (LogEntry entry : updates) {
-                int tag = isCallersKey(entry) ? RowTag.ofUpdate(entry.body()) : RowTag.NONE;
+                long tag = isCallersKey(entry) ? RowTag.ofUpdate(entry.body()) : RowTag.NONE;
                 out.put(entry.requestHigh()).put(entry.requestLow()).put(bodyHash(entry.body()));
-                out.put(entry.stamp()).put(entry.position()).put(tagged(entry.expires(), tag));
+                out.put(entry.stamp()).put(entry.position()).put(entry.expires()).put(tag);
                 if (entry.requestHigh() == RestoredKeys.CARRIER) RestoredKeys.unpack(entry, out, restored::add);
                 if (entry.idKind() == LogEntry.IdKind.ERASURE) erased.add(RowTag.ofUpdate(entry.body()));
             }
@@ -211,21 +221,9 @@ public final class IdempotencyTable {
         return expires - stamp != Limits.REQUEST_ID_EPOCHS;
     }
 
-    static long tagged(long expires, int tag) {
-        return (long) tag << TAG_SHIFT | expires;
-    }
-
-    private static long expiresAt(long[] entries, int at) {
-        return entries[at + EXPIRES] & ((1L << TAG_SHIFT) - 1);
-    }
-
-    private static int tagAt(long[] entries, int at) {
-        return (int) (entries[at + EXPIRES] >>> TAG_SHIFT);
-    }
-
     public void add(Applied applied) {
         for (int at = 0; at < applied.entries.length; at += WIDTH) {
-            long life = expiresAt(applied.entries, at) - applied.entries[at + STAMP];
+            long life = applied.entries[at + EXPIRES] - applied.entries[at + STAMP];
             add(applied.entries, at, applied.timeMillis + (long) Math.ceil(life * beatMillis));
             addFingerprint(applied.entries, at, applied.timeMillis);
         }
@@ -233,17 +231,17 @@ public final class IdempotencyTable {
             fingerprints.restore(page);
             baseDue = true;
         }
-        for (int tag : applied.erased) erase(tag);
+        for (long tag : applied.erased) erase(tag);
     }
 
     private void addFingerprint(long[] source, int at, long timeMillis) {
-        int tag = tagAt(source, at);
+        long tag = source[at + TAG];
         if (tag != RowTag.NONE && tag != RowTag.ERASED)
             fingerprints.add(Fingerprints.of(source[at + HIGH], source[at + LOW]), timeMillis, tag);
     }
 
     /** Drops the fingerprints of a row. Its ids stay for their life, under a tag from which a load makes no fingerprint. */
-    private void erase(int tag) {
+    private void erase(long tag) {
         fingerprints.forget(tag);
         for (Page page : pages) page.erase(tag);
         baseDue = true;
@@ -274,7 +272,7 @@ public final class IdempotencyTable {
 
     @SuppressWarnings("ReferenceEquality")
     private void add(long[] source, int at, long untilMillis) {
-        long life = expiresAt(source, at) - source[at + STAMP];
+        long life = source[at + EXPIRES] - source[at + STAMP];
         Page page = life <= SHORT_LIFE_EPOCHS ? openForShort : openForLong;
         // A page spans a third of its ids' life, so a look-up meets few pages however long keys live.
         if (page == null || page.count == PAGE_ENTRIES || source[at + STAMP] > page.firstStamp + life / 3) {
@@ -282,7 +280,7 @@ public final class IdempotencyTable {
             if (life <= SHORT_LIFE_EPOCHS) openForShort = page;
             else openForLong = page;
             pages.add(page);
-            earliestExpiry = Math.min(earliestExpiry, expiresAt(source, at));
+            earliestExpiry = Math.min(earliestExpiry, source[at + EXPIRES]);
         }
         if (newest != null && newest != page) expiresBeforeNewest = Math.max(expiresBeforeNewest, newest.expires);
         newest = page;
@@ -320,7 +318,7 @@ public final class IdempotencyTable {
     }
 
     private static Answer answerAt(long[] entries, int at) {
-        return new Answer(entries[at + BODY], entries[at + STAMP], entries[at + POSITION], expiresAt(entries, at));
+        return new Answer(entries[at + BODY], entries[at + STAMP], entries[at + POSITION], entries[at + EXPIRES]);
     }
 
     public List<Slice> slices() {
@@ -341,18 +339,17 @@ public final class IdempotencyTable {
     }
 
     private void restore(byte[] encoded, boolean untagged, long leastMillis) {
-        long[] entries = new long[encoded.length / Long.BYTES];
-        ByteBuffer.wrap(encoded).asLongBuffer().get(entries);
+        long[] entry = new long[WIDTH];
         long untilMillis = 0;
-        for (int at = 0; at < entries.length; at += WIDTH) {
-            if (entries[at + STAMP] == DATE) {
-                untilMillis = entries[at];
+        for (LongBuffer in = ByteBuffer.wrap(encoded).asLongBuffer(); in.hasRemaining(); ) {
+            in.get(entry, 0, untagged ? TAG : WIDTH);
+            if (entry[STAMP] == DATE) {
+                untilMillis = entry[0];
                 continue;
             }
-            if (untagged && mayBeCallersKey(entries[at + STAMP], entries[at + EXPIRES]))
-                entries[at + EXPIRES] = tagged(entries[at + EXPIRES], RowTag.UNKNOWN);
-            add(entries, at, untilMillis);
-            addFingerprint(entries, at, Math.max(untilMillis, leastMillis));
+            if (untagged) entry[TAG] = mayBeCallersKey(entry[STAMP], entry[EXPIRES]) ? RowTag.UNKNOWN : RowTag.NONE;
+            add(entry, 0, untilMillis);
+            addFingerprint(entry, 0, Math.max(untilMillis, leastMillis));
         }
     }
 
@@ -383,15 +380,15 @@ public final class IdempotencyTable {
             }
             System.arraycopy(source, at, entries, count * WIDTH, WIDTH);
             link(count++);
-            expires = Math.max(expires, expiresAt(source, at));
-            if (tagAt(source, at) != RowTag.NONE) lastKeyStamp = Math.max(lastKeyStamp, source[at + STAMP]);
-            if (tagAt(source, at) == RowTag.ERASED) oldestErasedStamp = Math.min(oldestErasedStamp, source[at + STAMP]);
+            expires = Math.max(expires, source[at + EXPIRES]);
+            if (source[at + TAG] != RowTag.NONE) lastKeyStamp = Math.max(lastKeyStamp, source[at + STAMP]);
+            if (source[at + TAG] == RowTag.ERASED) oldestErasedStamp = Math.min(oldestErasedStamp, source[at + STAMP]);
         }
 
-        void erase(int tag) {
+        void erase(long tag) {
             for (int at = 0; lastKeyStamp > 0 && at < count * WIDTH; at += WIDTH) {
-                if (tagAt(entries, at) != tag && tagAt(entries, at) != RowTag.UNKNOWN) continue;
-                entries[at + EXPIRES] = tagged(expiresAt(entries, at), RowTag.ERASED);
+                if (entries[at + TAG] != tag && entries[at + TAG] != RowTag.UNKNOWN) continue;
+                entries[at + TAG] = RowTag.ERASED;
                 oldestErasedStamp = Math.min(oldestErasedStamp, entries[at + STAMP]);
             }
         }

@@ -82,7 +82,7 @@ public final class RestoredKeys {
             out.put(in.getLong()).put(in.getLong()).put(in.getLong());
             long left = in.getLong();
             out.put(carrier.stamp()).put(left >= 0 ? position : ~position);
-            out.put(IdempotencyTable.tagged(carrier.stamp() + Math.max(left, ~left), RowTag.UNKNOWN));
+            out.put(carrier.stamp() + Math.max(left, ~left)).put(RowTag.UNKNOWN);
         }
     }
 }

@@ -1,6 +1,6 @@
 package io.tidetable.core.idempotency;
 
-import static java.lang.foreign.ValueLayout.JAVA_CHAR;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -13,11 +13,11 @@ import java.lang.foreign.MemorySegment;
  * new key reads only the first part of the block.
  *
  * <pre>
- * for each slot, its fingerprint or 0: long | for each slot, its date: unsigned int, and its {@link RowTag}: char
+ * for each slot, its fingerprint or 0: long | for each slot, its date: unsigned int, and its {@link RowTag}: long
  * </pre>
  */
 final class Shard {
-    static final int SLOT_BYTES = Long.BYTES + Integer.BYTES + Character.BYTES;
+    static final int SLOT_BYTES = Long.BYTES + Integer.BYTES + Long.BYTES;
 
     private static final int DETAIL_BYTES = SLOT_BYTES - Long.BYTES;
 
@@ -71,8 +71,8 @@ final class Shard {
         return Integer.toUnsignedLong(bytes.get(JAVA_INT_UNALIGNED, details(slot)));
     }
 
-    int tag(int slot) {
-        return bytes.get(JAVA_CHAR, details(slot) + Integer.BYTES);
+    long tag(int slot) {
+        return bytes.get(JAVA_LONG_UNALIGNED, details(slot) + Integer.BYTES);
     }
 
     private long details(int slot) {
@@ -80,11 +80,11 @@ final class Shard {
     }
 
     /** @param slot from {@link #slotOf} */
-    void put(int slot, long fingerprint, long seconds, int tag) {
+    void put(int slot, long fingerprint, long seconds, long tag) {
         if (fingerprint(slot) == 0) count++;
         bytes.setAtIndex(JAVA_LONG, slot, fingerprint);
         bytes.set(JAVA_INT_UNALIGNED, details(slot), (int) seconds);
-        bytes.set(JAVA_CHAR, details(slot) + Integer.BYTES, (char) tag);
+        bytes.set(JAVA_LONG_UNALIGNED, details(slot) + Integer.BYTES, tag);
         oldestSeconds = Math.min(oldestSeconds, seconds);
         newestSeconds = Math.max(newestSeconds, seconds);
     }

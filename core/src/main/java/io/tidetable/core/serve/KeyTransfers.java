@@ -129,7 +129,7 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
                 .map(Stamped::key)
                 .toList();
         byte[] page = fingerprints.bytes();
-        if (page.length > 0) page = FingerprintPage.without(page, later::contains);
+        if (page.length > 0) page = FingerprintPage.without(page, (fingerprint, _) -> later.contains(fingerprint));
         return new Reply.Keys(
                 request.id(), new UsedKeys(request.partition(), keys, page), through, fingerprints.next());
     }

@@ -1,5 +1,6 @@
 package io.tidetable.core.wal;
 
+import io.tidetable.wire.Request;
 import io.tidetable.core.idempotency.Fingerprints;
 import io.tidetable.core.idempotency.IdempotencyTable;
 import io.tidetable.core.idempotency.RowTag;
@@ -12,9 +13,11 @@ import java.util.Optional;
 record KnownKeys(Context context) {
     private static final String ADVICE = "; read the row to see whether an earlier try was applied";
 
-    /** How far back the partition knows its keys, or 0 if it has forgotten none. */
-    long sinceMillis(IdempotencyTable idempotency) {
-        return idempotency.knownSinceMillis(context);
+    /** How far back the keys of the update's row are known, or 0 if none has been forgotten. */
+    long sinceMillis(Updates.Checked update, IdempotencyTable idempotency) {
+        return update.request().born() == Request.Update.CALLER_KEY
+                ? idempotency.knownSinceMillis(update.change().key(), context)
+                : idempotency.knownSinceMillis(context);
     }
 
     /** Empty if the update may be logged. */

@@ -223,7 +223,7 @@ public final class Updates {
     private void await(Checked update, PendingUpdate pending, Replica replica) {
         if (update.conditional || logs.sums().mayOverflow(update.change, replica.rows()))
             verdicts.await(update, pending.entry.stamp());
-        else pending.await(update.caller, update.request.id(), keys.sinceMillis(replica.idempotency()));
+        else pending.await(update.caller, update.request.id(), keys.sinceMillis(update, replica.idempotency()));
     }
 
     /** For how many epochs the request id is remembered. */

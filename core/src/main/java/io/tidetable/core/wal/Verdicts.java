@@ -53,7 +53,7 @@ final class Verdicts {
 
     /** Answers an update whose epoch has committed. */
     void tell(Updates.Checked update, IdempotencyTable.Answer answer, IdempotencyTable idempotency, long committed) {
-        long since = keys.sinceMillis(idempotency);
+        long since = keys.sinceMillis(update, idempotency);
         long id = update.request().id();
         long remembered = answer.expires() - answer.stamp();
         if (update.conditional() || !answer.applied())

@@ -16,7 +16,11 @@ class FingerprintsTest {
 
     /** Key number N is used N seconds after the start, on one of 100 rows. */
     private static void use(Fingerprints fingerprints, long key) {
-        fingerprints.add(Fingerprints.of(7, key), millisOf(key), 1 + (int) (key % 100));
+        fingerprints.add(Fingerprints.of(7, key), millisOf(key), tagOf(key % 100));
+    }
+
+    private static long tagOf(long row) {
+        return 100 + row;
     }
 
     private static long millisOf(long key) {
@@ -28,13 +32,13 @@ class FingerprintsTest {
     }
 
     @Test
-    void knowsEveryUsedKeyAndNoOtherInAboutTwentyBytesEach() {
+    void knowsEveryUsedKeyAndNoOtherInAboutThirtyBytesEach() {
         LongStream.range(0, KEYS).forEach(key -> use(known, key));
 
         assertThat(LongStream.range(0, 2 * KEYS).filter(key -> has(known, key) != key < KEYS))
                 .isEmpty();
         assertThat(known.knownSinceMillis()).isZero();
-        assertThat(memory.usedBytes()).isEqualTo(known.bytes()).isLessThan(21L * KEYS);
+        assertThat(memory.usedBytes()).isEqualTo(known.bytes()).isLessThan(30L * KEYS);
         known.close();
         assertThat(memory.usedBytes()).isZero();
     }
@@ -58,7 +62,7 @@ class FingerprintsTest {
 
     @Test
     void theOldestGoFirstFromWhicheverPartitionHasThemAndNoneGoesUnannounced() {
-        long mostBytes = 600_000;
+        long mostBytes = 860_000;
         var quiet = new Fingerprints(memory);
         for (long key = 0; key < KEYS; key++) {
             use(key % 10 == 0 ? quiet : known, key);
@@ -82,14 +86,14 @@ class FingerprintsTest {
     void anErasureTakesItsRowsKeysAndLeavesTheirLastDate() {
         LongStream.range(0, 1000).forEach(key -> use(known, key));
 
-        known.forget(6);
+        known.forget(tagOf(5));
         var loaded = new Fingerprints(memory);
         loaded.restore(known.page(0).bytes());
 
         assertThat(LongStream.range(0, 1000).filter(key -> has(loaded, key) == (key % 100 == 5)))
                 .isEmpty();
-        assertThat(loaded.knownSinceMillis(6)).isBetween(millisOf(905), millisOf(1300));
-        assertThat(loaded.knownSinceMillis(7)).isZero();
+        assertThat(loaded.knownSinceMillis(tagOf(5))).isBetween(millisOf(905), millisOf(1300));
+        assertThat(loaded.knownSinceMillis(tagOf(6))).isZero();
     }
 
     @Test

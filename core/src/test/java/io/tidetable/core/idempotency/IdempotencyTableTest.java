@@ -1,5 +1,7 @@
 package io.tidetable.core.idempotency;
 
+import java.util.Arrays;
+import java.io.ByteArrayOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -212,13 +214,39 @@ class IdempotencyTableTest {
     }
 
     @Test
+    void anErasureTakesNoOtherRowsFingerprintAndLeavesNoTagOfItsOwnRow() {
+        int others = 500_000;
+        IdempotencyTable erased = idempotency();
+        erased.add(applied(List.of(keyed(0, 5, LogEntry.IdKind.CALLERS_KEY))));
+        erased.add(applied(LongStream.rangeClosed(1, others)
+                .mapToObj(id -> new LogEntry(0, id, 5, 7, id, 1405, "", body("row" + id, 1), LogEntry.IdKind.CALLERS_KEY))
+                .toList()));
+        erased.add(applied(List.of(keyed(-1, 6, LogEntry.IdKind.ERASURE))));
+        IdempotencyTable loaded = idempotency();
+        erased.slices().forEach(slice -> loaded.restore(slice.encode(0)));
+
+        for (IdempotencyTable table : List.of(erased, loaded))
+            assertThat(LongStream.rangeClosed(0, others).filter(id -> !table.fingerprints().contains(Fingerprints.of(7, id))))
+                    .containsExactly(0L);
+        long tag = RowTag.of("alice".getBytes(UTF_8));
+        for (var slice : erased.slices()) assertThat(Arrays.stream(slice.entries()).anyMatch(word -> word == tag)).isFalse();
+    }
+
+    /** An entry of 0.6.0 has six of the seven words. */
+    private static byte[] withoutTags(byte[] encoded) {
+        var released = new ByteArrayOutputStream();
+        for (int at = 0; at < encoded.length; at += 7 * Long.BYTES) released.write(encoded, at, 6 * Long.BYTES);
+        return released.toByteArray();
+    }
+
+    @Test
     void theKeysOfAReleasedCheckpointAndOfReleasedLineageGetFingerprints() {
         long nowMillis = 1_800_000_000_000L;
         IdempotencyTable released = idempotency();
         released.add(applied(List.of(keyed(1, 5, LogEntry.IdKind.MADE_UP), entry(3, 5))));
         IdempotencyTable upgraded = idempotency();
 
-        released.slices().forEach(slice -> upgraded.restoreReleased(slice.encode(0), nowMillis));
+        released.slices().forEach(slice -> upgraded.restoreReleased(withoutTags(slice.encode(0)), nowMillis));
         upgraded.add(applied(List.of(keyed(2, 6, LogEntry.IdKind.UNRECORDED))));
 
         assertThat(upgraded.find(7, 1, 0)).isEqualTo(answerOf(keyed(1, 5, LogEntry.IdKind.MADE_UP)));

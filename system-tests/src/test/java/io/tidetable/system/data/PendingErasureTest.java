@@ -1,5 +1,6 @@
 package io.tidetable.system.data;
 
+import io.tidetable.core.idempotency.RowTag;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -184,8 +185,11 @@ class PendingErasureTest extends LedgerCluster {
                             .at("/rows/0")
                             .isNull())
                     .isTrue();
-            // No fingerprint is left to refuse it.
-            assertThat(client.session().update(update).position()).isNotEqualTo(first.position());
+            assertThat(filesWith(idle, RowTag.of(update.row().key()))).isEmpty();
+            // No fingerprint is left to refuse it, and the answer says so.
+            Saved again = client.session().update(update);
+            assertThat(again.position()).isNotEqualTo(first.position());
+            assertThat(again.keysKnownSince()).isPresent();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidetable.tools.backup;
 
+import io.tidetable.core.idempotency.RowTag;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Tidetable;
 import io.tidetable.storage.io.Durably;
@@ -68,7 +69,7 @@ public final class BackupKeys {
         read(dir, (_, _, _) -> {});
     }
 
-    /** A key does not name its row, so it goes to each partition that has a share of its old partition's hashes. */
+    /** A key within its lifetime does not name its row, so it goes to each partition that has a share of its old partition's hashes. */
     public static void restore(Tidetable client, Path dir) throws IOException {
         int now = client.map().owners().size();
         Queue<CompletableFuture<?>> sent = new ArrayDeque<>();
@@ -85,8 +86,10 @@ public final class BackupKeys {
                 for (int from = 0; from < keys.size(); from += UsedKeys.MOST)
                     send.accept(new UsedKeys(
                             partition, keys.subList(from, Math.min(keys.size(), from + UsedKeys.MOST))));
-                if (fingerprints.length > 0 && !FingerprintPage.isBlank(fingerprints))
-                    send.accept(new UsedKeys(partition, List.of(), fingerprints));
+                if (fingerprints.length == 0) continue;
+                // An erasure looks for a row's fingerprints only in the row's partition. A dead letter lies where its key says, and not its hash.
+                byte[] own = FingerprintPage.without(fingerprints, (_, tag) -> RowTag.liesOutside(tag, partition, now) && !RowTag.liesOutside(tag, page.partition(), before));
+                if (!FingerprintPage.isBlank(own)) send.accept(new UsedKeys(partition, List.of(), own));
             }
         });
         // A backup of 0.6.0 or an earlier release knows no key beyond its lifetime.

@@ -2,7 +2,6 @@ package io.tidetable.wire.frame;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.function.LongPredicate;
 
 /**
  * Fingerprints of some of the idempotency keys that a partition has seen, as checkpoints and backups store them. Dates are in seconds
@@ -10,7 +9,7 @@ import java.util.function.LongPredicate;
  *
  * <pre>
  * the date up to which keys may have been forgotten, or 0: long
- * for each key: its fingerprint: long | its date: unsigned int | the tag of its row: char
+ * for each key: its fingerprint: long | its date: unsigned int | the tag of its row: long
  * </pre>
  *
  * @param next the position at which the following page starts, or {@link #END}
@@ -19,11 +18,16 @@ public record FingerprintPage(byte[] bytes, long next) {
     /** A position is the first 32 bits of a fingerprint. */
     public static final long END = 1L << Integer.SIZE;
 
-    private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES + Character.BYTES;
+    private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES + Long.BYTES;
 
     /** Gets one key. */
     public interface Visitor {
-        void visit(long fingerprint, long seconds, int tag);
+        void visit(long fingerprint, long seconds, long tag);
+    }
+
+    /** Picks keys. */
+    public interface Selector {
+        boolean selects(long fingerprint, long tag);
     }
 
     /** A time as a date, which is rounded up and never 0. */
@@ -42,8 +46,8 @@ public record FingerprintPage(byte[] bytes, long next) {
         return ByteBuffer.wrap(page).position(Long.BYTES);
     }
 
-    public static void put(ByteBuffer page, long fingerprint, long seconds, int tag) {
-        page.putLong(fingerprint).putInt((int) seconds).putChar((char) tag);
+    public static void put(ByteBuffer page, long fingerprint, long seconds, long tag) {
+        page.putLong(fingerprint).putInt((int) seconds).putLong(tag);
     }
 
     public static boolean isWellFormed(byte[] page) {
@@ -58,7 +62,7 @@ public record FingerprintPage(byte[] bytes, long next) {
 
     public static void forEach(byte[] page, Visitor visitor) {
         for (ByteBuffer in = keysOf(page); in.hasRemaining(); )
-            visitor.visit(in.getLong(), Integer.toUnsignedLong(in.getInt()), in.getChar());
+            visitor.visit(in.getLong(), Integer.toUnsignedLong(in.getInt()), in.getLong());
     }
 
     /** A page without keys, which says that those up to that time are not known. */
@@ -71,11 +75,11 @@ public record FingerprintPage(byte[] bytes, long next) {
         return page.length == Long.BYTES && forgottenSeconds(page) == 0;
     }
 
-    public static byte[] without(byte[] page, LongPredicate unwanted) {
+    public static byte[] without(byte[] page, Selector unwanted) {
         byte[] kept = new byte[page.length];
         ByteBuffer out = ByteBuffer.wrap(kept).putLong(forgottenSeconds(page));
         forEach(page, (fingerprint, seconds, tag) -> {
-            if (!unwanted.test(fingerprint)) put(out, fingerprint, seconds, tag);
+            if (!unwanted.selects(fingerprint, tag)) put(out, fingerprint, seconds, tag);
         });
         return Arrays.copyOf(kept, out.position());
     }
