@@ -40,6 +40,9 @@ import tools.jackson.databind.JsonNode;
 class PendingErasureTest extends LedgerCluster {
     private static final Duration LONG = Duration.ofMinutes(1);
     private static final long LATENESS_MILLIS = 1000;
+    /** The job throws on a view whose time ends so. */
+    private static final long UNPLAYABLE = 999;
+
     private static final StringBuilder VIEWS = new StringBuilder("user,video,at\n");
     private static long clock = 1_000_000;
 
@@ -61,6 +64,7 @@ class PendingErasureTest extends LedgerCluster {
                                     .waitForStreams(Duration.ZERO),
                             at)
                     .fold("play", videos, (view, row, context) -> {
+                        if (view.get(at) % 10_000 == UNPLAYABLE) throw new IllegalStateException("cannot play");
                         row.add(plays, 1);
                         context.emit(view);
                     });
@@ -92,6 +96,22 @@ class PendingErasureTest extends LedgerCluster {
         assertThat(EraseCommandTest.filesWith(cluster.dir(), "alice-forgotten")).isEmpty();
         assertThat(run("get", "videos", "cats").json().at("/rows/0/plays").asLong())
                 .isOne();
+    }
+
+    @Test
+    void itWaitsForTheDeadLetterThatAWaitingRecordBecomes() throws IOException {
+        view("%dave-forgotten", "mice", UNPLAYABLE);
+        JsonNode begun = run("erase", "videos", "%dave-forgotten", "--no-wait").json();
+        assertThat(begun.get("kept_letters")).isEmpty();
+
+        passTheClock();
+        await().atMost(LONG).until(() -> !progress(begun).get("waits_for").toString().contains("videos:held:play"));
+
+        String letter = run("dead-letters", "list").json().findValue("key").asString();
+        assertThat(progress(begun).get("waits_for").toString()).contains(letter);
+        run("update", "dead_letters", letter, "--delete").json();
+        await().atMost(LONG).until(() -> progress(begun).get("gone").asBoolean());
+        assertThat(EraseCommandTest.filesWith(cluster.dir(), "dave-forgotten")).isEmpty();
     }
 
     /** The clock passes one viewer's record in each epoch, so some record is folded at each step of the erasures. */
@@ -209,8 +229,12 @@ class PendingErasureTest extends LedgerCluster {
     }
 
     private static void view(String user, String video) throws IOException {
+        view(user, video, 0);
+    }
+
+    private static void view(String user, String video, long extraMillis) throws IOException {
         clock += 10_000;
-        VIEWS.append("%s,%s,%d\n".formatted(user, video, clock));
+        VIEWS.append("%s,%s,%d\n".formatted(user, video, clock + extraMillis));
         run("ingest", file(VIEWS.toString()), "--stream", "views").json();
     }
 }

@@ -1,5 +1,7 @@
 package io.tidetable.system.kafka;
 
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Erasure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -72,9 +74,39 @@ class SinkOutageTest extends KafkaFixture {
                 .isOne();
     }
 
+    @Test
+    void anErasureWaitsForTheLetterOfARecordThatIsRefusedWhileItIsPending() throws Exception {
+        nameSink("max.request.size", "300");
+        String video = "forgotten" + "y".repeat(200);
+        long erasure;
+        // Without a broker the sink cannot start, and so refuses nothing yet.
+        broker.kill();
+        try {
+            nameSinkAgain("max.request.size", "301");
+            Futures.await(send(1, video));
+            Erasure begun = client.erase(List.of(RowKey.of("videos", video)));
+            assertThat(begun.keptLetters()).isEmpty();
+            erasure = begun.number();
+        } finally {
+            broker.start();
+        }
+
+        soon().until(() -> !client.erasure(erasure).waitsFor().toString().contains("until their time has passed"));
+
+        String waitsFor = String.join("", client.erasure(erasure).waitsFor());
+        assertThat(waitsFor).contains("new dead letters");
+        client.session().update(Update.of(Catalog.DEAD_LETTERS, waitsFor.substring(waitsFor.lastIndexOf(' ') + 1)).delete());
+        soon().until(() -> client.erasure(erasure).gone());
+        assertThat(deadLetters()).isEmpty();
+    }
+
     private void nameSink(String setting, String value) throws Exception {
         soon().until(() -> keptRecords().isEmpty());
         broker.createTopic(topic, 1);
+        nameSinkAgain(setting, value);
+    }
+
+    private void nameSinkAgain(String setting, String value) {
         List<JobSpec.Parameter> parameters = List.of(
                 new JobSpec.Parameter("output_seconds", "2"),
                 new JobSpec.Parameter(SINK + "topic", topic),

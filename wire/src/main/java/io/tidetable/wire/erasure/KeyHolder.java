@@ -13,16 +13,41 @@ public sealed interface KeyHolder {
     String describe();
 
     /**
+     * The dead letters that a holder's records have become while the erasure was pending. They may be someone else's, so the
+     * erasure waits for an operator to deal with them.
+     *
+     * @param afterEpoch the erasure's caller has been told of the letters up to this epoch
+     * @param keys the first {@link #MOST} of those that have been found
+     */
+    record NewLetters(long afterEpoch, List<String> keys) {
+        public static final int MOST = 20;
+
+        public static NewLetters noneAfter(long epoch) {
+            return new NewLetters(epoch, List.of());
+        }
+
+        public boolean any() {
+            return !keys.isEmpty();
+        }
+
+        private String describe(String which) {
+            return "new dead letters that %s, until they are deleted or resent: %s".formatted(which, String.join(", ", keys));
+        }
+    }
+
+    /**
      * Records that name a key and wait for the watermark under another. Folding them may make the erased rows again.
      *
      * @param throughMillis the event time of the newest
      * @param round 1, and one more each time that the folded records have made others wait
      * @param namedRows how many rows the erasure has, as a check on a caller who gives them again
+     * @param letters those that name a key. Resending one may make the erased rows again too.
      */
     @Tag(0x51a1)
-    record WaitingRecords(List<String> tables, long throughMillis, int round, int namedRows) implements KeyHolder {
+    record WaitingRecords(List<String> tables, long throughMillis, int round, int namedRows, NewLetters letters) implements KeyHolder {
         @Override
         public String describe() {
+            if (letters.any()) return letters.describe("hold a key");
             return "records that wait in %s, until event time has passed %s"
                     .formatted(String.join(", ", tables), Instant.ofEpochMilli(throughMillis));
         }
@@ -31,11 +56,13 @@ public sealed interface KeyHolder {
     /**
      * @param throughEpoch that of the newest record of this cluster that names a key, or 0
      * @param inherited the row keys of the last such chunk in each shard of a {@code Predecessor}
+     * @param letters those of the output's records that its sink could not write, which are looked for once the records have gone
      */
     @Tag(0x51a2)
-    record OutputRecords(String table, long throughEpoch, List<String> inherited) implements KeyHolder {
+    record OutputRecords(String table, long throughEpoch, List<String> inherited, NewLetters letters) implements KeyHolder {
         @Override
         public String describe() {
+            if (letters.any()) return letters.describe("are records of " + table + " that may hold a key");
             return "records of %s, until their time has passed and any sink has written them".formatted(table);
         }
     }

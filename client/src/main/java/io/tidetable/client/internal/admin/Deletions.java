@@ -124,6 +124,11 @@ final class Deletions {
                 .stream();
     }
 
+    /** Makes later snapshots show all that has committed. */
+    void sync() {
+        session.sync();
+    }
+
     boolean exists(RowKey row) {
         return !existing(List.of(row)).isEmpty();
     }

@@ -1,5 +1,6 @@
 package io.tidetable.client.internal.admin;
 
+import io.tidetable.wire.Catalog;
 import io.tidetable.client.Erasure;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutcomeUnknownException;
@@ -33,6 +34,8 @@ import java.util.function.LongFunction;
  * waiting records have been folded -> delete the rows again, as above
  * all other holders have gone      -> purge once more
  * </pre>
+ *
+ * A record that becomes a dead letter meanwhile stays a holder until that letter has gone.
  */
 public final class Eraser {
     private final Tidetable client;
@@ -58,7 +61,7 @@ public final class Eraser {
         }
         Reply.KeyFields keyFields = ask(Reply.KeyFields.class, Request.GetKeyFields::new);
         try {
-            Deletions.Done done = deletions.erase(rows, keyFields.fields(), snapshot -> recordsWith(rows, 1, snapshot));
+            Deletions.Done done = deletions.erase(rows, keyFields.fields(), snapshot -> recordsWith(rows, 1, snapshot.epoch(), snapshot));
             List<KeyHolder> holders = done.holders();
             long number = deletions.touchExpiring();
             if (holders.isEmpty()) purge(number);
@@ -116,24 +119,28 @@ public final class Eraser {
                 continue;
             }
             List<KeyHolder> left = erasure.holders().stream()
-                    .filter(holder -> stillHolds(holder, oldestIdStamp))
+                    .flatMap(holder -> leftOf(holder, oldestIdStamp).stream())
                     .toList();
             if (left.isEmpty()) freed.add(erasure);
-            else if (left.size() < erasure.holders().size()) record(erasure.next(erasure.epoch(), left), List.of());
+            else if (!left.equals(erasure.holders())) record(erasure.next(erasure.epoch(), left), List.of());
         }
         if (freed.isEmpty()) return;
         long epoch = deletions.touchAll();
         for (ErasureState erasure : freed) record(erasure.next(epoch, List.of()), List.of());
     }
 
-    /** Returns false if some of those records still wait. */
+    /** Returns false if some of those records still wait, or are dead letters. */
     private boolean eraseAgainOnceFolded(ErasureState erasure, KeyHolder.WaitingRecords waiting, List<RowKey> rows) {
+        KeyHolder.NewLetters letters = waiting.letters();
+        if (letters.keys().stream().anyMatch(key -> deletions.exists(RowKey.of(Catalog.DEAD_LETTERS, key)))) return false;
         if (!client.withSnapshot(snapshot -> new KeyHolders(snapshot, rows).waitingRecords(waiting.throughMillis()))
                 .isEmpty()) return false;
+        // A letter that has been resent may wait in any stage.
+        int round = letters.any() ? 1 : waiting.round() + 1;
         Deletions.Done done = deletions.erase(
                 rows,
                 ask(Reply.KeyFields.class, Request.GetKeyFields::new).fields(),
-                snapshot -> recordsWith(rows, waiting.round() + 1, snapshot));
+                snapshot -> recordsWith(rows, round, letters.afterEpoch(), snapshot));
         record(erasure.next(deletions.touchAll(), done.holders()), rows);
         return true;
     }
@@ -141,25 +148,33 @@ public final class Eraser {
     /**
      * A folded record may make one in a later stage wait, so there are as many rounds as stages. What waits after those came
      * from later input, and waiting for that could go on for ever.
+     *
+     * @param toldEpoch the caller is told of the dead letters up to this epoch
      */
-    private static List<KeyHolder> recordsWith(List<RowKey> rows, int round, Snapshot snapshot) {
+    private static List<KeyHolder> recordsWith(List<RowKey> rows, int round, long toldEpoch, Snapshot snapshot) {
         var search = new KeyHolders(snapshot, rows);
         List<KeyHolder> found = new ArrayList<>();
         Map<String, Long> waiting =
                 round <= KeyHolders.heldTables(snapshot.catalog()).size()
                         ? search.waitingRecords(Long.MAX_VALUE)
                         : Map.of();
-        waiting.values().stream()
-                .max(Long::compare)
-                .ifPresent(newest -> found.add(
-                        new KeyHolder.WaitingRecords(List.copyOf(waiting.keySet()), newest, round, rows.size())));
+        var letters = toldEpoch == snapshot.epoch() ? KeyHolder.NewLetters.noneAfter(toldEpoch) : search.lettersAfter(toldEpoch);
+        long newest = waiting.values().stream().max(Long::compare).orElse(Long.MIN_VALUE);
+        if (!waiting.isEmpty() || letters.any())
+            found.add(new KeyHolder.WaitingRecords(List.copyOf(waiting.keySet()), newest, round, rows.size(), letters));
         found.addAll(search.outputRecords());
         return found;
     }
 
-    private boolean stillHolds(KeyHolder holder, long oldestIdStamp) {
-        if (holder instanceof KeyHolder.RequestIds ids) return oldestIdStamp <= ids.throughEpoch();
-        return !(holder instanceof KeyHolder.OutputRecords output) || isKept(output);
+    private Optional<KeyHolder> leftOf(KeyHolder holder, long oldestIdStamp) {
+        if (holder instanceof KeyHolder.RequestIds ids && oldestIdStamp > ids.throughEpoch()) return Optional.empty();
+        if (!(holder instanceof KeyHolder.OutputRecords output) || isKept(output)) return Optional.of(holder);
+        // A sink's letter commits before the output may drop its record.
+        deletions.sync();
+        KeyHolder.NewLetters letters = client.withSnapshot(snapshot -> KeyHolders.refusedBySink(snapshot, output));
+        return letters.any()
+                ? Optional.of(new KeyHolder.OutputRecords(output.table(), output.throughEpoch(), output.inherited(), letters))
+                : Optional.empty();
     }
 
     private boolean isKept(KeyHolder.OutputRecords output) {

@@ -1,5 +1,12 @@
 package io.tidetable.client.internal.admin;
 
+import io.tidetable.wire.catalog.SinkState;
+import io.tidetable.client.Row;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.function.Predicate;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Set;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Snapshot;
 import io.tidetable.wire.Catalog;
@@ -16,10 +23,13 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Searches a snapshot for the waiting records and the outputs' records that name the keys of some erased rows. */
+/** Searches a snapshot for the waiting records, the outputs' records and the new dead letters that name the keys of some erased rows. */
 final class KeyHolders {
     private static final int SCAN_THREADS = 4;
     private static final int HELD_HEADER_BYTES = Long.BYTES + Integer.BYTES;
+
+    /** A partition, an epoch, a count and a time. */
+    private static final Pattern LETTER_KEY = Pattern.compile("\\d+-(\\d{1,18})-[-\\d]+");
 
     private final Snapshot snapshot;
     private final Catalog catalog;
@@ -86,9 +96,31 @@ final class KeyHolders {
             List<String> inherited = new ArrayList<>();
             lastByShard.forEach((shard, number) -> inherited.add(shard + number));
             if (newestEpoch.get() > 0 || !inherited.isEmpty())
-                found.add(new KeyHolder.OutputRecords(table, newestEpoch.get(), inherited));
+                found.add(new KeyHolder.OutputRecords(table, newestEpoch.get(), inherited, KeyHolder.NewLetters.noneAfter(snapshot.epoch())));
         }
         return found;
+    }
+
+    /** The dead letters that name a key, and were made after that epoch. */
+    KeyHolder.NewLetters lettersAfter(long epoch) {
+        return letters(snapshot, epoch, letter -> mentions.inNewLetter(letter, catalog));
+    }
+
+    /** An output may be kept for days, and the keys are not. So each record that its sink has given up meanwhile counts. */
+    static KeyHolder.NewLetters refusedBySink(Snapshot snapshot, KeyHolder.OutputRecords output) {
+        return letters(snapshot, output.letters().afterEpoch(), letter -> letter.getString("stage").equals(SinkState.STAGE)
+                && letter.getString("source").equals(output.table()));
+    }
+
+    private static KeyHolder.NewLetters letters(Snapshot snapshot, long afterEpoch, Predicate<Row> wanted) {
+        Set<String> keys = new ConcurrentSkipListSet<>();
+        snapshot.scan(Catalog.DEAD_LETTERS, SCAN_THREADS, page -> page.forEach((key, letter) -> {
+            Matcher name = LETTER_KEY.matcher(new String(key, StandardCharsets.UTF_8));
+            long epoch = name.matches() ? Long.parseLong(name.group(1)) : 0;
+            // A letter of a later epoch has been imported from another cluster.
+            if (epoch > afterEpoch && epoch <= snapshot.epoch() && wanted.test(letter)) keys.add(name.group());
+        }));
+        return new KeyHolder.NewLetters(afterEpoch, keys.stream().limit(KeyHolder.NewLetters.MOST).toList());
     }
 
     private boolean inBatch(List<Catalog.Field> fields, byte[] batch) {

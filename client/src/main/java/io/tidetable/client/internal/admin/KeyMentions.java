@@ -28,13 +28,22 @@ final class KeyMentions {
 
     /** A key counts inside a longer word too, since such a letter is only named. */
     boolean inDeadLetter(Row letter, Catalog catalog) {
+        return inDeadLetter(letter, catalog, this::anywhere);
+    }
+
+    /** As in {@link #inRecord}, since the erasure waits for such a letter. */
+    boolean inNewLetter(Row letter, Catalog catalog) {
+        return inDeadLetter(letter, catalog, this::asWord);
+    }
+
+    private boolean inDeadLetter(Row letter, Catalog catalog, Predicate<byte[]> inText) {
         String cause = PLACE_IN_CODE.matcher(letter.getString("cause")).replaceFirst("");
-        if (anywhere(cause.getBytes(StandardCharsets.UTF_8))) return true;
+        if (inText.test(cause.getBytes(StandardCharsets.UTF_8))) return true;
         byte[] record = letter.getBytes("record");
         int source = catalog.sourceIndex(letter.getString("source"));
         return source < 0
                 ? anywhere(record)
-                : inFields(catalog.sources().get(source).fields(), record, this::anywhere);
+                : inFields(catalog.sources().get(source).fields(), record, inText);
     }
 
     /** In text a key counts only as a whole word, so the erasure of {@code u1} does not wait for the records of {@code u12}. */
