@@ -39,13 +39,30 @@ class BlockSizeTest {
         assertThat(moved.held(1)).hasSize(CHUNKS - 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {16, 64, 1024})
+    void itIsDamageAlsoIfTheGroupsThatAreLeftWouldFitLargerBlocks(int blockBytes) throws IOException {
+        int groupBytes = 2 * WRITTEN_BLOCK_BYTES;
+        NavigableMap<String, byte[]> files = written(3, 40, groupBytes);
+        Arrays.fill(files.lastEntry().getValue(), groupBytes, 2 * groupBytes, (byte) 0);
+
+        Rig moved = open(files, blockBytes);
+
+        assertThat(moved.held(1)).hasSize(2);
+        assertThat(moved.damage.latest()).contains("some chunks in lineage-");
+    }
+
     private static NavigableMap<String, byte[]> written() throws IOException {
+        return written(CHUNKS, 80, GROUP_BYTES);
+    }
+
+    private static NavigableMap<String, byte[]> written(int chunks, int chunkBytes, int groupBytes) throws IOException {
         var rig = new Rig(1, WRITTEN_BLOCK_BYTES, SIZES);
-        for (int epoch = 1; epoch <= CHUNKS; epoch++) {
-            rig.storage.chunks().put(List.of(new HistoryChunk(Rig.lineage(0, epoch), List.of(new byte[80]))), () -> {});
+        for (int epoch = 1; epoch <= chunks; epoch++) {
+            rig.storage.chunks().put(List.of(new HistoryChunk(Rig.lineage(0, epoch), List.of(new byte[chunkBytes]))), () -> {});
             rig.settle();
         }
-        assertThat(rig.disk.contents().lastEntry().getValue()).hasSize(CHUNKS * GROUP_BYTES);
+        assertThat(rig.disk.contents().lastEntry().getValue()).hasSize(chunks * groupBytes);
         return rig.disk.contents();
     }
 

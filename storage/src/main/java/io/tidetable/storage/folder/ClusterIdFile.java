@@ -32,6 +32,7 @@ public final class ClusterIdFile implements ClusterIdStore {
     private final SetAside aside;
     private volatile long cluster;
     private long secret;
+    private long firstBlockBytes;
 
     public ClusterIdFile(Disk disk, Tasks tasks, SetAside aside, DamageLog damage, long seed) throws IOException {
         this.disk = disk;
@@ -55,6 +56,14 @@ public final class ClusterIdFile implements ClusterIdStore {
         }
         cluster = bytes.getLong(12);
         secret = bytes.getLong(20);
+        try (Disk.File file = disk.open(FILE)) {
+            firstBlockBytes = file.size();
+        }
+    }
+
+    /** The block size of the file system on which the folder was made, since the file is one block long. It is 0 for a new folder. */
+    public long firstBlockBytes() {
+        return firstBlockBytes;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidetable.storage.segment;
 
+import java.util.stream.LongStream;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.storage.folder.Folder;
 import io.tidetable.storage.io.FrameReader;
@@ -37,14 +38,25 @@ record SegmentScan(Segment segment, List<Place> places, boolean holes, boolean b
                 padding = expected - at;
                 at = expected;
             }
-            // The file may have been written on another file system, so its own groups tell the block size: each starts
-            // at a multiple of it. A whole block of zeros is no padding, but a lost write.
-            holes |= longestPadding > 0 && longestPadding >= Long.lowestOneBit(groupStarts);
+            // A whole block of zeros is no padding, but a lost write.
+            holes |= longestPadding > 0 && longestPadding >= blockBytes(folder, groupStarts);
             segment.diskBytes = size;
             segment.end = places.isEmpty() ? 0 : places.getLast().end();
             segment.frames = places.size();
             return new SegmentScan(segment, places, holes, reader.wordAt(expected) == segment.marker);
         }
+    }
+
+    /**
+     * The block size with which a file was written. The folder may have been moved, so that is the size on its first file system
+     * or on this one. Each group starts at a multiple of the size, which is all that is known if neither fits.
+     */
+    private static long blockBytes(Folder folder, long groupStarts) {
+        long largest = Long.lowestOneBit(groupStarts);
+        return LongStream.of(folder.clusterIdFile().firstBlockBytes(), folder.disk().blockBytes())
+                .filter(bytes -> bytes > 0 && bytes <= largest)
+                .max()
+                .orElse(largest);
     }
 
     boolean unreadable() {
