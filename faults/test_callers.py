@@ -27,25 +27,31 @@ class CallersTest(unittest.TestCase):
     def test_an_old_redis_connection_that_misses_an_update_by_its_account(self) -> None:
         self.assertEqual(doctored("new", **read(2.7, None, BEFORE_UPDATES, connected=0)), {"accounts"})
 
-    def test_a_422_for_a_resend_passes(self) -> None:
-        self.assertEqual(doctored("watch resent", answer=UNCOMPARED), set())
+    def test_a_422_for_a_resend_as_it_was_cut(self) -> None:
+        self.assertEqual(doctored("watch resent", answer=UNCOMPARED), {"overlaps"})
+
+    def test_a_422_for_a_resend_that_is_cut_otherwise_passes(self) -> None:
+        self.assertEqual(doctored("new", **call("send", 4, UNCOMPARED | {"epoch": 4, "next_offset": 4}, batches=["watch", "like"], forged=False)), set())
+
+    def test_a_try_after_the_acknowledgement_explains_no_422(self) -> None:
+        recut = call("send", 4, {"epoch": 4, "next_offset": 4}, batches=["watch", "like"], forged=False)
+        resend = call("send", 4.5, UNCOMPARED | {"epoch": 4, "next_offset": 4}, batches=["watch"], forged=False)
+        self.assertEqual(violated(true_record() | {"recut": recut, "resend": resend}), {"overlaps"})
 
     def test_a_422_for_a_first_sending(self) -> None:
         self.assertEqual(doctored("like sent", answer=UNCOMPARED | {"epoch": 4, "uncompared_from": 2, "uncompared_to": 4}), {"overlaps"})
 
-    def test_a_422_that_the_ports_own_lost_try_explains(self) -> None:
+    def test_a_lost_try_of_the_port_itself_explains_no_422(self) -> None:
         record = true_record()
         post = record["like sent"] | {"answer": UNCOMPARED | {"epoch": 4, "uncompared_from": 2, "uncompared_to": 4}}
         kill = {"op": "fault", "t": post["t1"], "kind": "kill"}
-        self.assertEqual(violated(record | {"like sent": post, "kill": kill}), set())
-        self.assertEqual(violated(record | {"like sent": post, "kill": kill | {"t": post["t1"] + 2}}), {"overlaps"})
-        self.assertEqual(violated(record | {"like sent": post | {"answer": post["answer"] | {"uncompared_from": 0}}, "kill": kill}), {"overlaps"})
+        self.assertEqual(violated(record | {"like sent": post, "kill": kill}), {"overlaps"})
 
     def test_a_refused_try_explains_no_422(self) -> None:
         record = true_record()
         post = record["like sent"] | {"answer": UNCOMPARED | {"epoch": 4, "uncompared_from": 2, "uncompared_to": 4}}
         for status, expected in ((503, {"overlaps"}), (504, set())):
-            self.assertEqual(violated(record | {"like sent": post, "before": post | {"status": status, "answer": {}}}), expected)
+            self.assertEqual(violated(record | {"like sent": post, "before": post | {"status": status, "answer": {}, "batches": ["watch", "like"]}}), expected)
 
     def test_other_events_that_get_200(self) -> None:
         self.assertEqual(doctored("new", **call("impostor", 4, {"epoch": 4}, stream="s", offset=0)), {"overlaps"})
