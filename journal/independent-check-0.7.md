@@ -52,6 +52,8 @@ A wrong guess: an abandoned base checkpoint seemed able to lose restored fingerp
 
 ## Left open, all found by reading
 
+All but the third [have been fixed since](erasure-bystanders.md).
+
 - A waiting record under another key, on which the job throws while an erasure is pending, becomes a dead letter that the erasure does not name. The manual now says so.
 - An erasure drops the fingerprints of one in 65,000 other rows of its partition, and `keys_known_since` does not show that. The manual now says so. Keys that carry their time are still refused.
 - The controller takes erasures that wait for event time one by one, at several epochs each.
