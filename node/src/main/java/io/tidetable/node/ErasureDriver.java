@@ -44,7 +44,10 @@ final class ErasureDriver implements AutoCloseable {
                 long start = System.nanoTime();
                 client.admin().advanceErasures();
                 long restNanos = REST_FACTOR * (System.nanoTime() - start);
-                Thread.sleep(Duration.ofNanos(Math.clamp(restNanos, MIN_REST.toNanos(), MAX_REST.toNanos())));
+                long end = System.nanoTime() + Math.min(restNanos, MAX_REST.toNanos());
+                // The rest ends with the last erasure, so that it does not hold up a later one.
+                do Thread.sleep(MIN_REST);
+                while (System.nanoTime() - end < 0 && hasWork.getAsBoolean());
             }
         } catch (RuntimeException e) {
             if (!closed) LOG.warn("pending erasures will be looked at again: {}", e.toString());

@@ -105,12 +105,12 @@ class PendingErasureTest extends LedgerCluster {
         assertThat(begun.get("kept_letters")).isEmpty();
 
         passTheClock();
-        await().atMost(LONG).until(() -> !progress(begun).get("waits_for").toString().contains("videos:held:play"));
+        await().atMost(LONG).until(() -> !advance(begun).get("waits_for").toString().contains("videos:held:play"));
 
         String letter = run("dead-letters", "list").json().findValue("key").asString();
         assertThat(progress(begun).get("waits_for").toString()).contains(letter);
         run("update", "dead_letters", letter, "--delete").json();
-        await().atMost(LONG).until(() -> progress(begun).get("gone").asBoolean());
+        await().atMost(LONG).until(() -> advance(begun).get("gone").asBoolean());
         assertThat(EraseCommandTest.filesWith(cluster.dir(), "dave-forgotten")).isEmpty();
     }
 
@@ -221,6 +221,14 @@ class PendingErasureTest extends LedgerCluster {
 
     private static JsonNode progress(JsonNode begun) {
         return run("erase", "--resume", begun.get("erasure"), "--no-wait").json();
+    }
+
+    /** Takes the controller's next step now, since the controller rests for a long time after a slow one. */
+    private static JsonNode advance(JsonNode begun) {
+        try (Tidetable client = cluster.connect()) {
+            client.admin().advanceErasures();
+        }
+        return progress(begun);
     }
 
     private static void passTheClock() throws IOException {
