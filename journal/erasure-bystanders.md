@@ -28,6 +28,8 @@ A waiting record that threw, or an output's record that Kafka refused, became a 
 
 The controller keeps no keys for an output, since an output may be kept for days and every failover would ask for them again. So any record of that output which the sink gives up meanwhile counts.
 
+The new test made an older one miss an output's 15 seconds. The controller rests ten times as long as its last step took, and did so even once no erasure was left, which held up the next one. That rest now ends with the last erasure.
+
 ## A lost block
 
 It was real: of three groups of two blocks, the middle one could turn to zeros unreported. A file's groups only bound its block size. But the file `cluster` is one block long, in every release, so it tells the size on the folder's first file system.
@@ -36,3 +38,8 @@ A folder that was written on a third file system with larger blocks, and then mo
 ## Resends in the outside check
 
 A 422 is now excused only by a try that was cut otherwise, and that began before the batch was first acknowledged. A port's own repeats have the post's cut, so they excuse nothing.
+
+## Not fixed: an expiry that no epoch can hold
+
+The sweeper forgets what it found once an epoch is aborted, so the search for the partition at fault meets nothing. Keeping the rows' hashes until the rows have gone would not be enough: new expiries would use up the budget of one, and the search would start again and again.
+Expiries would have to count as due work that is left, as timers do, and no new ones may be collected until those are drained. The simulator's job has no expiring table, so nothing could show yet that this ends.
