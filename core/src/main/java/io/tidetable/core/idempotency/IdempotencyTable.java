@@ -84,7 +84,8 @@ public final class IdempotencyTable {
                     out.putLong(untilMillis)
                             .putLong(0)
                             .putLong(0)
-                            .putLong(DATE).putLong(0)
+                            .putLong(DATE)
+                            .putLong(0)
                             .putLong(0)
                             .putLong(0);
                 for (int field = 0; field < WIDTH; field++) out.putLong(entries[at + field]);
@@ -196,7 +197,10 @@ public final class IdempotencyTable {
             for (LogEntry entry : updates) {
                 long tag = isCallersKey(entry) ? RowTag.ofUpdate(entry.body()) : RowTag.NONE;
                 out.put(entry.requestHigh()).put(entry.requestLow()).put(bodyHash(entry.body()));
-                out.put(entry.stamp()).put(entry.position()).put(entry.expires()).put(tag);
+                out.put(entry.stamp())
+                        .put(entry.position())
+                        .put(entry.expires())
+                        .put(tag);
                 if (entry.requestHigh() == RestoredKeys.CARRIER) RestoredKeys.unpack(entry, out, restored::add);
                 if (entry.idKind() == LogEntry.IdKind.ERASURE) erased.add(RowTag.ofUpdate(entry.body()));
             }

@@ -1,8 +1,8 @@
 package io.tidetable.core.idempotency;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import io.tidetable.core.spi.engine.OffHeap;
 import io.tidetable.wire.frame.FingerprintPage;

@@ -1,7 +1,5 @@
 package io.tidetable.core.idempotency;
 
-import java.util.Arrays;
-import java.io.ByteArrayOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,8 +8,10 @@ import io.tidetable.core.metadata.UncountedEpochs;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdate;
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -219,17 +219,21 @@ class IdempotencyTableTest {
         IdempotencyTable erased = idempotency();
         erased.add(applied(List.of(keyed(0, 5, LogEntry.IdKind.CALLERS_KEY))));
         erased.add(applied(LongStream.rangeClosed(1, others)
-                .mapToObj(id -> new LogEntry(0, id, 5, 7, id, 1405, "", body("row" + id, 1), LogEntry.IdKind.CALLERS_KEY))
+                .mapToObj(
+                        id -> new LogEntry(0, id, 5, 7, id, 1405, "", body("row" + id, 1), LogEntry.IdKind.CALLERS_KEY))
                 .toList()));
         erased.add(applied(List.of(keyed(-1, 6, LogEntry.IdKind.ERASURE))));
         IdempotencyTable loaded = idempotency();
         erased.slices().forEach(slice -> loaded.restore(slice.encode(0)));
 
         for (IdempotencyTable table : List.of(erased, loaded))
-            assertThat(LongStream.rangeClosed(0, others).filter(id -> !table.fingerprints().contains(Fingerprints.of(7, id))))
+            assertThat(LongStream.rangeClosed(0, others)
+                            .filter(id -> !table.fingerprints().contains(Fingerprints.of(7, id))))
                     .containsExactly(0L);
         long tag = RowTag.of("alice".getBytes(UTF_8));
-        for (var slice : erased.slices()) assertThat(Arrays.stream(slice.entries()).anyMatch(word -> word == tag)).isFalse();
+        for (var slice : erased.slices())
+            assertThat(Arrays.stream(slice.entries()).anyMatch(word -> word == tag))
+                    .isFalse();
     }
 
     /** An entry of 0.6.0 has six of the seven words. */

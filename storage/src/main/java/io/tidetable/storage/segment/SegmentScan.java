@@ -1,12 +1,12 @@
 package io.tidetable.storage.segment;
 
-import java.util.stream.LongStream;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.storage.folder.Folder;
 import io.tidetable.storage.io.FrameReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * What a file of chunks holds at opening.
@@ -53,7 +53,8 @@ record SegmentScan(Segment segment, List<Place> places, boolean holes, boolean b
      */
     private static long blockBytes(Folder folder, long groupStarts) {
         long largest = Long.lowestOneBit(groupStarts);
-        return LongStream.of(folder.clusterIdFile().firstBlockBytes(), folder.disk().blockBytes())
+        return LongStream.of(
+                        folder.clusterIdFile().firstBlockBytes(), folder.disk().blockBytes())
                 .filter(bytes -> bytes > 0 && bytes <= largest)
                 .max()
                 .orElse(largest);

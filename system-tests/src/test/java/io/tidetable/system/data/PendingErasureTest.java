@@ -1,6 +1,5 @@
 package io.tidetable.system.data;
 
-import io.tidetable.core.idempotency.RowTag;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -14,6 +13,7 @@ import io.tidetable.client.Saved;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
+import io.tidetable.core.idempotency.RowTag;
 import io.tidetable.system.support.LedgerCluster;
 import io.tidetable.system.support.LedgerJob;
 import io.tidetable.system.support.Run;
@@ -105,7 +105,8 @@ class PendingErasureTest extends LedgerCluster {
         assertThat(begun.get("kept_letters")).isEmpty();
 
         passTheClock();
-        await().atMost(LONG).until(() -> !advance(begun).get("waits_for").toString().contains("videos:held:play"));
+        await().atMost(LONG)
+                .until(() -> !advance(begun).get("waits_for").toString().contains("videos:held:play"));
 
         String letter = run("dead-letters", "list").json().findValue("key").asString();
         assertThat(progress(begun).get("waits_for").toString()).contains(letter);
@@ -224,7 +225,7 @@ class PendingErasureTest extends LedgerCluster {
     }
 
     /** Takes the controller's next step now, since the controller rests for a long time after a slow one. */
-    private static JsonNode advance(JsonNode begun) {
+    private static JsonNode advance(JsonNode begun) throws IOException {
         try (Tidetable client = cluster.connect()) {
             client.admin().advanceErasures();
         }

@@ -1,14 +1,14 @@
 package io.tidetable.system.kafka;
 
-import io.tidetable.client.RowKey;
-import io.tidetable.client.Erasure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidetable.client.Erasure;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputRecord;
+import io.tidetable.client.RowKey;
 import io.tidetable.client.Update;
 import io.tidetable.system.support.Run;
 import io.tidetable.wire.Catalog;
@@ -95,7 +95,9 @@ class SinkOutageTest extends KafkaFixture {
 
         String waitsFor = String.join("", client.erasure(erasure).waitsFor());
         assertThat(waitsFor).contains("new dead letters");
-        client.session().update(Update.of(Catalog.DEAD_LETTERS, waitsFor.substring(waitsFor.lastIndexOf(' ') + 1)).delete());
+        client.session()
+                .update(Update.of(Catalog.DEAD_LETTERS, waitsFor.substring(waitsFor.lastIndexOf(' ') + 1))
+                        .delete());
         soon().until(() -> client.erasure(erasure).gone());
         assertThat(deadLetters()).isEmpty();
     }

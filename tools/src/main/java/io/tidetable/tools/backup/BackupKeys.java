@@ -1,8 +1,8 @@
 package io.tidetable.tools.backup;
 
-import io.tidetable.core.idempotency.RowTag;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Tidetable;
+import io.tidetable.core.idempotency.RowTag;
 import io.tidetable.storage.io.Durably;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
@@ -87,8 +87,12 @@ public final class BackupKeys {
                     send.accept(new UsedKeys(
                             partition, keys.subList(from, Math.min(keys.size(), from + UsedKeys.MOST))));
                 if (fingerprints.length == 0) continue;
-                // An erasure looks for a row's fingerprints only in the row's partition. A dead letter lies where its key says, and not its hash.
-                byte[] own = FingerprintPage.without(fingerprints, (_, tag) -> RowTag.liesOutside(tag, partition, now) && !RowTag.liesOutside(tag, page.partition(), before));
+                // An erasure looks for a row's fingerprints only in the row's partition. A dead letter lies where its
+                // key says, and not its hash.
+                byte[] own = FingerprintPage.without(
+                        fingerprints,
+                        (_, tag) -> RowTag.liesOutside(tag, partition, now)
+                                && !RowTag.liesOutside(tag, page.partition(), before));
                 if (!FingerprintPage.isBlank(own)) send.accept(new UsedKeys(partition, List.of(), own));
             }
         });

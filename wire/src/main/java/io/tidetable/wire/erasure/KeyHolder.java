@@ -31,7 +31,8 @@ public sealed interface KeyHolder {
         }
 
         private String describe(String which) {
-            return "new dead letters that %s, until they are deleted or resent: %s".formatted(which, String.join(", ", keys));
+            return "new dead letters that %s, until they are deleted or resent: %s"
+                    .formatted(which, String.join(", ", keys));
         }
     }
 
@@ -44,7 +45,8 @@ public sealed interface KeyHolder {
      * @param letters those that name a key. Resending one may make the erased rows again too.
      */
     @Tag(0x51a1)
-    record WaitingRecords(List<String> tables, long throughMillis, int round, int namedRows, NewLetters letters) implements KeyHolder {
+    record WaitingRecords(List<String> tables, long throughMillis, int round, int namedRows, NewLetters letters)
+            implements KeyHolder {
         @Override
         public String describe() {
             if (letters.any()) return letters.describe("hold a key");
@@ -59,7 +61,8 @@ public sealed interface KeyHolder {
      * @param letters those of the output's records that its sink could not write, which are looked for once the records have gone
      */
     @Tag(0x51a2)
-    record OutputRecords(String table, long throughEpoch, List<String> inherited, NewLetters letters) implements KeyHolder {
+    record OutputRecords(String table, long throughEpoch, List<String> inherited, NewLetters letters)
+            implements KeyHolder {
         @Override
         public String describe() {
             if (letters.any()) return letters.describe("are records of " + table + " that may hold a key");

@@ -1,6 +1,5 @@
 package io.tidetable.client.internal.admin;
 
-import io.tidetable.wire.Catalog;
 import io.tidetable.client.Erasure;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutcomeUnknownException;
@@ -12,6 +11,7 @@ import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.net.NodeCall;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -61,7 +61,8 @@ public final class Eraser {
         }
         Reply.KeyFields keyFields = ask(Reply.KeyFields.class, Request.GetKeyFields::new);
         try {
-            Deletions.Done done = deletions.erase(rows, keyFields.fields(), snapshot -> recordsWith(rows, 1, snapshot.epoch(), snapshot));
+            Deletions.Done done = deletions.erase(
+                    rows, keyFields.fields(), snapshot -> recordsWith(rows, 1, snapshot.epoch(), snapshot));
             List<KeyHolder> holders = done.holders();
             long number = deletions.touchExpiring();
             if (holders.isEmpty()) purge(number);
@@ -132,7 +133,8 @@ public final class Eraser {
     /** Returns false if some of those records still wait, or are dead letters. */
     private boolean eraseAgainOnceFolded(ErasureState erasure, KeyHolder.WaitingRecords waiting, List<RowKey> rows) {
         KeyHolder.NewLetters letters = waiting.letters();
-        if (letters.keys().stream().anyMatch(key -> deletions.exists(RowKey.of(Catalog.DEAD_LETTERS, key)))) return false;
+        if (letters.keys().stream().anyMatch(key -> deletions.exists(RowKey.of(Catalog.DEAD_LETTERS, key))))
+            return false;
         if (!client.withSnapshot(snapshot -> new KeyHolders(snapshot, rows).waitingRecords(waiting.throughMillis()))
                 .isEmpty()) return false;
         // A letter that has been resent may wait in any stage.
@@ -158,7 +160,9 @@ public final class Eraser {
                 round <= KeyHolders.heldTables(snapshot.catalog()).size()
                         ? search.waitingRecords(Long.MAX_VALUE)
                         : Map.of();
-        var letters = toldEpoch == snapshot.epoch() ? KeyHolder.NewLetters.noneAfter(toldEpoch) : search.lettersAfter(toldEpoch);
+        var letters = toldEpoch == snapshot.epoch()
+                ? KeyHolder.NewLetters.noneAfter(toldEpoch)
+                : search.lettersAfter(toldEpoch);
         long newest = waiting.values().stream().max(Long::compare).orElse(Long.MIN_VALUE);
         if (!waiting.isEmpty() || letters.any())
             found.add(new KeyHolder.WaitingRecords(List.copyOf(waiting.keySet()), newest, round, rows.size(), letters));
@@ -173,7 +177,8 @@ public final class Eraser {
         deletions.sync();
         KeyHolder.NewLetters letters = client.withSnapshot(snapshot -> KeyHolders.refusedBySink(snapshot, output));
         return letters.any()
-                ? Optional.of(new KeyHolder.OutputRecords(output.table(), output.throughEpoch(), output.inherited(), letters))
+                ? Optional.of(
+                        new KeyHolder.OutputRecords(output.table(), output.throughEpoch(), output.inherited(), letters))
                 : Optional.empty();
     }
 

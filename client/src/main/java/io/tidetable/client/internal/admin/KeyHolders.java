@@ -1,17 +1,12 @@
 package io.tidetable.client.internal.admin;
 
-import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.client.Row;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.function.Predicate;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.Set;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Snapshot;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.erasure.KeyHolder;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -20,8 +15,13 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Searches a snapshot for the waiting records, the outputs' records and the new dead letters that name the keys of some erased rows. */
 final class KeyHolders {
@@ -96,7 +96,8 @@ final class KeyHolders {
             List<String> inherited = new ArrayList<>();
             lastByShard.forEach((shard, number) -> inherited.add(shard + number));
             if (newestEpoch.get() > 0 || !inherited.isEmpty())
-                found.add(new KeyHolder.OutputRecords(table, newestEpoch.get(), inherited, KeyHolder.NewLetters.noneAfter(snapshot.epoch())));
+                found.add(new KeyHolder.OutputRecords(
+                        table, newestEpoch.get(), inherited, KeyHolder.NewLetters.noneAfter(snapshot.epoch())));
         }
         return found;
     }
@@ -108,19 +109,26 @@ final class KeyHolders {
 
     /** An output may be kept for days, and the keys are not. So each record that its sink has given up meanwhile counts. */
     static KeyHolder.NewLetters refusedBySink(Snapshot snapshot, KeyHolder.OutputRecords output) {
-        return letters(snapshot, output.letters().afterEpoch(), letter -> letter.getString("stage").equals(SinkState.STAGE)
-                && letter.getString("source").equals(output.table()));
+        return letters(
+                snapshot,
+                output.letters().afterEpoch(),
+                letter -> letter.getString("stage").equals(SinkState.STAGE)
+                        && letter.getString("source").equals(output.table()));
     }
 
     private static KeyHolder.NewLetters letters(Snapshot snapshot, long afterEpoch, Predicate<Row> wanted) {
         Set<String> keys = new ConcurrentSkipListSet<>();
-        snapshot.scan(Catalog.DEAD_LETTERS, SCAN_THREADS, page -> page.forEach((key, letter) -> {
-            Matcher name = LETTER_KEY.matcher(new String(key, StandardCharsets.UTF_8));
-            long epoch = name.matches() ? Long.parseLong(name.group(1)) : 0;
-            // A letter of a later epoch has been imported from another cluster.
-            if (epoch > afterEpoch && epoch <= snapshot.epoch() && wanted.test(letter)) keys.add(name.group());
-        }));
-        return new KeyHolder.NewLetters(afterEpoch, keys.stream().limit(KeyHolder.NewLetters.MOST).toList());
+        snapshot.scan(
+                Catalog.DEAD_LETTERS,
+                SCAN_THREADS,
+                page -> page.forEach((key, letter) -> {
+                    Matcher name = LETTER_KEY.matcher(new String(key, StandardCharsets.UTF_8));
+                    long epoch = name.matches() ? Long.parseLong(name.group(1)) : 0;
+                    // A letter of a later epoch has been imported from another cluster.
+                    if (epoch > afterEpoch && epoch <= snapshot.epoch() && wanted.test(letter)) keys.add(name.group());
+                }));
+        return new KeyHolder.NewLetters(
+                afterEpoch, keys.stream().limit(KeyHolder.NewLetters.MOST).toList());
     }
 
     private boolean inBatch(List<Catalog.Field> fields, byte[] batch) {
