@@ -26,6 +26,17 @@ public record UsedKeys(
      * A request id and its answer.
      *
      * @param millisLeft for how much longer it must be remembered
+     * @param rowTag the hash of its row's key, or a small constant if the partition does not know that hash
      */
-    public record Key(long high, long low, long bodyHash, boolean applied, long millisLeft) {}
+    public record Key(
+            long high,
+            long low,
+            long bodyHash,
+            boolean applied,
+            long millisLeft,
+            @Since(Format.V6) long rowTag) {
+        public Key(long high, long low, long bodyHash, boolean applied, long millisLeft) {
+            this(high, low, bodyHash, applied, millisLeft, 0);
+        }
+    }
 }

@@ -57,7 +57,7 @@ public final class IdempotencyTable {
         }
     }
 
-    public record Entry(long high, long low, Answer answer) {}
+    public record Entry(long high, long low, Answer answer, long rowTag) {}
 
     /**
      * The first entries of a page, which never change, except that an erasure may change a tag.
@@ -72,7 +72,8 @@ public final class IdempotencyTable {
 
         public void forEach(Consumer<Entry> visitor) {
             for (int at = 0; at < count * WIDTH; at += WIDTH)
-                visitor.accept(new Entry(entries[at + HIGH], entries[at + LOW], answerAt(entries, at)));
+                visitor.accept(
+                        new Entry(entries[at + HIGH], entries[at + LOW], answerAt(entries, at), entries[at + TAG]));
         }
 
         /** The entries that were applied after that committed epoch, behind a {@link #DATE} if there are any. */

@@ -118,7 +118,12 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
                     found.add(new Stamped(
                             answer.stamp(),
                             new UsedKeys.Key(
-                                    entry.high(), entry.low(), answer.bodyHash(), answer.applied(), millisLeft)));
+                                    entry.high(),
+                                    entry.low(),
+                                    answer.bodyHash(),
+                                    answer.applied(),
+                                    millisLeft,
+                                    entry.rowTag())));
             });
         found.sort(Comparator.comparingLong(Stamped::stamp));
         long through = found.size() <= UsedKeys.MOST

@@ -2,6 +2,7 @@ package io.tidetable.system.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.client.Tidetable;
 import io.tidetable.client.TimedKey;
 import io.tidetable.system.support.LedgerJob;
 import io.tidetable.system.support.Run;
@@ -9,6 +10,7 @@ import io.tidetable.tools.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +49,35 @@ class LateRetriesOnClusterTest {
                             .get("keys_known_since_millis")
                             .asLong())
                     .isZero();
+        }
+    }
+
+    /** An erasure looks for a row's keys in the row's partition alone. */
+    @Test
+    void aRestoreIntoMorePartitionsPutsALiveKeyOnlyWhereItsRowIs(@TempDir Path folder) throws IOException {
+        var options = LocalCluster.Options.DEFAULTS.with("job", LedgerJob.writeJar(folder.resolve("job.jar")));
+        Path backup = folder.resolve("backup");
+        try (var first = LocalCluster.start(folder.resolve("first"), options.with("partitions", 2))) {
+            addOne(first, "case-17").json();
+            Run.on(first, "backup", backup).json();
+        }
+        int partitions = 7;
+        try (var second = LocalCluster.start(folder.resolve("second"), options.with("partitions", partitions));
+                Tidetable client = second.connect()) {
+            Run.on(second, "restore", backup).json();
+            addOne(second, "case-17").json();
+            var read = Run.on(second, "get", "totals", "ann", "--sync").json();
+
+            assertThat(read.at("/rows/0/sum").asInt()).isOne();
+            assertThat(IntStream.range(0, partitions)
+                            .map(partition -> client.admin()
+                                    .usedKeys(partition, 0, read.get("epoch").asLong(), 0)
+                                    .join()
+                                    .used()
+                                    .keys()
+                                    .size())
+                            .sum())
+                    .isOne();
         }
     }
 

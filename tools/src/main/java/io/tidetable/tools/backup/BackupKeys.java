@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
@@ -69,7 +70,7 @@ public final class BackupKeys {
         read(dir, (_, _, _) -> {});
     }
 
-    /** A key within its lifetime does not name its row, so it goes to each partition that has a share of its old partition's hashes. */
+    /** A key goes to its row's partition. A key whose row is unknown goes to each partition that has a share of its old partition's hashes. */
     public static void restore(Tidetable client, Path dir) throws IOException {
         int now = client.map().owners().size();
         Queue<CompletableFuture<?>> sent = new ArrayDeque<>();
@@ -79,20 +80,22 @@ public final class BackupKeys {
         };
         boolean[] hasFingerprints = {false};
         long taken = read(dir, (page, takenMillis, before) -> {
-            List<UsedKeys.Key> keys = stillKept(page, Math.max(0, System.currentTimeMillis() - takenMillis));
+            List<UsedKeys.Key> kept = stillKept(page, Math.max(0, System.currentTimeMillis() - takenMillis));
             byte[] fingerprints = page.fingerprints();
             hasFingerprints[0] |= fingerprints.length > 0;
             for (int partition : Partitioning.overlapping(page.partition(), before, now)) {
+                // An erasure looks for a row's keys only in the row's partition. A dead letter lies where its key
+                // says, and not its hash.
+                LongPredicate elsewhere = tag ->
+                        RowTag.liesOutside(tag, partition, now) && !RowTag.liesOutside(tag, page.partition(), before);
+                List<UsedKeys.Key> keys = kept.stream()
+                        .filter(key -> !elsewhere.test(key.rowTag()))
+                        .toList();
                 for (int from = 0; from < keys.size(); from += UsedKeys.MOST)
                     send.accept(new UsedKeys(
                             partition, keys.subList(from, Math.min(keys.size(), from + UsedKeys.MOST))));
                 if (fingerprints.length == 0) continue;
-                // An erasure looks for a row's fingerprints only in the row's partition. A dead letter lies where its
-                // key says, and not its hash.
-                byte[] own = FingerprintPage.without(
-                        fingerprints,
-                        (_, tag) -> RowTag.liesOutside(tag, partition, now)
-                                && !RowTag.liesOutside(tag, page.partition(), before));
+                byte[] own = FingerprintPage.without(fingerprints, (_, tag) -> elsewhere.test(tag));
                 if (!FingerprintPage.isBlank(own)) send.accept(new UsedKeys(partition, List.of(), own));
             }
         });
@@ -106,7 +109,12 @@ public final class BackupKeys {
         return page.keys().stream()
                 .filter(key -> key.millisLeft() > ageMillis)
                 .map(key -> new UsedKeys.Key(
-                        key.high(), key.low(), key.bodyHash(), key.applied(), key.millisLeft() - ageMillis))
+                        key.high(),
+                        key.low(),
+                        key.bodyHash(),
+                        key.applied(),
+                        key.millisLeft() - ageMillis,
+                        key.rowTag()))
                 .toList();
     }
 
