@@ -254,9 +254,10 @@ public sealed interface Reply {
      *
      * @param oldestStamp the largest long if it holds none
      * @param untilMillis the batch time until which some stay at least
+     * @param strayHomes the partitions of whose rows it may hold idempotency keys too, since a restore did not know those keys' rows
      */
     @Tag(0xabda)
-    record ErasedIds(long id, long oldestStamp, long untilMillis) implements Reply {}
+    record ErasedIds(long id, long oldestStamp, long untilMillis, List<Integer> strayHomes) implements Reply {}
 
     /** @param rows none unless records wait for the watermark and the controller has them */
     record PendingErasure(ErasureState state, List<ErasureState.Row> rows) {}

@@ -42,6 +42,7 @@ public final class Fingerprints {
     private long salt;
     private long bytes;
     private boolean closed;
+    private long strays = RowTag.NONE;
 
     /** Keys with this date or an earlier one may have been dropped. */
     private volatile long forgottenSeconds;
@@ -104,18 +105,24 @@ public final class Fingerprints {
         for (Shard shard : shards()) {
             long[] newest = {0};
             shard.forEach((_, seconds, own) -> {
-                if (own == RowTag.UNKNOWN) forgottenSeconds = Math.max(forgottenSeconds, seconds);
-                if (own == tag || own == RowTag.UNKNOWN) newest[0] = Math.max(newest[0], seconds);
+                if (RowTag.isUnknown(own)) forgottenSeconds = Math.max(forgottenSeconds, seconds);
+                if (own == tag || RowTag.isUnknown(own)) newest[0] = Math.max(newest[0], seconds);
             });
-            if (newest[0] > 0) rebuild(shard, (_, _, own) -> own != tag && own != RowTag.UNKNOWN, THINNED_LOAD);
+            if (newest[0] > 0) rebuild(shard, (_, _, own) -> own != tag && !RowTag.isUnknown(own), THINNED_LOAD);
             markSeconds = Math.max(markSeconds, newest[0]);
         }
+        strays = RowTag.NONE;
         if (markSeconds > 0) put(erasureMark(tag), markSeconds, RowTag.NONE);
     }
 
     /** Rows share a mark, so it says too little to confirm a guess. Another row's mark only shortens how far back a row's keys count as known. */
     private static long erasureMark(long tag) {
         return of(-1, -RowTag.blurred(tag));
+    }
+
+    /** As {@link IdempotencyTable#strays}, of the fingerprints that have come since the last erasure. */
+    synchronized long strays() {
+        return strays;
     }
 
     public synchronized long bytes() {
@@ -193,11 +200,12 @@ public final class Fingerprints {
         int slot = shard.slotOf(fingerprint);
         boolean isMark = tag == RowTag.NONE;
         if (isMark) hasErasureMarks = true;
+        strays = RowTag.widen(strays, tag);
         if (shard.fingerprint(slot) == 0) {
             shard.put(slot, fingerprint, seconds, tag);
             if (shard.count >= FULL_LOAD * shard.slots) grow(shard);
         } else if (isMark) shard.put(slot, fingerprint, Math.max(seconds, shard.seconds(slot)), tag);
-        else if (tag != RowTag.UNKNOWN) shard.put(slot, fingerprint, shard.seconds(slot), tag);
+        else if (!RowTag.isUnknown(tag)) shard.put(slot, fingerprint, shard.seconds(slot), tag);
     }
 
     private void grow(Shard full) {

@@ -137,6 +137,9 @@ public final class IdempotencyTable {
     /** Whether the fingerprints have changed in another way than by an id, since the last base checkpoint began. */
     private boolean baseDue;
 
+    /** The range of the stray keys that have gone from memory since the last base checkpoint began, which may still hold them. */
+    private long straysInBase = RowTag.NONE;
+
     /** @param beatNanos the time between two epochs that are on time */
     public IdempotencyTable(long beatNanos, OffHeap memory) {
         beatMillis = beatNanos / 1e6 * BATCH_TIME_PACE;
@@ -241,15 +244,23 @@ public final class IdempotencyTable {
 
     private void addFingerprint(long[] source, int at, long timeMillis) {
         long tag = source[at + TAG];
-        if (tag != RowTag.NONE && tag != RowTag.ERASED)
+        if (tag != RowTag.NONE && !RowTag.isErased(tag))
             fingerprints.add(Fingerprints.of(source[at + HIGH], source[at + LOW]), timeMillis, tag);
     }
 
     /** Drops the fingerprints of a row. Its ids stay for their life, under a tag from which a load makes no fingerprint. */
     private void erase(long tag) {
+        straysInBase = strays();
         fingerprints.forget(tag);
         for (Page page : pages) page.erase(tag);
         baseDue = true;
+    }
+
+    /** A {@link RowTag} whose range covers the rows of all stray keys here, or {@link RowTag#NONE}. */
+    public long strays() {
+        return pages.stream()
+                .mapToLong(page -> page.strays)
+                .reduce(RowTag.widen(straysInBase, fingerprints.strays()), RowTag::widen);
     }
 
     /** The stamp of the oldest id that it holds of an erased row, or the largest long. */
@@ -273,6 +284,7 @@ public final class IdempotencyTable {
 
     public void baseBegins() {
         baseDue = false;
+        straysInBase = RowTag.NONE;
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -312,8 +324,11 @@ public final class IdempotencyTable {
         if (earliestExpiry >= committed) return;
         Predicate<Page> over =
                 page -> page.untilMillis < timeMillis && uncounted.lapsed(page.firstStamp, page.expires, committed);
-        for (Page page : pages)
-            if (page.lastKeyStamp > keysExpiredThrough && over.test(page)) keysExpiredThrough = page.lastKeyStamp;
+        for (Page page : pages) {
+            if (!over.test(page)) continue;
+            keysExpiredThrough = Math.max(keysExpiredThrough, page.lastKeyStamp);
+            straysInBase = RowTag.widen(straysInBase, page.strays);
+        }
         pages.removeIf(over);
         earliestExpiry = Long.MAX_VALUE;
         for (Page page : pages) earliestExpiry = Math.min(earliestExpiry, page.expires);
@@ -371,6 +386,7 @@ public final class IdempotencyTable {
 
         long oldestErasedStamp = Long.MAX_VALUE;
 
+        long strays = RowTag.NONE;
         final long firstStamp;
 
         Page(long firstStamp) {
@@ -387,13 +403,14 @@ public final class IdempotencyTable {
             link(count++);
             expires = Math.max(expires, source[at + EXPIRES]);
             if (source[at + TAG] != RowTag.NONE) lastKeyStamp = Math.max(lastKeyStamp, source[at + STAMP]);
-            if (source[at + TAG] == RowTag.ERASED) oldestErasedStamp = Math.min(oldestErasedStamp, source[at + STAMP]);
+            strays = RowTag.widen(strays, source[at + TAG]);
+            if (RowTag.isErased(source[at + TAG])) oldestErasedStamp = Math.min(oldestErasedStamp, source[at + STAMP]);
         }
 
         void erase(long tag) {
             for (int at = 0; lastKeyStamp > 0 && at < count * WIDTH; at += WIDTH) {
-                if (entries[at + TAG] != tag && entries[at + TAG] != RowTag.UNKNOWN) continue;
-                entries[at + TAG] = RowTag.ERASED;
+                if (entries[at + TAG] != tag && !RowTag.isUnknown(entries[at + TAG])) continue;
+                entries[at + TAG] = RowTag.erased(entries[at + TAG]);
                 oldestErasedStamp = Math.min(oldestErasedStamp, entries[at + STAMP]);
             }
         }

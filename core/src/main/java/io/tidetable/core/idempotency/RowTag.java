@@ -6,16 +6,29 @@ import io.tidetable.wire.RowUpdate;
 /**
  * The hash of a row's key, by which an erasure finds the row's request ids and fingerprints, and no other row's. A tag would confirm
  * a guess of the key, so the erasure leaves only the tag's {@link #blurred} form.
+ *
+ * <p>A tag whose high 32 bits are zero is no hash. It is one of the constants, or it marks a <em>stray</em> key: a key of an unknown
+ * row, which a restore has copied into each partition that may have the row. A stray key's tag has the range of the row's hash.
+ *
+ * <pre>
+ * 0: 32 bits | 1 | whether the row may have been erased: 1 bit | the first 15 bits of the least hash | those of the greatest
+ * </pre>
  */
 public final class RowTag {
     /** The id stands for no key of a caller. */
     public static final long NONE = 0;
 
-    /** The id comes from a backup or from a checkpoint of 0.6.0, and may be any row's. */
+    /** The id was saved by 0.6.0 or an earlier release, and may belong to any row of its partition. */
     public static final long UNKNOWN = 1;
 
     /** The id's row has been erased, so it gets no fingerprint, and the erasure waits for it to expire. */
-    public static final long ERASED = 2;
+    private static final long ERASED = 2;
+
+    private static final int BOUND_BITS = 15;
+    private static final long BOUND_MASK = (1L << BOUND_BITS) - 1;
+    private static final long STRAY_ERASED = 1L << (2 * BOUND_BITS);
+    private static final long STRAY = STRAY_ERASED << 1;
+    private static final long LEAST_HASH = STRAY << 1;
 
     private RowTag() {}
 
@@ -29,9 +42,58 @@ public final class RowTag {
         return ofHash(RowUpdate.keyHash(body));
     }
 
-    /** Whether the tag is a key's hash that lies in another partition. */
+    /** The tag under which a key of that partition goes into a cluster with another number of partitions. */
+    public static long leaving(long tag, int partition, int partitions) {
+        if (isHash(tag) || isStray(tag)) return tag;
+        long least = ((long) partition << BOUND_BITS) / partitions;
+        long greatest = Math.ceilDiv((partition + 1L) << BOUND_BITS, partitions) - 1;
+        return stray(least, greatest) | (tag == ERASED ? STRAY_ERASED : 0);
+    }
+
+    /** The first partition in which the row of a hash or of a stray key may lie. */
+    public static int firstPartition(long tag, int partitions) {
+        return Partitioning.ofHash(isHash(tag) ? tag : least(tag) << (Long.SIZE - BOUND_BITS), partitions);
+    }
+
+    /** The last such partition. */
+    public static int lastPartition(long tag, int partitions) {
+        return Partitioning.ofHash(
+                isHash(tag) ? tag : ((greatest(tag) + 1) << (Long.SIZE - BOUND_BITS)) - 1, partitions);
+    }
+
+    /** Whether the tag shows that its row lies in another partition. */
     public static boolean liesOutside(long tag, int partition, int partitions) {
-        return !isConstant(tag) && Partitioning.ofHash(tag, partitions) != partition;
+        return (isHash(tag) || isStray(tag))
+                && (partition < firstPartition(tag, partitions) || partition > lastPartition(tag, partitions));
+    }
+
+    static boolean isStray(long tag) {
+        return tag >= STRAY && tag < LEAST_HASH;
+    }
+
+    /** Whether an erasure of any row must take the key for one of that row's. */
+    static boolean isUnknown(long tag) {
+        return tag == UNKNOWN || isStray(tag);
+    }
+
+    static boolean isErased(long tag) {
+        return tag == ERASED || (isStray(tag) && (tag & STRAY_ERASED) != 0);
+    }
+
+    /** A stray key keeps its range, since the erasures of other rows in that range must wait for the key too. */
+    static long erased(long tag) {
+        return isStray(tag) ? tag | STRAY_ERASED : ERASED;
+    }
+
+    /**
+     * Widens a range so that it covers the tag, if that is a stray key's.
+     *
+     * @param range a stray key's tag, or {@link #NONE} for the empty range
+     */
+    static long widen(long range, long tag) {
+        if (!isStray(tag)) return range;
+        if (range == NONE) return tag;
+        return stray(Math.min(least(range), least(tag)), Math.max(greatest(range), greatest(tag)));
     }
 
     /** Sixteen bits, which are too few to confirm a guess. They are the low ones, since the high ones choose the partition. */
@@ -39,11 +101,23 @@ public final class RowTag {
         return (char) tag;
     }
 
-    private static boolean isConstant(long tag) {
-        return tag >= NONE && tag <= ERASED;
+    private static long stray(long least, long greatest) {
+        return STRAY | (least << BOUND_BITS) | greatest;
+    }
+
+    private static long least(long stray) {
+        return (stray >>> BOUND_BITS) & BOUND_MASK;
+    }
+
+    private static long greatest(long stray) {
+        return stray & BOUND_MASK;
+    }
+
+    private static boolean isHash(long tag) {
+        return tag < 0 || tag >= LEAST_HASH;
     }
 
     private static long ofHash(long keyHash) {
-        return isConstant(keyHash) ? ERASED + 1 : keyHash;
+        return isHash(keyHash) ? keyHash : keyHash | LEAST_HASH;
     }
 }

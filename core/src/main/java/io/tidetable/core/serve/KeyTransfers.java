@@ -3,6 +3,7 @@ package io.tidetable.core.serve;
 import io.tidetable.core.idempotency.Fingerprints;
 import io.tidetable.core.idempotency.IdempotencyTable;
 import io.tidetable.core.idempotency.RestoredKeys;
+import io.tidetable.core.idempotency.RowTag;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.metadata.UncountedEpochs;
 import io.tidetable.core.read.Reads;
@@ -22,6 +23,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Hands a partition's idempotency keys to a backup, and takes them from a restore, so that a retry may cross both (R7). */
 record KeyTransfers(Context context, Reads reads, Updates updates) {
@@ -55,8 +57,20 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
                     idempotency == null
                             ? reads.view().unserved(request.id(), request.partition())
                             : new Reply.ErasedIds(
-                                    request.id(), idempotency.oldestErasedStamp(), idempotency.erasedUntilMillis()));
+                                    request.id(),
+                                    idempotency.oldestErasedStamp(),
+                                    idempotency.erasedUntilMillis(),
+                                    homesOf(idempotency.strays())));
         });
+    }
+
+    private List<Integer> homesOf(long strays) {
+        if (strays == RowTag.NONE) return List.of();
+        int partitions = context.state().partitions();
+        return IntStream.rangeClosed(
+                        RowTag.firstPartition(strays, partitions), RowTag.lastPartition(strays, partitions))
+                .boxed()
+                .toList();
     }
 
     void list(Request.ScanKeys request, Caller caller) {

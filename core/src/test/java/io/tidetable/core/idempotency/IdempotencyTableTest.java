@@ -8,12 +8,14 @@ import io.tidetable.core.metadata.UncountedEpochs;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.UsedKeys;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -234,6 +236,45 @@ class IdempotencyTableTest {
         for (var slice : erased.slices())
             assertThat(Arrays.stream(slice.entries()).anyMatch(word -> word == tag))
                     .isFalse();
+    }
+
+    private IdempotencyTable restoredWith(long... tags) {
+        List<UsedKeys.Key> keys = IntStream.range(0, tags.length)
+                .mapToObj(id -> new UsedKeys.Key(7, id, 0, true, 600_000, tags[id]))
+                .toList();
+        byte[] carrier = RestoredKeys.carrier(0, new UsedKeys(0, keys), 4, 500).body();
+        IdempotencyTable restored = idempotency();
+        restored.add(applied(
+                List.of(new LogEntry(0, 1, 5, RestoredKeys.CARRIER, 1, 9, "", carrier, LogEntry.IdKind.MADE_UP))));
+        return restored;
+    }
+
+    @Test
+    void aRestoredKeyKeepsItsRowSoAnErasureOfAnotherRowLeavesItAlone() {
+        IdempotencyTable restored = restoredWith(RowTag.of("bob".getBytes(UTF_8)));
+        restored.add(applied(List.of(keyed(3, 6, LogEntry.IdKind.ERASURE))));
+
+        assertThat(restored.fingerprints().contains(Fingerprints.of(7, 0))).isTrue();
+        assertThat(restored.erasedUntilMillis()).isZero();
+        assertThat(restored.strays()).isEqualTo(RowTag.NONE);
+    }
+
+    @Test
+    void aStrayKeyIsReportedToLaterErasuresUntilNoCheckpointHoldsIt() {
+        IdempotencyTable restored = restoredWith(RowTag.leaving(RowTag.UNKNOWN, 2, 3));
+        restored.add(applied(List.of(keyed(3, 6, LogEntry.IdKind.ERASURE))));
+        IdempotencyTable loaded = idempotency();
+        restored.slices().forEach(slice -> loaded.restore(slice.encode(0)));
+
+        for (IdempotencyTable table : List.of(restored, loaded)) {
+            assertThat(table.fingerprints().contains(Fingerprints.of(7, 0))).isFalse();
+            table.baseBegins();
+            expire(table, 2000);
+            assertThat(RowTag.firstPartition(table.strays(), 10)).isEqualTo(6);
+            assertThat(RowTag.lastPartition(table.strays(), 10)).isEqualTo(9);
+            table.baseBegins();
+            assertThat(table.strays()).isEqualTo(RowTag.NONE);
+        }
     }
 
     /** An entry of 0.6.0 has six of the seven words. */

@@ -23,6 +23,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
@@ -70,7 +71,10 @@ public final class BackupKeys {
         read(dir, (_, _, _) -> {});
     }
 
-    /** A key goes to its row's partition. A key whose row is unknown goes to each partition that has a share of its old partition's hashes. */
+    /**
+     * A key goes to its row's partition. A key whose row is unknown goes to each partition that has a share of its old partition's
+     * hashes, under a tag by which an erasure finds all those copies.
+     */
     public static void restore(Tidetable client, Path dir) throws IOException {
         int now = client.map().owners().size();
         Queue<CompletableFuture<?>> sent = new ArrayDeque<>();
@@ -80,8 +84,13 @@ public final class BackupKeys {
         };
         boolean[] hasFingerprints = {false};
         long taken = read(dir, (page, takenMillis, before) -> {
-            List<UsedKeys.Key> kept = stillKept(page, Math.max(0, System.currentTimeMillis() - takenMillis));
-            byte[] fingerprints = page.fingerprints();
+            LongUnaryOperator retag = tag -> before == now ? tag : RowTag.leaving(tag, page.partition(), before);
+            List<UsedKeys.Key> kept = stillKept(page, retag, Math.max(0, System.currentTimeMillis() - takenMillis));
+            // A fingerprint without a tag is the mark of an erasure, and no key.
+            byte[] fingerprints = page.fingerprints().length == 0
+                    ? page.fingerprints()
+                    : FingerprintPage.retagged(
+                            page.fingerprints(), tag -> tag == RowTag.NONE ? tag : retag.applyAsLong(tag));
             hasFingerprints[0] |= fingerprints.length > 0;
             for (int partition : Partitioning.overlapping(page.partition(), before, now)) {
                 // An erasure looks for a row's keys only in the row's partition. A dead letter lies where its key
@@ -105,7 +114,7 @@ public final class BackupKeys {
         sent.forEach(Futures::await);
     }
 
-    private static List<UsedKeys.Key> stillKept(UsedKeys page, long ageMillis) {
+    private static List<UsedKeys.Key> stillKept(UsedKeys page, LongUnaryOperator retag, long ageMillis) {
         return page.keys().stream()
                 .filter(key -> key.millisLeft() > ageMillis)
                 .map(key -> new UsedKeys.Key(
@@ -114,7 +123,7 @@ public final class BackupKeys {
                         key.bodyHash(),
                         key.applied(),
                         key.millisLeft() - ageMillis,
-                        key.rowTag()))
+                        retag.applyAsLong(key.rowTag())))
                 .toList();
     }
 

@@ -2,6 +2,7 @@ package io.tidetable.wire.frame;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Fingerprints of some of the idempotency keys that a partition has seen, as checkpoints and backups store them. Dates are in seconds
@@ -82,5 +83,13 @@ public record FingerprintPage(byte[] bytes, long next) {
             if (!unwanted.selects(fingerprint, tag)) put(out, fingerprint, seconds, tag);
         });
         return Arrays.copyOf(kept, out.position());
+    }
+
+    /** A copy of the page in which each key has the tag that the function makes of its old one. */
+    public static byte[] retagged(byte[] page, LongUnaryOperator retag) {
+        byte[] copy = page.clone();
+        ByteBuffer out = keysOf(copy);
+        forEach(page, (fingerprint, seconds, tag) -> put(out, fingerprint, seconds, retag.applyAsLong(tag)));
+        return copy;
     }
 }

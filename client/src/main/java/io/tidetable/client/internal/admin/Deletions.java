@@ -20,12 +20,14 @@ import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.erasure.KeyField;
 import io.tidetable.wire.erasure.KeyHolder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -87,18 +89,31 @@ final class Deletions {
         existing(inEveryTable(rows)).forEach(row -> keptIn.add(row.table()));
         keptIn.addAll(traces.tables());
         List<KeyHolder> holders =
-                Stream.concat(records.stream(), requestIdsOf(named).stream()).toList();
+                Stream.concat(records.stream(), eraseRequestIds(named).stream()).toList();
         return new Done(existed, letters, List.copyOf(keptIn), traces.namedLetters(), holders);
     }
 
-    /** What the partitions of these rows hold of the request ids of erased rows; none if they hold none. */
-    private Optional<KeyHolder> requestIdsOf(List<RowKey> rows) {
-        long epoch = session.sync();
+    /**
+     * Erases the idempotency keys that a restore has copied into other partitions and that may belong to these rows. Returns what
+     * those partitions and the rows' own hold of the request ids of erased rows; none if they hold none.
+     */
+    private Optional<KeyHolder> eraseRequestIds(List<RowKey> rows) {
         int partitions = client.map().owners().size();
+        Set<Integer> homes = rows.stream()
+                .map(row -> Partitioning.of(client.table(row.table()).number(), row.key(), partitions))
+                .collect(Collectors.toSet());
+        List<Reply.ErasedIds> all =
+                erasedIds(IntStream.range(0, partitions), session.sync()).toList();
+        List<Integer> withStrays = IntStream.range(0, partitions)
+                .filter(partition ->
+                        !Collections.disjoint(homes, all.get(partition).strayHomes()))
+                .boxed()
+                .toList();
+        forEach(withStrays, partition -> dispatcher.submit(new ErasingDelete(dispatcher, absentLetter(partition))));
+        long epoch = session.sync();
         return erasedIds(
-                        rows.stream()
-                                .mapToInt(row -> Partitioning.of(
-                                        client.table(row.table()).number(), row.key(), partitions))
+                        Stream.concat(homes.stream(), withStrays.stream())
+                                .mapToInt(Integer::intValue)
                                 .distinct(),
                         epoch)
                 .filter(ids -> ids.oldestStamp() <= epoch)
@@ -153,10 +168,12 @@ final class Deletions {
 
     /** A delete is a change, even of a dead letter that does not exist. */
     private long touch(int partitions) {
-        delete(IntStream.range(0, partitions)
-                .mapToObj(partition -> RowKey.of(Catalog.DEAD_LETTERS, partition + "-erasure"))
-                .toList());
+        delete(IntStream.range(0, partitions).mapToObj(Deletions::absentLetter).toList());
         return session.sync();
+    }
+
+    private static RowKey absentLetter(int partition) {
+        return RowKey.of(Catalog.DEAD_LETTERS, partition + "-erasure");
     }
 
     /** The keys of an output's rows are numbers of its own. */
