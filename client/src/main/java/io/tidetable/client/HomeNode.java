@@ -23,6 +23,7 @@ public record HomeNode(String address, Reads reads, Supplier<Duration> cutOffFor
     /** The node checks no rights here, so whoever uses the client must. */
     public interface Reads {
         /** Gives null unless it can answer at once. The client then asks in the usual way. */
-        Reply.@Nullable Row answer(Request.Read read);
+        @Nullable
+        Reply answer(Request read);
     }
 }

@@ -2,7 +2,6 @@ package io.tidetable.client;
 
 import io.tidetable.client.json.JsonText;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.FieldType;
 import io.tidetable.wire.PackedReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,12 +57,9 @@ public record Row(Schema schema, byte[] packed) {
         return values;
     }
 
-    /** What it counts against limits on replies. A vector that was never written is stored as one byte, but is shown in full. */
+    /** As {@link Schema#shownBytes}. */
     public long sizeBytes() {
-        long vectors = 0;
-        for (Catalog.Field field : schema.fields())
-            if (field.type() == FieldType.FLOATS) vectors += (long) field.size() * Float.BYTES;
-        return Math.max(vectors, packed.length);
+        return schema.shownBytes(packed.length);
     }
 
     private <T> T get(String name, Class<T> type) {

@@ -2,18 +2,28 @@ package io.tidetable.client;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.Projection;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** A table's or a source's fields, by name and by number. */
 public final class Schema {
+    private static final int CACHED_SELECTIONS = 64;
+
     private final String name;
     private final int number;
     private final int firstWidth;
     private final long declaredBytes;
+    private final long vectorBytes;
+    private final Projection projection;
+    private final @Nullable Schema whole;
+    private final Map<List<String>, Schema> selections = new ConcurrentHashMap<>();
     private final List<Catalog.Field> fields;
     private final Map<String, Integer> byName = new LinkedHashMap<>();
     private final Map<String, List<Integer>> byParent = new HashMap<>();
@@ -24,12 +34,28 @@ public final class Schema {
 
     /** @param firstWidth as in {@link Catalog#firstWidth} */
     public Schema(String name, int number, List<Catalog.Field> fields, int firstWidth) {
+        this(name, number, fields, firstWidth, Projection.ALL, null);
+    }
+
+    private Schema(
+            String name,
+            int number,
+            List<Catalog.Field> fields,
+            int firstWidth,
+            Projection projection,
+            @Nullable Schema whole) {
+        this.projection = projection;
+        this.whole = whole;
         this.firstWidth = firstWidth;
         this.name = name;
         this.number = number;
         this.fields = List.copyOf(fields);
         declaredBytes = fields.stream()
                 .mapToLong(field -> (long) field.size() * (field.type() == FieldType.FLOATS ? Float.BYTES : 1))
+                .sum();
+        vectorBytes = fields.stream()
+                .filter(field -> field.type() == FieldType.FLOATS)
+                .mapToLong(field -> (long) field.size() * Float.BYTES)
                 .sum();
         for (int i = 0; i < fields.size(); i++) {
             String path = fields.get(i).name();
@@ -62,6 +88,39 @@ public final class Schema {
     /** The most that a row's strings, bytes and vectors can take together. */
     public long declaredBytes() {
         return declaredBytes;
+    }
+
+    /** What a row of that packed length counts against limits on replies. A vector that was never written is stored as one byte, but is shown in full. */
+    public long shownBytes(int packedBytes) {
+        return Math.max(vectorBytes, packedBytes);
+    }
+
+    /**
+     * The table with only these fields, each once and in the table's order.
+     *
+     * @throws UnknownNameException if the table lacks one
+     */
+    public Schema select(List<String> names) {
+        if (whole != null) return whole.select(names);
+        Schema selected = selections.get(names);
+        if (selected != null) return selected;
+        BitSet numbers = new BitSet();
+        for (String field : names) numbers.set(field(field));
+        List<Catalog.Field> chosen = numbers.stream().mapToObj(fields::get).toList();
+        selected = new Schema(name, number, chosen, chosen.size(), Projection.of(numbers), this);
+        if (selections.size() >= CACHED_SELECTIONS) selections.clear();
+        if (names.size() == chosen.size()) selections.put(List.copyOf(names), selected);
+        return selected;
+    }
+
+    /** Which of the {@link #whole} table's fields this schema has. */
+    public Projection projection() {
+        return projection;
+    }
+
+    /** The schema from which this one was {@linkplain #select selected}, or else this one. */
+    public Schema whole() {
+        return whole == null ? this : whole;
     }
 
     /** As it may have been before a deploy: from those numbers on, no field is required, and none has a lower bound. */

@@ -14,15 +14,20 @@ import io.tidetable.core.spi.engine.TimeNews;
 import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Limits;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Projection;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.TimerDates;
+import io.tidetable.wire.frame.ReadFrames;
+import io.tidetable.wire.frame.RowFrames;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +36,8 @@ import java.util.stream.IntStream;
 
 /** Drives one engine as the protocol would, playing several nodes, and keeps the lineage. Batch time is 1,000 ms an epoch. */
 final class Rig implements AutoCloseable {
-    private static final ThreadLocal<Lookups> BATCHES = ThreadLocal.withInitial(Lookups::new);
+    private static final ThreadLocal<Lookups> BATCHES =
+            ThreadLocal.withInitial(() -> new Lookups(new ReadFrames(), new RowFrames()));
 
     static final JobSpec NO_PARAMETERS = new JobSpec(new byte[0], List.of());
 
@@ -224,22 +230,39 @@ final class Rig implements AutoCloseable {
 
     /** Reads a row both in a batch and alone. The batch may leave it only if it is large, or its epoch has gone. */
     private byte[] readTogether(Rows partition, int table, byte[] key, long epoch) {
-        Lookups batch = BATCHES.get();
-        batch.clear();
-        byte[] request = Request.CODEC.encode(new Request.Read(1, 0, table, key, epoch, true, 0));
-        if (!batch.requests.add(Unpooled.wrappedBuffer(request), 0, request.length))
-            return partition.read(table, key, epoch, time(epoch));
-        batch.hashKey(0);
-        batch.direct(0, partition);
-        batch.replies.begin(epoch, false, 0);
-        engine.read(batch, epoch, time(epoch));
         byte[] alone = partition.read(table, key, epoch, time(epoch));
-        if (alone != null && alone.length > batch.replies.bytes().length / 2) return alone;
-        var together = (Reply.Row)
-                Reply.CODEC.decode(Arrays.copyOfRange(batch.replies.bytes(), Integer.BYTES, batch.replyEnd(0)));
+        if (key.length == 0 || key.length > Limits.KEY_BYTES || (alone != null && alone.length > 64 << 10))
+            return alone;
+        var read = new Request.Read(1, 0, table, key, epoch, true, 0);
+        Reply.Row together = readInBatch(partition, read);
         if (!Arrays.equals(alone, together.found() ? together.row() : null))
             throw new AssertionError("a batch gave another row than a read alone");
+        if (alone == null) return null;
+
+        // The whole row leaves out defaults at its end, which are zero bytes.
+        var some = Projection.of(BitSet.valueOf(new long[] {Partitioning.hash(key, 0, key.length) + epoch}));
+        byte[] expected = some.apply(catalog.tables().get(table).fields(), alone);
+        byte[] chosen = readInBatch(partition, read.of(some)).row();
+        if (!Arrays.equals(chosen, Arrays.copyOf(expected, Math.max(expected.length, chosen.length))))
+            throw new AssertionError("the fields " + some + " differ from those of the whole row");
         return alone;
+    }
+
+    private Reply.Row readInBatch(Rows partition, Request.Read read) {
+        Lookups batch = BATCHES.get();
+        var frames = (ReadFrames) batch.requests;
+        batch.clear();
+        frames.clear();
+        byte[] request = Request.CODEC.encode(read);
+        frames.add(Unpooled.wrappedBuffer(request), 0, request.length);
+        batch.hashKey(0);
+        batch.direct(0, partition);
+        batch.replies.begin(read.epoch(), false, 0);
+        engine.read(batch, read.epoch(), time(read.epoch()));
+        // This throws if the batch has left the read because its epoch has gone.
+        if (batch.replyEnd(0) == 0) partition.read(read.table(), read.key(), read.epoch(), time(read.epoch()));
+        return (Reply.Row)
+                Reply.CODEC.decode(Arrays.copyOfRange(batch.replies.bytes(), Integer.BYTES, batch.replyEnd(0)));
     }
 
     Map<String, List<Object>> scan(String table, long epoch) {

@@ -13,6 +13,8 @@ import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.codec.Varint;
+import io.tidetable.wire.frame.ReadList;
+import io.tidetable.wire.frame.RowList;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -79,7 +81,7 @@ public final class FakeNode implements AutoCloseable {
     public volatile Function<Request, Reply> interceptor = _ -> null;
 
     /** Answers reads without the socket where it gives a row. */
-    public volatile HomeNode.Reads atHome = _ -> null;
+    public volatile Function<Request.Read, Reply.Row> atHome = _ -> null;
 
     public FakeNode() throws IOException {
         var _ = threads.submit(() -> {
@@ -105,7 +107,12 @@ public final class FakeNode implements AutoCloseable {
 
     public HomeNode home() {
         return new HomeNode(
-                address(), read -> atHome.answer(read), () -> cutOff ? Duration.ofMinutes(1) : Duration.ZERO, () -> 0);
+                address(),
+                read -> read instanceof Request.ReadRows listed
+                        ? answerEach(listed, atHome::apply)
+                        : atHome.apply((Request.Read) read),
+                () -> cutOff ? Duration.ofMinutes(1) : Duration.ZERO,
+                () -> 0);
     }
 
     public List<Received> received() {
@@ -137,13 +144,15 @@ public final class FakeNode implements AutoCloseable {
                 Request request = Request.CODEC.decode(in.readNBytes(in.readInt()));
                 if (request instanceof Request.Hello hello) account = hello.account();
                 received.add(new Received(account, request));
+                String asker = account;
                 var _ = threads.submit(() -> {
                     byte[] reply = Reply.CODEC.encode(
-                            (cutOff || cutOffAsOwner)
-                                            && request instanceof Request.Read read
-                                            && read.options().updates() == ReadOptions.Updates.OWN
-                                    ? new Reply.Refused(request.id(), Refusal.UNAVAILABLE, "this node is cut off")
-                                    : Objects.requireNonNullElseGet(interceptor.apply(request), () -> answer(request)));
+                            request instanceof Request.ReadRows listed
+                                    ? answerEach(listed, read -> {
+                                        received.add(new Received(asker, read));
+                                        return reply(read);
+                                    })
+                                    : reply(request));
                     synchronized (out) {
                         out.write(ByteBuffer.allocate(4 + reply.length)
                                 .putInt(reply.length)
@@ -154,6 +163,29 @@ public final class FakeNode implements AutoCloseable {
                 });
             }
         }
+    }
+
+    private Reply reply(Request request) {
+        return (cutOff || cutOffAsOwner)
+                        && request instanceof Request.Read read
+                        && read.options().updates() == ReadOptions.Updates.OWN
+                ? new Reply.Refused(request.id(), Refusal.UNAVAILABLE, "this node is cut off")
+                : Objects.requireNonNullElseGet(interceptor.apply(request), () -> answer(request));
+    }
+
+    /** Tests see each of the listed reads as a read of its own. Any reply but a row declines it. */
+    private static Reply answerEach(Request.ReadRows listed, Function<Request.Read, Reply> node) {
+        var reads = new ReadList();
+        var rows = new RowList();
+        for (reads.open(listed); reads.advance(); ) {
+            for (int i = 0; i < reads.size(); i++) {
+                if (!(node.apply(reads.request(i)) instanceof Reply.Row row)) continue;
+                rows.begin(row.epoch(), row.stale(), row.catalogVersion());
+                if (!rows.add(reads.id(i), row.found(), row.row().length)) return rows.toReply(listed.id());
+                System.arraycopy(row.row(), 0, rows.bytes(), rows.end() - row.row().length, row.row().length);
+            }
+        }
+        return rows.toReply(listed.id());
     }
 
     private synchronized Reply answer(Request request) {
@@ -167,7 +199,13 @@ public final class FakeNode implements AutoCloseable {
                 ByteArrayOutputStream packed = new ByteArrayOutputStream();
                 byte[][] row = rows.get(new RowKey("viewers", read.key()));
                 if (row != null) Arrays.stream(row).forEach(packed::writeBytes);
-                yield new Reply.Row(id, epoch, stale, 1, row != null, packed.toByteArray());
+                yield new Reply.Row(
+                        id,
+                        epoch,
+                        stale,
+                        1,
+                        row != null,
+                        read.fields().apply(CATALOG.tables().get(1).fields(), packed.toByteArray()));
             }
             case Request.Update update -> update(update);
             case Request.Produce batch -> {

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Timer;
 import io.tidetable.client.HomeNode;
 import io.tidetable.core.Node;
 import io.tidetable.core.replica.Replicas;
+import io.tidetable.core.spi.AtOnce;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.Ports;
 import io.tidetable.core.spi.Stopwatch;
@@ -64,27 +65,6 @@ final class Incarnation implements AutoCloseable {
 
     /** Taken for good on closing, so that no thread outside is still reading when the rows are freed. */
     private final StampedLock rowsInUse = new StampedLock();
-
-    /** Keeps a row that is given before the call returns. A later answer goes unheard. */
-    private static final class AtOnce implements Caller {
-        private final Thread asker = Thread.currentThread();
-        volatile Reply.@Nullable Row row;
-
-        @Override
-        public void whenRoom(Runnable answer) {
-            if (asker.equals(Thread.currentThread())) answer.run();
-        }
-
-        @Override
-        public void reply(Reply reply) {
-            if (reply instanceof Reply.Row found) row = found;
-        }
-
-        @Override
-        public String account() {
-            return "";
-        }
-    }
 
     private Incarnation(Surroundings around, ProtocolThread host, Storage storage) {
         ServerConfig config = around.config;
@@ -207,13 +187,14 @@ final class Incarnation implements AutoCloseable {
     }
 
     /** As {@link HomeNode.Reads}, on any thread. */
-    Reply.@Nullable Row readAtOnce(Request.Read read) {
+    @Nullable
+    Reply readAtOnce(Request read) {
         long stamp = rowsInUse.tryReadLock();
         if (stamp == 0) return null;
         try {
             AtOnce caller = new AtOnce();
             if (node.isDone()) handle(read, caller);
-            return caller.row;
+            return caller.answer();
         } finally {
             rowsInUse.unlockRead(stamp);
         }

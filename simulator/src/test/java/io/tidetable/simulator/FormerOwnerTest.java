@@ -11,6 +11,8 @@ import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.frame.ReadFrames;
+import io.tidetable.wire.frame.RowFrames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -127,9 +129,10 @@ class FormerOwnerTest extends AccountScript {
 
         var read = new Request.Read(0, state.cluster(), ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0);
         var own = read.showing(ReadOptions.Updates.OWN, SERVICE);
-        Lookups batch = new Lookups();
+        var frames = new ReadFrames();
+        Lookups batch = new Lookups(frames, new RowFrames());
         byte[] frame = Request.CODEC.encode(own);
-        batch.requests.add(Unpooled.wrappedBuffer(frame), 0, frame.length);
+        frames.add(Unpooled.wrappedBuffer(frame), 0, frame.length);
         Objects.requireNonNull(former.incarnation()).node().read(batch);
         assertThat(batch.replyEnd(0)).as("the end of an answer in a batch").isZero();
         List<Reply> replies = askAs(former, SERVICE, own);

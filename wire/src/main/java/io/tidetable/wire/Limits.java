@@ -3,6 +3,7 @@ package io.tidetable.wire;
 /** The stated limits that clients and nodes share. */
 public final class Limits {
     public static final int KEY_BYTES = 1024;
+    public static final int READ_KEYS = 10_000;
     public static final int STREAM_NAME_BYTES = 256;
     public static final int EVENT_BYTES = 1 << 20;
     /** A dead letter holds a whole event, and its key and cause as well, so the event that imports one may be larger. */

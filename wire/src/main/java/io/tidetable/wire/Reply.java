@@ -64,6 +64,10 @@ public sealed interface Reply {
     @Tag(0x41ba)
     record Row(long id, long epoch, boolean stale, int catalogVersion, boolean found, byte[] row) implements Reply {}
 
+    /** @param rows as {@code RowList} describes them */
+    @Tag(0x41bb)
+    record Rows(long id, long epoch, boolean stale, int catalogVersion, byte[] rows) implements Reply {}
+
     /**
      * On three disks. It takes effect in the first committed epoch at or after the stamp, in order of position.
      *

@@ -51,10 +51,15 @@ public sealed interface Request {
             long epoch,
             boolean exact,
             int waitMillis,
-            @Since(Format.V6) ReadOptions options)
+            @Since(Format.V6) ReadOptions options,
+            @Since(Format.V6) Projection fields)
             implements Request {
         public Read(long id, long cluster, int table, byte[] key, long epoch, boolean exact, int waitMillis) {
-            this(id, cluster, table, key, epoch, exact, waitMillis, ReadOptions.PLAIN);
+            this(id, cluster, table, key, epoch, exact, waitMillis, ReadOptions.PLAIN, Projection.ALL);
+        }
+
+        public Read of(Projection chosen) {
+            return new Read(id, cluster, table, key, epoch, exact, waitMillis, options, chosen);
         }
 
         public Read from(ReadOptions.Copy copy) {
@@ -66,9 +71,21 @@ public sealed interface Request {
         }
 
         private Read with(ReadOptions other) {
-            return new Read(id, cluster, table, key, epoch, exact, waitMillis, other);
+            return new Read(id, cluster, table, key, epoch, exact, waitMillis, other, fields);
         }
     }
+
+    /**
+     * Many reads, each as a {@link Read}. Answered at once by {@link Reply.Rows}, which declines each read that would have to
+     * wait or be refused. The client sends such a read again on its own.
+     *
+     * @param reads as {@code ReadList} draws them
+     */
+    @Tag(0xcdb7)
+    record ReadRows(long id, long cluster, ReadOptions options, List<ReadTarget> targets, byte[] reads)
+            implements Request {}
+
+    record ReadTarget(int table, Projection fields) {}
 
     /**
      * Answered by {@link Reply.Saved}, or by {@link Reply.Judged} if it has conditions or a sum did not fit.

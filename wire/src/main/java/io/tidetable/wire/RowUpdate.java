@@ -65,8 +65,13 @@ public record RowUpdate(int table, byte[] key, boolean delete, List<Edit> edits)
     public static void checkKey(Catalog catalog, int table, byte[] key) {
         if (table < 0 || table >= catalog.tables().size())
             throw new MalformedException("unknown table number " + table);
-        if (key.length == 0 || key.length > Limits.KEY_BYTES)
-            throw new MalformedException("a key takes 1 to " + Limits.KEY_BYTES + " bytes, not " + key.length);
+        checkKeyLength(key.length);
+    }
+
+    /** @throws MalformedException if a key of that length is empty or too long */
+    public static void checkKeyLength(int length) {
+        if (length == 0 || length > Limits.KEY_BYTES)
+            throw new MalformedException("a key takes 1 to " + Limits.KEY_BYTES + " bytes, not " + length);
     }
 
     /** A hash of the row that an encoded update names, which equals {@link #rowHash(int, byte[])} of its table and key. */

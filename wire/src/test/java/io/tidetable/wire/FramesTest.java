@@ -93,7 +93,8 @@ class FramesTest {
         byte[] key = Arrays.copyOfRange(frames.bytes(), frames.keyStart(i), frames.keyStart(i) + frames.keyLength(i));
         int wait = ((Request.Read) frames.request(i)).waitMillis();
         var read = new Request.Read(
-                frames.id(i), frames.cluster(i), frames.table(i), key, frames.epoch(i), frames.exact(i), wait);
+                        frames.id(i), frames.cluster(i), frames.table(i), key, frames.epoch(i), frames.exact(i), wait)
+                .of(frames.fields(i));
         return frames.own(i) ? read.showing(ReadOptions.Updates.OWN, frames.account(i)) : read;
     }
 
@@ -102,7 +103,7 @@ class FramesTest {
     }
 
     private Request.Read anyRead(int keyBytes) {
-        Request.Read read = read(keyBytes);
+        Request.Read read = read(keyBytes).of(new Projection(bytes(random.nextInt(3))));
         return random.nextBoolean()
                 ? read
                 : read.showing(ReadOptions.Updates.OWN, ACCOUNTS.get(random.nextInt(ACCOUNTS.size())));

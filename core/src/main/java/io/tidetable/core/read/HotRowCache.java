@@ -30,12 +30,24 @@ public final class HotRowCache {
     /** A row at that epoch or a later one. */
     private record Wanted(int table, ByteBuffer key, long epoch) {}
 
-    private record Reader(long id, Caller caller, boolean stale) {
+    private record Reader(Request.Read read, View seen, Caller caller, boolean stale) {
         void answer(Reply lent) {
             caller.reply(
-                    lent instanceof Reply.Row row
-                            ? new Reply.Row(id, row.epoch(), stale, row.catalogVersion(), row.found(), row.row())
-                            : unlent(id));
+                    lent instanceof Reply.Row row && canProject(row)
+                            ? new Reply.Row(
+                                    read.id(),
+                                    row.epoch(),
+                                    stale,
+                                    row.catalogVersion(),
+                                    row.found(),
+                                    seen.project(read, row.row()))
+                            : unlent(read.id()));
+        }
+
+        /** The owner may be a deploy ahead, with fields that this node cannot tell apart yet. */
+        private boolean canProject(Reply.Row row) {
+            return read.fields().isAll()
+                    || row.catalogVersion() <= seen.catalog().version();
         }
     }
 
@@ -63,7 +75,7 @@ public final class HotRowCache {
         long epoch = Math.max(request.epoch(), seen.newest().epoch());
         // The copy is no older than this node's own epoch, so it is as fresh as that (R11).
         boolean stale = context.now() > seen.freshUntilNanos();
-        var reader = new Reader(request.id(), caller, stale);
+        var reader = new Reader(request, seen, caller, stale);
         var wanted = new Wanted(request.table(), ByteBuffer.wrap(request.key()), epoch);
         if (!answerFromCopy(wanted, reader)) context.host().execute(() -> await(wanted, reader, partition, request));
     }
@@ -79,7 +91,7 @@ public final class HotRowCache {
         if (!waiting.containsKey(wanted) && byTicket.size() < MAX_LOANS) borrow(wanted, partition, request);
         List<Reader> readers = waiting.get(wanted);
         if (readers != null) readers.add(reader);
-        else reader.answer(unlent(reader.id));
+        else reader.answer(unlent(reader.read.id()));
     }
 
     private static Reply unlent(long id) {

@@ -80,12 +80,13 @@ public final class OwnReads {
 
     private static Request.Read atLeast(long epoch, Request.Read read) {
         return new Request.Read(
-                read.id(),
-                read.cluster(),
-                read.table(),
-                read.key(),
-                Math.max(epoch, read.epoch()),
-                false,
-                read.waitMillis());
+                        read.id(),
+                        read.cluster(),
+                        read.table(),
+                        read.key(),
+                        Math.max(epoch, read.epoch()),
+                        false,
+                        read.waitMillis())
+                .of(read.fields());
     }
 }

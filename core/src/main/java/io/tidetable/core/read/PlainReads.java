@@ -4,8 +4,10 @@ import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.spi.engine.Engine;
 import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
-import io.tidetable.wire.frame.ReadFrames;
+import io.tidetable.wire.frame.AskedReads;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,11 @@ public final class PlainReads {
     }
 
     /** Any thread. */
+    public Reply.Rows answer(Request.ReadRows request) {
+        return ListedReads.ofThisThread().answer(request, this);
+    }
+
+    /** Any thread. */
     public void answer(Lookups batch) {
         boolean holdsReadLease = reads.holdsReadLease();
         View seen = reads.view();
@@ -36,7 +43,7 @@ public final class PlainReads {
 
     /** Hashes the keys of the reads that the newest epoch may answer, and returns a bit for each of those reads. */
     private long select(Lookups batch, View seen, long newest, boolean holdsReadLease) {
-        ReadFrames asked = batch.requests;
+        AskedReads asked = batch.requests;
         int tables = seen.catalog().tables().size();
         long selected = 0;
         for (int read = 0; read < batch.size(); read++) {

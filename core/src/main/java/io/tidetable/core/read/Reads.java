@@ -181,7 +181,7 @@ public final class Reads {
                     stale(seen, epoch),
                     seen.catalog().version(),
                     row != null,
-                    row == null ? NO_ROW : row));
+                    row == null ? NO_ROW : seen.project(request, row)));
         } catch (Rows.GoneException overtaken) {
             // This thread was held up while the epoch was freed or the partition left.
             caller.reply(

@@ -6,6 +6,7 @@ import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,11 @@ public record View(
     /** Whether a restore has given the table's name, and so its rows, to another number. */
     public boolean replaced(int table) {
         return Catalog.isReplaced(catalog.tables().get(table).name());
+    }
+
+    /** The fields of a whole row that the read has chosen. */
+    byte[] project(Request.Read read, byte[] row) {
+        return read.fields().apply(catalog.tables().get(read.table()).fields(), row);
     }
 
     /** Why that partition is not served here. */

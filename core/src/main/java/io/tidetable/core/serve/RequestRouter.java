@@ -73,6 +73,7 @@ public final class RequestRouter {
         View view = reads.view();
         long cluster = switch (request) {
             case Request.Read read -> read.cluster();
+            case Request.ReadRows read -> read.cluster();
             case Request.ReadOutput read -> read.cluster();
             case Request.Update update -> update.cluster();
             case Request.Produce produce -> produce.cluster();
@@ -88,6 +89,8 @@ public final class RequestRouter {
             if (request instanceof Request.Read read) {
                 RowUpdate.checkKey(view.catalog(), read.table(), read.key());
                 read(read, caller);
+            } else if (request instanceof Request.ReadRows listed) {
+                caller.reply(plainReads.answer(listed));
             } else if (request instanceof Request.ReadOutput read) {
                 RequestChecks.table(read.table(), view);
                 RestoreGate.passTable(read.table(), view);
@@ -196,6 +199,7 @@ public final class RequestRouter {
                     Request.MeantFor _,
                     Request.GetUsage _,
                     Request.Read _,
+                    Request.ReadRows _,
                     Request.ReadOutput _,
                     Request.Update _,
                     Request.ForController _ ->

@@ -6,7 +6,7 @@ import io.tidetable.engine.memory.Gate;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Warmer;
 import io.tidetable.engine.store.row.KeyIndex;
-import io.tidetable.wire.frame.ReadFrames;
+import io.tidetable.wire.frame.AskedReads;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,11 +17,11 @@ public final class BatchRead {
     private final Scratch scratch;
 
     // By turn: only those of a batch's reads that were directed to a partition have one.
-    private final int[] reads = new int[ReadFrames.CAPACITY];
-    private final Partition[] partitions = new Partition[ReadFrames.CAPACITY];
-    private final @Nullable KeyIndex[] indexes = new KeyIndex[ReadFrames.CAPACITY];
-    private final long[] tickets = new long[ReadFrames.CAPACITY];
-    private final int[] heads = new int[ReadFrames.CAPACITY];
+    private final int[] reads = new int[AskedReads.CAPACITY];
+    private final Partition[] partitions = new Partition[AskedReads.CAPACITY];
+    private final @Nullable KeyIndex[] indexes = new KeyIndex[AskedReads.CAPACITY];
+    private final long[] tickets = new long[AskedReads.CAPACITY];
+    private final int[] heads = new int[AskedReads.CAPACITY];
     private int count;
 
     BatchRead(Scratch scratch) {
@@ -96,9 +96,10 @@ public final class BatchRead {
         Partition partition = partitions[turn];
         if (!partition.holds(epoch)) return;
         int read = reads[turn];
-        ReadFrames asked = batch.requests;
+        AskedReads asked = batch.requests;
         scratch.out.fill(asked.bytes(), asked.keyStart(read), asked.keyLength(read));
-        Buffer row = partition.find(asked.table(read), (int) batch.hash(read), scratch, epoch, timeMillis);
+        Buffer row = partition.find(
+                asked.table(read), (int) batch.hash(read), asked.fields(read), scratch, epoch, timeMillis);
         int size = row == null ? 0 : row.size();
         if (partition.holds(epoch) && batch.answer(read, row != null, size) && row != null)
             Memory.read(row.start(), batch.replies.bytes(), batch.replies.end() - size, size);

@@ -8,6 +8,7 @@ import io.tidetable.engine.store.row.KeyIndex;
 import io.tidetable.engine.store.row.Retention;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Projection;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -73,20 +74,20 @@ public final class Partition implements Rows {
         Scratch scratch = Scratch.emptied();
         scratch.out.fill(key, 0, key.length);
         return readAt(epoch, () -> {
-            Buffer row = find(table, hash, scratch, epoch, timeMillis);
+            Buffer row = find(table, hash, Projection.ALL, scratch, epoch, timeMillis);
             return row == null ? null : row.toArray();
         });
     }
 
     /** The packed row of the key in {@code scratch.out}, or null. For a reader inside the gate. */
     @Nullable
-    Buffer find(int table, int hash, Scratch scratch, long epoch, long timeMillis) {
+    Buffer find(int table, int hash, Projection fields, Scratch scratch, long epoch, long timeMillis) {
         KeyIndex index = index(table);
         if (index == null) return null;
         int head = index.find(hash, scratch.out.start(), scratch.out.size());
         long row = Chains.steadyAsOf(index.heap, head, epoch, scratch.row);
         if (row == 0 || !store.isLive(table, row, timeMillis)) return null;
-        return store.layout(table).pack(row, scratch.packed);
+        return store.layout(table).pack(row, fields, scratch.packed);
     }
 
     @Override

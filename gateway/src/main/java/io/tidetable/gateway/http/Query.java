@@ -50,6 +50,11 @@ final class Query {
         return get(name).map(text -> Listings.number(text, name)).orElse(otherwise);
     }
 
+    /** The names in {@code fields=a,b}. */
+    Optional<List<String>> fields() {
+        return get("fields").map(names -> List.of(names.split(",", -1)));
+    }
+
     /** A call without parameters refuses even a bare question mark, which may be the end of a key. */
     void refuseUnread() {
         if (!present || (unread.isEmpty() && !known.isEmpty())) return;

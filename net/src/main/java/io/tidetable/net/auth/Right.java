@@ -25,6 +25,7 @@ public enum Right {
                     Request.AwaitEpoch _,
                     Request.Sync _ -> Optional.empty();
             case Request.Read _,
+                    Request.ReadRows _,
                     Request.Pin _,
                     Request.Scan _,
                     Request.ScanFrom _,

@@ -7,6 +7,7 @@ import io.tidetable.net.transport.Pacing;
 import io.tidetable.net.transport.SparseLog;
 import io.tidetable.net.transport.Transport;
 import io.tidetable.wire.frame.ReadFrames;
+import io.tidetable.wire.frame.RowFrames;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,7 +28,8 @@ final class ReadBatch {
     private final Pacing pacing = new Pacing(System.nanoTime());
     private final Consumer<Lookups> node;
     private final RequestMeters meters;
-    private final Lookups lookups = new Lookups();
+    private final ReadFrames frames = new ReadFrames();
+    private final Lookups lookups = new Lookups(frames, new RowFrames());
     private final ClientSession[] askers = new ClientSession[ReadFrames.CAPACITY];
     private final List<ClientSession> unflushed = new ArrayList<>();
     private boolean endQueued;
@@ -43,7 +45,7 @@ final class ReadBatch {
 
     /** Takes a request, if it is a read that can be answered in a batch. */
     boolean add(ClientSession asker, ByteBuf in, int at, int length) {
-        if (!lookups.requests.add(in, at, length)) return false;
+        if (!frames.add(in, at, length)) return false;
         askers[lookups.size() - 1] = asker;
         if (!endQueued) {
             endQueued = true;
@@ -89,6 +91,7 @@ final class ReadBatch {
         }
         Arrays.fill(askers, 0, count, null);
         lookups.clear();
+        frames.clear();
         meters.reads(answered, System.nanoTime() - turnNanos);
     }
 
@@ -104,7 +107,7 @@ final class ReadBatch {
     /** A read that throws ends its connection, as any other request would, and no other read of the batch. */
     private void readAlone(ClientSession asker, int read) {
         try {
-            asker.readAlone(lookups.requests.request(read));
+            asker.readAlone(frames.request(read));
         } catch (RuntimeException e) {
             asker.fail(e);
         }

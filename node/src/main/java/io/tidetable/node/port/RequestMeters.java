@@ -45,6 +45,7 @@ public final class RequestMeters {
     Timer timer(Request request) {
         return switch (request) {
             case Request.Read read -> read.options().copy() == ReadOptions.Copy.STANDBY ? standbyReads : reads;
+            case Request.ReadRows _ -> reads;
             case Request.Update _ -> updates;
             case Request.Produce _ -> batches;
             default -> others;

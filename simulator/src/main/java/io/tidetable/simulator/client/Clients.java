@@ -7,13 +7,16 @@ import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.time.Dice;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.World;
+import io.tidetable.wire.frame.ReadFrames;
+import io.tidetable.wire.frame.RowFrames;
 import java.util.List;
 
 /** What all clients share: the history that they write, the keys that they use, and the state of their network. */
 public final class Clients {
     public final History history = new History();
     final World world;
-    final Lookups lookups = new Lookups();
+    final ReadFrames frames = new ReadFrames();
+    final Lookups lookups = new Lookups(frames, new RowFrames());
     final Dice dice;
     final List<Invariant> invariants;
     /** Whether producers use the key that is to be erased. */

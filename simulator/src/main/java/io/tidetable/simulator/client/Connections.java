@@ -4,6 +4,7 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 
 import io.netty.buffer.Unpooled;
+import io.tidetable.core.spi.AtOnce;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.simulator.check.Invariant;
@@ -14,11 +15,15 @@ import io.tidetable.simulator.time.Show;
 import io.tidetable.simulator.world.Incarnation;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.World;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.frame.ReadList;
+import io.tidetable.wire.frame.RowList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -164,15 +169,38 @@ final class Connections {
 
         /** As the client port does with each read. */
         private boolean answerInBatch(Incarnation node) {
-            if (!(request instanceof Request.Read)) return false;
+            if (!(request instanceof Request.Read read)) return false;
+            if (read.id() % 2 == 0) return answerInList(node, read);
             byte[] frame = Request.CODEC.encode(request);
             Lookups batch = clients.lookups;
             batch.clear();
-            if (batch.requests.add(Unpooled.wrappedBuffer(frame), 0, frame.length))
+            clients.frames.clear();
+            if (clients.frames.add(Unpooled.wrappedBuffer(frame), 0, frame.length))
                 node.node().read(batch);
             if (batch.replyEnd(0) == 0) return false;
             world.trace.count("reads answered in a batch", 1);
             reply(Reply.CODEC.decode(Arrays.copyOfRange(batch.replies.bytes(), Integer.BYTES, batch.replyEnd(0))));
+            return true;
+        }
+
+        /** As a client does with the reads of several keys, and a gateway with all. */
+        private boolean answerInList(Incarnation node, Request.Read read) {
+            byte[] head = new byte[ReadList.MAX_HEAD_BYTES];
+            int headEnd = ReadList.putHead(head, 0, 0, read.epoch(), read.exact(), read.key().length);
+            var listed = new Request.ReadRows(
+                    read.id(),
+                    read.cluster(),
+                    read.options(),
+                    List.of(new Request.ReadTarget(read.table(), read.fields())),
+                    Packed.concat(Arrays.copyOf(head, headEnd), read.key()));
+            var caller = new AtOnce();
+            node.node().handle(listed, caller);
+            if (!(caller.answer() instanceof Reply.Rows rows) || rows.rows().length == 0) return false;
+            var in = new PackedReader(rows.rows(), 0, rows.rows().length);
+            boolean found = in.varint() >= RowList.FOUND;
+            byte[] row = Arrays.copyOfRange(rows.rows(), in.position(), in.end());
+            world.trace.count("reads answered in a list", 1);
+            reply(new Reply.Row(read.id(), rows.epoch(), rows.stale(), rows.catalogVersion(), found, row));
             return true;
         }
 

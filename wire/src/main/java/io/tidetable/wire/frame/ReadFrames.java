@@ -3,6 +3,7 @@ package io.tidetable.wire.frame;
 import io.netty.buffer.ByteBuf;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.Projection;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.codec.BigEndian;
@@ -18,13 +19,10 @@ import java.util.Arrays;
  * and {@code FramesTest} holds the two together. For one thread.
  *
  * <pre>
- * | tag: 2 | id: 8 | cluster: 8 | table: 4 | length, key | epoch: 8 | exact: 1 | wait: 4 | copy: 1 | updates: 1 | length, account |
+ * | tag: 2 | id: 8 | cluster: 8 | table: 4 | length, key | epoch: 8 | exact: 1 | wait: 4 | copy: 1 | updates: 1 | length, account | length, fields |
  * </pre>
  */
-public final class ReadFrames {
-    /** A set of them fits the bits of a long. */
-    public static final int CAPACITY = Long.SIZE;
-
+public final class ReadFrames implements AskedReads {
     private static final short READ = Codec.tag(Request.Read.class);
     private static final int ID = Short.BYTES;
     private static final int CLUSTER = ID + Long.BYTES;
@@ -39,6 +37,8 @@ public final class ReadFrames {
     private final int[] starts = new int[CAPACITY + 1];
     private final int[] keyStarts = new int[CAPACITY];
     private final int[] keyEnds = new int[CAPACITY];
+    private final int[] accountEnds = new int[CAPACITY];
+    private final int[] maskStarts = new int[CAPACITY];
     private int size;
     private byte[] lastAccountBytes = {};
     private String lastAccount = "";
@@ -58,6 +58,8 @@ public final class ReadFrames {
             keyStarts[size] = skipSized(rest);
             keyEnds[size] = rest.skip(AFTER_KEY_BYTES);
             skipSized(rest);
+            accountEnds[size] = rest.position();
+            maskStarts[size] = skipSized(rest);
             if (bytes[keyEnds[size] + COPY_AFTER_KEY] != ReadOptions.Copy.OWNER.ordinal()) return false;
             if (!own(size) && bytes[keyEnds[size] + UPDATES_AFTER_KEY] != ReadOptions.Updates.ANY.ordinal())
                 return false;
@@ -69,6 +71,7 @@ public final class ReadFrames {
         return true;
     }
 
+    @Override
     public int size() {
         return size;
     }
@@ -77,46 +80,62 @@ public final class ReadFrames {
         size = 0;
     }
 
+    @Override
     public long id(int read) {
         return (long) BigEndian.LONGS.get(bytes, starts[read] + ID);
     }
 
+    @Override
     public long cluster(int read) {
         return (long) BigEndian.LONGS.get(bytes, starts[read] + CLUSTER);
     }
 
+    @Override
     public int table(int read) {
         return (int) BigEndian.INTS.get(bytes, starts[read] + TABLE);
     }
 
-    /** Holds all the keys. */
+    @Override
+    public Projection fields(int read) {
+        return maskStarts[read] == starts[read + 1]
+                ? Projection.ALL
+                : new Projection(Arrays.copyOfRange(bytes, maskStarts[read], starts[read + 1]));
+    }
+
+    @Override
     public byte[] bytes() {
         return bytes;
     }
 
+    @Override
     public int keyStart(int read) {
         return keyStarts[read];
     }
 
+    @Override
     public int keyLength(int read) {
         return keyEnds[read] - keyStarts[read];
     }
 
+    @Override
     public long epoch(int read) {
         return (long) BigEndian.LONGS.get(bytes, keyEnds[read]);
     }
 
+    @Override
     public boolean exact(int read) {
         return bytes[keyEnds[read] + Long.BYTES] != 0;
     }
 
+    @Override
     public boolean own(int read) {
         return bytes[keyEnds[read] + UPDATES_AFTER_KEY] == ReadOptions.Updates.OWN.ordinal();
     }
 
-    /** Of a read that is {@link #own}. Most name the same account as the one before, so its string is kept. */
+    /** Most reads name the same account as the one before, so its string is kept. */
+    @Override
     public String account(int read) {
-        int end = starts[read + 1];
+        int end = accountEnds[read];
         int start = skipSized(new PackedReader(bytes, keyEnds[read] + AFTER_KEY_BYTES, end));
         if (!Arrays.equals(bytes, start, end, lastAccountBytes, 0, lastAccountBytes.length)) {
             lastAccountBytes = Arrays.copyOfRange(bytes, start, end);
@@ -125,6 +144,7 @@ public final class ReadFrames {
         return lastAccount;
     }
 
+    @Override
     public Request request(int read) {
         return Request.CODEC.decode(Arrays.copyOfRange(bytes, starts[read], starts[read + 1]));
     }

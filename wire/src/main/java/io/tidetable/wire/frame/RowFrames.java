@@ -14,7 +14,7 @@ import io.tidetable.wire.codec.Varint;
  * | frame's length: 4 | tag: 2 | id: 8 | epoch: 8 | stale: 1 | catalog version: 4 | found: 1 | length, row |
  * </pre>
  */
-public final class RowFrames {
+public final class RowFrames implements RowSink {
     private static final short ROW = Codec.tag(Reply.Row.class);
     private static final int TAG = Integer.BYTES;
     private static final int ID = TAG + Short.BYTES;
@@ -32,7 +32,8 @@ public final class RowFrames {
     private boolean stale;
     private int catalogVersion;
 
-    /** Drops the replies so far, and says what the next have in common. */
+    /** Also drops the replies so far. */
+    @Override
     public void begin(long epoch, boolean stale, int catalogVersion) {
         this.epoch = epoch;
         this.stale = stale;
@@ -40,7 +41,7 @@ public final class RowFrames {
         end = 0;
     }
 
-    /** Adds a reply, whose last {@code rowBytes} the caller then fills with the row. Returns false if there is no room. */
+    @Override
     public boolean add(long id, boolean found, int rowBytes) {
         int frameBytes = ROW_LENGTH + Varint.varintSize(rowBytes) + rowBytes;
         if (frameBytes > bytes.length - end) return false;
@@ -55,11 +56,12 @@ public final class RowFrames {
         return true;
     }
 
+    @Override
     public byte[] bytes() {
         return bytes;
     }
 
-    /** Where the last reply ends. */
+    @Override
     public int end() {
         return end;
     }

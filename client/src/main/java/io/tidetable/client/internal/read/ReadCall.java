@@ -93,9 +93,8 @@ public class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue 
     @Override
     public final @Nullable Reply askHome(String node) {
         HomeNode home = dispatcher.options().home();
-        return home == null || expectsWait || ofCopy || !isHome(node)
-                ? null
-                : home.reads().answer(request(0));
+        if (home == null || expectsWait || ofCopy || !isHome(node)) return null;
+        return home.reads().answer(request(0)) instanceof Reply.Row found ? found : null;
     }
 
     @Override

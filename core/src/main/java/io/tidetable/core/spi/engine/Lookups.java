@@ -1,8 +1,8 @@
 package io.tidetable.core.spi.engine;
 
 import io.tidetable.wire.Partitioning;
-import io.tidetable.wire.frame.ReadFrames;
-import io.tidetable.wire.frame.RowFrames;
+import io.tidetable.wire.frame.AskedReads;
+import io.tidetable.wire.frame.RowSink;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +12,17 @@ import org.jspecify.annotations.Nullable;
  * unanswered, which is then handled as a request of its own. For one thread, which uses it again and again.
  */
 public final class Lookups {
-    public final ReadFrames requests = new ReadFrames();
-    public final RowFrames replies = new RowFrames();
+    public final AskedReads requests;
+    public final RowSink replies;
 
-    private final @Nullable Rows[] rows = new Rows[ReadFrames.CAPACITY];
-    private final long[] hashes = new long[ReadFrames.CAPACITY];
-    private final int[] replyEnds = new int[ReadFrames.CAPACITY];
+    private final @Nullable Rows[] rows = new Rows[AskedReads.CAPACITY];
+    private final long[] hashes = new long[AskedReads.CAPACITY];
+    private final int[] replyEnds = new int[AskedReads.CAPACITY];
+
+    public Lookups(AskedReads requests, RowSink replies) {
+        this.requests = requests;
+        this.replies = replies;
+    }
 
     public int size() {
         return requests.size();
@@ -43,7 +48,7 @@ public final class Lookups {
         return hashes[read];
     }
 
-    /** As {@link RowFrames#add}. */
+    /** As {@link RowSink#add}. */
     public boolean answer(int read, boolean found, int rowBytes) {
         if (!replies.add(requests.id(read), found, rowBytes)) return false;
         replyEnds[read] = replies.end();
@@ -59,9 +64,9 @@ public final class Lookups {
         Arrays.fill(replyEnds, 0, size(), 0);
     }
 
+    /** Forgets what was found. Call it before the requests change. */
     public void clear() {
         Arrays.fill(rows, 0, size(), null);
         forgetReplies();
-        requests.clear();
     }
 }

@@ -8,6 +8,7 @@ import io.tidetable.engine.tuple.Shape;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Packed;
+import io.tidetable.wire.Projection;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,11 @@ public final class RowLayout {
             end -= shape.type(i) == FieldType.DOUBLE ? Double.BYTES : 1;
         out.endAt(end);
         return out;
+    }
+
+    /** The same, for the chosen fields alone. The bytes of the other fields are not touched. */
+    public Buffer pack(long row, Projection chosen, Buffer out) {
+        return chosen.isAll() ? pack(row, out) : RowPacking.chosen(this, row, chosen, out);
     }
 
     /** Made on first use. A race only makes one twice. */

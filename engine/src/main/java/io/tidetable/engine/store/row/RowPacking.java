@@ -1,10 +1,12 @@
 package io.tidetable.engine.store.row;
 
+import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Varints;
 import io.tidetable.engine.tuple.FieldLoop;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Packed;
+import io.tidetable.wire.Projection;
 import java.lang.invoke.MethodHandles;
 import java.util.stream.IntStream;
 
@@ -22,6 +24,30 @@ final class RowPacking {
                 IntStream.range(0, fields)
                         .mapToObj(i -> turn(layout.shape.field(i), layout.offset(i)))
                         .toList());
+    }
+
+    /** Callers choose fields at will, so this loop is not unrolled for each choice. */
+    static Buffer chosen(RowLayout layout, long row, Projection chosen, Buffer out) {
+        int form = Version.form(row);
+        long fields = row + Version.fieldsOffset(form);
+        out.truncate(0);
+        for (int i = chosen.next(0); i < Version.fieldCount(form); i = chosen.next(i + 1)) {
+            int offset = layout.offset(i);
+            int width = layout.offset(i + 1) - offset;
+            long to = out.reserve(width + Varints.MAX_BYTES);
+            switch (layout.shape.type(i)) {
+                case INTEGER -> out.endAt(integer(to, fields, 0, offset));
+                case DOUBLE -> out.endAt(word(to, fields, 0, offset));
+                case BOOLEAN -> out.endAt(flag(to, fields, 0, offset));
+                case CHOICE -> out.endAt(choice(to, fields, 0, offset));
+                case FLOATS -> out.endAt(floats(to, fields, 0, offset, width / Float.BYTES));
+                case STRING, BYTES -> {
+                    long tail = fields + layout.offset(Version.fieldCount(form));
+                    out.addSized(tail + layout.tailBytesBefore(fields, offset), Memory.getInt(fields + offset));
+                }
+            }
+        }
+        return out;
     }
 
     private static FieldLoop.Turn turn(Catalog.Field field, int offset) {
