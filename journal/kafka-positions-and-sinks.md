@@ -27,7 +27,7 @@ The check by timestamps stays, since it reaches further back and now costs two n
 
 **Public calls only.** `BrokerSurvey` and `ControllerProbe` are gone. Each node makes two requests every 250 ms to describe a topic and find its ends, plus one to each further leader of its own partitions, where it asked every broker.
 That is by reading the code, and was not measured on a fleet. A topic is described by its id, which takes one round trip where a name takes two, so a distant broker is no more often stale than before.
-The price is the one that was foreseen: a broker that is cut off from its controller can hide records until the probes are made anew, every 15 s, and reach another broker.
+The price is the one that was foreseen: a broker that is cut off from its controller can hide records until the probes are made anew, every 15 s, and reach another broker. That broke P6, and [the survey is back](kafka-broker-survey.md), on public calls.
 
 `TopicWatch` read the consumer's topic id by reflection. [An earlier try](library-assumptions.md) to ask a broker instead had failed, partly because a consumer that has lost the id fetches by name for a moment.
 `TopicIdCheck` therefore asks with the records in hand, and goes on asking for two seconds after each change of metadata. A broker that lags behind a deletion, a creation and a write can still fool it.

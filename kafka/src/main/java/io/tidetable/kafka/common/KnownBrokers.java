@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.common.Node;
@@ -20,16 +22,20 @@ public final class KnownBrokers {
     private volatile List<String> addresses = List.of();
     private volatile long learntNanos;
 
+    public static String address(Node broker) {
+        return (broker.host().contains(":") ? "[%s]:%s" : "%s:%s").formatted(broker.host(), broker.port());
+    }
+
     public void learn(Stream<Node> brokers) {
-        List<String> found = brokers.filter(broker -> broker != null && !broker.isEmpty())
-                .map(broker ->
-                        (broker.host().contains(":") ? "[%s]:%s" : "%s:%s").formatted(broker.host(), broker.port()))
-                .distinct()
-                .sorted()
-                .toList();
+        learn(brokers.filter(broker -> broker != null && !broker.isEmpty())
+                .map(KnownBrokers::address)
+                .collect(Collectors.toSet()));
+    }
+
+    public void learn(Set<String> found) {
         if (found.isEmpty()) return;
         learntNanos = System.nanoTime();
-        addresses = found;
+        addresses = found.stream().sorted().toList();
     }
 
     /** The settings, with the known brokers in place of those that they name, or beside those once the news is old. */
@@ -40,14 +46,5 @@ public final class KnownBrokers {
         Map<String, String> changed = new HashMap<>(settings);
         changed.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, String.join(",", all));
         return changed;
-    }
-
-    /** Just one of these brokers: another for each turn. */
-    public KnownBrokers inTurn(int turn) {
-        List<String> all = addresses;
-        var one = new KnownBrokers();
-        one.learntNanos = System.nanoTime();
-        one.addresses = all.isEmpty() ? all : List.of(all.get(Math.floorMod(turn, all.size())));
-        return one;
     }
 }

@@ -1,9 +1,9 @@
 package io.tidetable.kafka.source;
 
-import io.tidetable.kafka.common.KnownBrokers;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.common.Start;
 import io.tidetable.kafka.common.Topic;
+import io.tidetable.kafka.survey.TopicView;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -13,16 +13,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -32,42 +28,23 @@ public final class Brokers implements AutoCloseable {
     private static final int CHECK_FETCH_BYTES = 1 << 20;
 
     private final SourceSettings settings;
-    private final KnownBrokers known;
+
     private final Admin admin;
 
     public Brokers(SourceSettings settings) {
-        this(settings, new KnownBrokers());
-    }
 
-    /** @param known learns of the brokers that have the topic */
-    Brokers(SourceSettings settings, KnownBrokers known) {
         this.settings = settings;
-        this.known = known;
         this.admin = Admin.create(settings.adminConfig());
     }
 
-    /** @param last the topic as it was described before, if it was. A question by its id takes one round trip, and one by name two. */
-    Topic describe(@Nullable Topic last) throws ExecutionException, InterruptedException {
-        var options = new DescribeTopicsOptions().timeoutMs(TIMEOUT_MILLIS);
-        Uuid id = last == null ? Uuid.ZERO_UUID : Uuid.fromString(last.id());
-        try {
-            if (!id.equals(Uuid.ZERO_UUID))
-                return only(admin.describeTopics(TopicCollection.ofTopicIds(List.of(id)), options)
-                        .allTopicIds()
-                        .get());
-        } catch (ExecutionException e) {
-            if (e.getCause() instanceof TimeoutException) throw e;
-        }
-        return only(admin.describeTopics(List.of(settings.topic()), options)
-                .allTopicNames()
-                .get());
+    Admin admin() {
+        return admin;
     }
 
-    private Topic only(Map<?, TopicDescription> topics) {
-        TopicDescription topic = topics.values().iterator().next();
-        known.learn(topic.partitions().stream().flatMap(partition -> partition.isr().stream()));
-        return new Topic(
-                topic.name(), topic.topicId().toString(), topic.partitions().size());
+    /** @param last the topic as it was described before, if it was */
+    Topic describe(@Nullable Topic last) throws ExecutionException, InterruptedException {
+        return TopicView.ask(admin, settings.topic(), last, Duration.ofMillis(TIMEOUT_MILLIS))
+                .topic();
     }
 
     /** Whether the log has a record that the tail {@link ReadTail#excludes excludes}. The log must reach past the tail. */

@@ -11,11 +11,12 @@ import org.apache.kafka.common.TopicPartition;
 final class EndsProbe {
     private record Answer(Map<TopicPartition, Position> written, Map<TopicPartition, Position> ends, long askedNanos) {}
 
+    private final Brokers brokers;
     private final Map<TopicPartition, Progress> partitions;
     private final FutureTask<Answer> answer;
 
     EndsProbe(Brokers brokers, Map<TopicPartition, Progress> partitions, boolean inEventTime) {
-
+        this.brokers = brokers;
         this.partitions = partitions;
         answer = new FutureTask<>(() -> {
             Map<TopicPartition, Position> written = inEventTime ? brokers.writtenEnds(partitions.keySet()) : Map.of();
@@ -25,10 +26,10 @@ final class EndsProbe {
         if (!partitions.isEmpty()) Thread.startVirtualThread(answer);
     }
 
-    /** Whether it asked about this very reading of the partitions. */
+    /** Whether it asked this very client about this very reading of the partitions. */
     @SuppressWarnings("ReferenceEquality")
-    boolean isOf(Map<TopicPartition, Progress> reading) {
-        return partitions == reading;
+    boolean isOf(Brokers client, Map<TopicPartition, Progress> reading) {
+        return brokers == client && partitions == reading;
     }
 
     /** Tells each partition's progress of the answer. */

@@ -9,6 +9,7 @@ import io.tidetable.kafka.common.KnownBrokers;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.common.Topic;
 import io.tidetable.kafka.record.FieldCensus;
+import io.tidetable.kafka.survey.Verdict;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
 import java.time.Duration;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
@@ -77,7 +77,7 @@ final class Feed implements AutoCloseable {
     /** Null until the topic is known. */
     private volatile @Nullable Map<TopicPartition, Progress> partitions;
 
-    /** When Kafka was last asked for the topic's partitions, and answered. */
+    /** When Kafka was last asked for the topic's partitions, and confirmed them. */
     private volatile long describedNanos = createdNanos;
 
     private final KnownBrokers brokers = new KnownBrokers();
@@ -85,6 +85,9 @@ final class Feed implements AutoCloseable {
 
     /** A reading that a reader has found it cannot follow. */
     private volatile @Nullable Topic lost;
+
+    /** Why the last survey did not confirm the topic. */
+    private volatile @Nullable String doubt;
 
     private volatile @Nullable String trouble;
     private volatile boolean closed;
@@ -158,7 +161,10 @@ final class Feed implements AutoCloseable {
     /** NaN while Kafka's ends are unknown, where 0 would say that all has been read. */
     double knownLagOffsets() {
         Map<TopicPartition, Progress> known = partitions;
-        return trouble == null && known != null && known.values().stream().allMatch(Progress::knowsLag)
+        return trouble == null
+                        && doubt == null
+                        && known != null
+                        && known.values().stream().allMatch(Progress::knowsLag)
                 ? (double) lagOffsets()
                 : Double.NaN;
     }
@@ -173,6 +179,10 @@ final class Feed implements AutoCloseable {
     List<String> problems() {
         Assignment reading = assignment;
         List<String> problems = new ArrayList<>(Stream.ofNullable(trouble).toList());
+        String unconfirmed = doubt;
+        if (problems.isEmpty() && unconfirmed != null && undescribedNanos(System.nanoTime()) > 0)
+            problems.add("cannot confirm topic " + settings.topic() + ": " + unconfirmed
+                    + ", so some brokers may be cut off from Kafka's controller, and lack new records");
         if (reading != null) reading.problems().limit(MAX_PROBLEMS).forEach(problems::add);
         long backlogNanos = backlogNanos();
         if (backlogNanos > task.patienceNanos() && lagOffsets() > 0) {
@@ -210,7 +220,7 @@ final class Feed implements AutoCloseable {
                 } catch (ExecutionException | RuntimeException e) {
                     report("cannot follow topic " + settings.topic(), e);
                     // Kafka's admin client would wait for minutes on a connection whose other end is gone.
-                    if (e.getCause() instanceof TimeoutException) probes.close();
+                    if (e.getCause() instanceof TimeoutException) probes.dropClients();
                 }
                 meters.show(fields);
                 // The round trips to a distant broker count as part of the pause, or its answers would grow too old.
@@ -224,18 +234,31 @@ final class Feed implements AutoCloseable {
         }
     }
 
-    /** The ends are asked for while the topic is described. */
+    /** The ends are asked for during the survey, and count only if it confirms the leaders that gave them. */
     private void probe(Tidetable cluster, Probes probes) throws ExecutionException, InterruptedException {
         Map<TopicPartition, Progress> before = partitions;
-        Probes.Clients clients = probes.clients(before == null ? Set.of() : before.keySet());
-        EndsProbe ends = before == null ? null : new EndsProbe(clients.ends(), before, task.inEventTime());
-        follow(cluster, clients.topic());
+        EndsProbe ends = before == null ? null : new EndsProbe(probes.clients().ends(), before, task.inEventTime());
+        long askedNanos = System.nanoTime();
+        Verdict verdict = probes.survey(topic);
+        Probes.Clients clients = probes.clients();
+        // Where the survey has no answer, any broker's will do to go on reading, or gives the reason.
+        follow(
+                cluster,
+                clients.topic(),
+                verdict.view().isPresent()
+                        ? verdict.view().get().topic()
+                        : clients.topic().describe(topic));
+        doubt = verdict.doubt().orElse(null);
+        if (doubt != null) return;
+        describedNanos = askedNanos;
         Map<TopicPartition, Progress> own = Objects.requireNonNull(partitions);
-        if (ends == null || !ends.isOf(own)) ends = new EndsProbe(clients.ends(), own, task.inEventTime());
+        if (ends == null || !ends.isOf(clients.ends(), own))
+            ends = new EndsProbe(clients.ends(), own, task.inEventTime());
         ends.await();
     }
 
-    private void follow(Tidetable cluster, Brokers admin) throws ExecutionException, InterruptedException {
+    private void follow(Tidetable cluster, Brokers admin, Topic described)
+            throws ExecutionException, InterruptedException {
         var starter = new Starter(task, cluster);
         Topic ending = lost;
         if (ending != null) {
@@ -243,8 +266,7 @@ final class Feed implements AutoCloseable {
             starter.end(ending);
             lost = null;
         }
-        long askedNanos = System.nanoTime();
-        Topic now = starter.current(admin.describe(topic));
+        Topic now = starter.current(described);
         if (!now.equals(topic)) {
             stopReading();
             Map<TopicPartition, Progress> own = new LinkedHashMap<>();
@@ -256,7 +278,6 @@ final class Feed implements AutoCloseable {
                 topic = now;
             }
         }
-        describedNanos = askedNanos;
         Map<TopicPartition, Progress> own = partitions;
         if (assignment != null || own == null) return;
         if (cluster.map().catalog().sources().size() <= settings.sourceNumber())

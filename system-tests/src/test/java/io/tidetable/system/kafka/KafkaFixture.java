@@ -37,6 +37,9 @@ import org.junit.jupiter.api.io.TempDir;
  * {@code watch_ms} and {@code ts} are its number, so a viewer's row shows a lost, doubled or reordered one.
  */
 abstract class KafkaFixture {
+    /** By when reads must be stale: two intervals, and the time for a node to report. */
+    static final Duration NOTICE = Duration.ofMillis(2500);
+
     @TempDir
     static Path folder;
 

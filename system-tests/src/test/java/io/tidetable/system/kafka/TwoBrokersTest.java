@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
@@ -36,10 +37,23 @@ class TwoBrokersTest extends KafkaFixture {
             link.close();
 
             sendToTheFirst();
+            requireStaleUntilRead(20);
             awaitEvents(0, LongStream.rangeClosed(1, 20));
             awaitStale(false);
             assertThat(deadLetters()).isEmpty();
         }
+    }
+
+    /** P6, from the moment at which Kafka has acknowledged that many records. */
+    private void requireStaleUntilRead(long views) {
+        soon().pollDelay(NOTICE).pollInterval(Duration.ofMillis(20)).until(() -> {
+            var read = client.session().get("viewers", topic + "-0");
+            boolean whole = Objects.requireNonNull(read.row()).getLong("views") == views;
+            assertThat(whole || read.stale())
+                    .as("a read that lacks records is marked stale")
+                    .isTrue();
+            return whole;
+        });
     }
 
     private void readFrom(Broker second) throws Exception {
