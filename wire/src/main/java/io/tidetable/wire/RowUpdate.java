@@ -3,7 +3,6 @@ package io.tidetable.wire;
 import io.tidetable.wire.codec.Codec;
 import io.tidetable.wire.codec.MalformedException;
 import java.nio.ByteBuffer;
-import java.util.BitSet;
 import java.util.List;
 
 /** A point update: a delete, or edits that take effect together. Either may have conditions, which stand among the edits. */
@@ -38,34 +37,18 @@ public record RowUpdate(int table, byte[] key, boolean delete, List<Edit> edits)
      * @throws MalformedException naming what is wrong
      */
     public void check(Catalog catalog) {
-        checkKey(catalog, table, key);
-        if (Outputs.isLog(catalog.tables().get(table).name()))
-            throw new MalformedException("only the job can write to an output");
-        List<Catalog.Field> fields = catalog.tables().get(table).fields();
-        BitSet named = new BitSet();
-        boolean changes = false;
-        for (Edit edit : edits) {
-            if (edit.subject() >= fields.size() || (edit.isCondition() && edit.add))
-                throw new MalformedException("unknown field number " + edit.field);
-            Catalog.Field field = fields.get(edit.subject());
-            // A field may be both tested and changed.
-            int name = 2 * edit.subject() + (edit.isCondition() ? 1 : 0);
-            if (named.get(name)) throw invalid(field, "is named twice");
-            named.set(name);
-            changes |= !edit.isCondition();
-            if (edit.add && field.type() != FieldType.INTEGER && field.type() != FieldType.DOUBLE)
-                throw invalid(field, "is not a number, so nothing can be added to it");
-            checkValue(field, edit.value);
-        }
-        if (delete == changes)
-            throw new MalformedException("an update either deletes the row or changes at least one field");
+        new RowUpdateReader().open(CODEC.encode(this)).check(catalog);
     }
 
     /** @throws MalformedException if the table is unknown or the key is empty or too long */
     public static void checkKey(Catalog catalog, int table, byte[] key) {
+        checkKey(catalog, table, key.length);
+    }
+
+    static void checkKey(Catalog catalog, int table, int keyBytes) {
         if (table < 0 || table >= catalog.tables().size())
             throw new MalformedException("unknown table number " + table);
-        checkKeyLength(key.length);
+        checkKeyLength(keyBytes);
     }
 
     /** @throws MalformedException if a key of that length is empty or too long */
@@ -104,37 +87,5 @@ public record RowUpdate(int table, byte[] key, boolean delete, List<Edit> edits)
 
     public static long rowHash(int table, long keyHash) {
         return keyHash + table;
-    }
-
-    private static void checkValue(Catalog.Field field, byte[] value) {
-        PackedReader in = new PackedReader(value, 0, value.length);
-        switch (field.type()) {
-            case INTEGER -> in.varint();
-            case DOUBLE -> in.skip(Double.BYTES);
-            case BOOLEAN -> {
-                if ((value[in.skip(1)] & ~1) != 0) throw invalid(field, "is true or false");
-            }
-            case CHOICE -> {
-                if (Long.compareUnsigned(in.varint(), field.choices().size()) >= 0)
-                    throw invalid(field, "is one of " + field.choices());
-            }
-            case STRING, BYTES -> {
-                int length = in.length();
-                if (length > field.size())
-                    throw invalid(field, "holds at most " + field.size() + " bytes, not " + length);
-                in.skip(length);
-            }
-            case FLOATS -> {
-                int count = in.length();
-                if (count != 0 && count != field.size())
-                    throw invalid(field, "holds " + field.size() + " floats, not " + count);
-                in.skip(count * Float.BYTES);
-            }
-        }
-        if (in.hasMore()) throw invalid(field, "has bytes after its value");
-    }
-
-    private static MalformedException invalid(Catalog.Field field, String problem) {
-        return new MalformedException("field '" + field.name() + "' " + problem);
     }
 }

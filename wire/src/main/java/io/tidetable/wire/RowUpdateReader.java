@@ -1,0 +1,214 @@
+package io.tidetable.wire;
+
+import io.tidetable.wire.codec.BigEndian;
+import io.tidetable.wire.codec.MalformedException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Reads an encoded {@link RowUpdate} in place, and is moved from one to the next. Bytes that are cut short throw a
+ * {@link MalformedException}.
+ *
+ * <pre>
+ * table:4 | length | key | delete:1 | count | edits
+ * edit:     field:4 | add:1 | length | value
+ * </pre>
+ */
+public final class RowUpdateReader {
+    /** The codec reads no longer count. */
+    private static final int MAX_COUNT_BITS = 35;
+
+    private byte[] bytes = {};
+    private int start;
+    private int end;
+    private int keyStart;
+    private int keyEnd;
+    private int edits;
+    private int firstEdit;
+
+    // The edit at which it stands. Its value ends at the cursor.
+    private int cursor;
+    private int editsLeft;
+    private int editStart;
+    private int valueStart;
+
+    /** Moves to the update in that range, before its first edit. */
+    public RowUpdateReader open(byte[] encoded, int from, int to) {
+        bytes = encoded;
+        start = cursor = from;
+        end = to;
+        skip(Integer.BYTES);
+        keyStart = skip(count());
+        keyEnd = skip(1);
+        edits = count();
+        firstEdit = cursor;
+        return rewind();
+    }
+
+    public RowUpdateReader open(byte[] encoded) {
+        return open(encoded, 0, encoded.length);
+    }
+
+    /** Goes back to before the first edit. */
+    public RowUpdateReader rewind() {
+        cursor = firstEdit;
+        editsLeft = edits;
+        return this;
+    }
+
+    /** Holds the key and the values. */
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    public int table() {
+        return (int) BigEndian.INTS.get(bytes, start);
+    }
+
+    public int keyStart() {
+        return keyStart;
+    }
+
+    public int keyLength() {
+        return keyEnd - keyStart;
+    }
+
+    public byte[] key() {
+        return Arrays.copyOfRange(bytes, keyStart, keyEnd);
+    }
+
+    public long keyHash() {
+        return Partitioning.hash(bytes, keyStart, keyLength());
+    }
+
+    /** A hash of what the update does to its row, whichever row that is. Part of the stored format. */
+    public long changeHash() {
+        return Partitioning.hash(bytes, keyEnd, end - keyEnd);
+    }
+
+    public boolean delete() {
+        return bytes[keyEnd] != 0;
+    }
+
+    /** Moves to the next edit, if there is one. */
+    public boolean nextEdit() {
+        if (editsLeft == 0) return false;
+        editsLeft--;
+        editStart = skip(Integer.BYTES + 1);
+        valueStart = skip(count());
+        return true;
+    }
+
+    /** As {@link RowUpdate.Edit#isCondition}. */
+    public boolean isCondition() {
+        return field() < 0;
+    }
+
+    /** As {@link RowUpdate.Edit#subject}. */
+    public int subject() {
+        return isCondition() ? ~field() : field();
+    }
+
+    public boolean add() {
+        return bytes[editStart + Integer.BYTES] != 0;
+    }
+
+    public int valueStart() {
+        return valueStart;
+    }
+
+    public int valueLength() {
+        return cursor - valueStart;
+    }
+
+    /** The value of an edit of an integer. */
+    public long integer() {
+        return Packed.unzigzag(new PackedReader(bytes, valueStart, cursor).varint());
+    }
+
+    public RowUpdate decode() {
+        return RowUpdate.CODEC.decode(Arrays.copyOfRange(bytes, start, end));
+    }
+
+    /** As {@link RowUpdate#check}. */
+    public void check(Catalog catalog) {
+        RowUpdate.checkKey(catalog, table(), keyLength());
+        Catalog.Table table = catalog.tables().get(table());
+        if (Outputs.isLog(table.name())) throw new MalformedException("only the job can write to an output");
+        List<Catalog.Field> fields = table.fields();
+        BitSet named = edits > 1 ? new BitSet() : null;
+        boolean changes = false;
+        for (rewind(); nextEdit(); ) {
+            if (subject() >= fields.size() || (isCondition() && add()))
+                throw new MalformedException("unknown field number " + field());
+            Catalog.Field field = fields.get(subject());
+            // A field may be both tested and changed.
+            int name = 2 * subject() + (isCondition() ? 1 : 0);
+            if (named != null && named.get(name)) throw invalid(field, "is named twice");
+            if (named != null) named.set(name);
+            changes |= !isCondition();
+            if (add() && field.type() != FieldType.INTEGER && field.type() != FieldType.DOUBLE)
+                throw invalid(field, "is not a number, so nothing can be added to it");
+            checkValue(field);
+        }
+        if (cursor < end) throw new MalformedException("bytes are left over after an update");
+        if (delete() == changes)
+            throw new MalformedException("an update either deletes the row or changes at least one field");
+    }
+
+    private void checkValue(Catalog.Field field) {
+        PackedReader in = new PackedReader(bytes, valueStart, cursor);
+        switch (field.type()) {
+            case INTEGER -> in.varint();
+            case DOUBLE -> in.skip(Double.BYTES);
+            case BOOLEAN -> {
+                if ((bytes[in.skip(1)] & ~1) != 0) throw invalid(field, "is true or false");
+            }
+            case CHOICE -> {
+                if (Long.compareUnsigned(in.varint(), field.choices().size()) >= 0)
+                    throw invalid(field, "is one of " + field.choices());
+            }
+            case STRING, BYTES -> {
+                int length = in.length();
+                if (length > field.size())
+                    throw invalid(field, "holds at most " + field.size() + " bytes, not " + length);
+                in.skip(length);
+            }
+            case FLOATS -> {
+                int count = in.length();
+                if (count != 0 && count != field.size())
+                    throw invalid(field, "holds " + field.size() + " floats, not " + count);
+                in.skip(count * Float.BYTES);
+            }
+        }
+        if (in.hasMore()) throw invalid(field, "has bytes after its value");
+    }
+
+    private static MalformedException invalid(Catalog.Field field, String problem) {
+        return new MalformedException("field '" + field.name() + "' " + problem);
+    }
+
+    private int field() {
+        return (int) BigEndian.INTS.get(bytes, editStart);
+    }
+
+    /** A varint that counts things of a byte or more that follow it. */
+    private int count() {
+        long count = 0;
+        for (int shift = 0; shift < MAX_COUNT_BITS; shift += 7) {
+            byte next = bytes[skip(1)];
+            count |= (next & 0x7fL) << shift;
+            if (next >= 0 && count <= end - cursor) return (int) count;
+            if (next >= 0) break;
+        }
+        throw new MalformedException("a length runs past the end of its update");
+    }
+
+    /** Steps over bytes, and returns where they start. */
+    private int skip(int count) {
+        if (count > end - cursor) throw new MalformedException("an update is cut short");
+        cursor += count;
+        return cursor - count;
+    }
+}
