@@ -239,7 +239,7 @@ final class FoldExecutor {
     private void record(TaskState task, Plan.Stage stage, int from, int end) {
         if (task.replaying) return;
         long start = System.nanoTime();
-        recorded.add(stage, batch.slots(from), batch.slotBytes, end - from);
+        recorded.add(stage, batch, from, end);
         task.busyNanos -= System.nanoTime() - start;
     }
 

@@ -28,6 +28,9 @@ import java.nio.ByteBuffer;
 public final class RecordedInput {
     static final int MARK_BYTES = 2;
 
+    /** The most records in a run. The values of a longer run would lie further apart, and so take more bits. */
+    private static final int RUN_RECORDS = 64;
+
     private static final byte[] MARK = {(byte) 0x80, 0};
     private static final byte[] EARLY_MARK = {(byte) 0x81, 0};
     private static final byte[] KEEPING_MARK = {(byte) 0x82, 0};
@@ -79,9 +82,19 @@ public final class RecordedInput {
         out.add(part, 0, part.length);
     }
 
-    /** Adds records that lie {@code stride} bytes apart; at most a batch. */
-    public void add(Plan.Stage stage, long slots, int stride, int count) {
-        if (count == 0) return;
+    /** Adds the batch's records between those places. No run spans two batches of a replay, which therefore fills its batches too. */
+    public void add(Plan.Stage stage, RecordBatch batch, int from, int end) {
+        for (int first = from, to; first < end; first = to) {
+            to = Math.min(end, (first / RUN_RECORDS + 1) * RUN_RECORDS);
+            addRun(stage, batch.slots(first), batch.slotBytes, to - first);
+        }
+    }
+
+    public void add(Plan.Stage stage, Slots record) {
+        addRun(stage, record.slots(), record.shape().slotBytes(), 1);
+    }
+
+    private void addRun(Plan.Stage stage, long slots, int stride, int count) {
         if (!hasRuns) out.add(MARK, 0, MARK_BYTES);
         hasRuns = true;
         out.addSmall(stage.id());
@@ -89,9 +102,7 @@ public final class RecordedInput {
         Columns.write(stage.input(), slots, stride, count, out);
     }
 
-    public void add(Plan.Stage stage, Slots record) {
-        add(stage, record.slots(), record.shape().slotBytes(), 1);
-    }
+    
 
     /** What has been added since the last call. */
     public byte[] take() {

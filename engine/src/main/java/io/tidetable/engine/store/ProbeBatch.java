@@ -19,7 +19,7 @@ import java.lang.foreign.MemorySegment;
  * </pre>
  */
 public final class ProbeBatch {
-    public static final int SIZE = 64;
+    public static final int SIZE = 256;
     public static final int PROBE_BYTES = 32;
 
     private static final int TABLE = 8;
@@ -27,7 +27,7 @@ public final class ProbeBatch {
     private static final int ROW = 16;
     private static final int CAPACITY = 24;
 
-    private final MemorySegment probes = Memory.allocate((SIZE + 1) * PROBE_BYTES);
+    private final MemorySegment probes = Memory.allocate((SIZE + 1L) * PROBE_BYTES);
     private final long first = probes.address();
     private final Warmer warmer = new Warmer(SIZE);
 
@@ -85,7 +85,7 @@ public final class ProbeBatch {
         int slots = 0;
         for (long probe = first; probe != end; probe += PROBE_BYTES)
             if (table(probe) == table) warmer.set(slots++, index.homeSlot((int) hash(probe)));
-        warmer.load(slots, 1);
+        warmer.load(slots, KeyIndex.USUAL_PROBE_BYTES);
         int found = 0;
         int least = Integer.MAX_VALUE;
         for (long probe = first; probe != end; probe += PROBE_BYTES) {

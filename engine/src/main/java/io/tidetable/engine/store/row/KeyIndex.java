@@ -18,6 +18,9 @@ public final class KeyIndex {
     /** Hashes, taken as unsigned, lie below this. */
     public static final long HASH_LIMIT = 1L << 32;
 
+    /** Nearly all look-ups end within so many bytes of their {@link #homeSlot}. */
+    public static final int USUAL_PROBE_BYTES = 5 * Long.BYTES;
+
     private static final int MIN_SLOTS = BlockPool.MIN_BYTES / Long.BYTES;
     private static final int MAX_SLOTS = 4096;
     private static final long REMOVED = 1L << 32;
