@@ -8,6 +8,7 @@ import io.tidetable.engine.flow.Shuffle;
 import io.tidetable.engine.guard.Activity;
 import io.tidetable.engine.guard.DeepStack;
 import io.tidetable.engine.guard.Watchdog;
+import io.tidetable.engine.input.Gatherer;
 import io.tidetable.engine.input.RecordBatch;
 import io.tidetable.engine.input.RecordedInput;
 import io.tidetable.engine.memory.Buffer;
@@ -91,7 +92,7 @@ final class FoldExecutor {
     }
 
     /** Runs a round for the first time, and returns its input as a replay must get it. */
-    byte[] run(TaskState task, int round, Buffer input) {
+    byte[] run(TaskState task, int round, Gatherer.Input input) {
         task.timersKeepRows = timersKeepRows;
         if (timersKeepRows) recorded.markTimersKeepRows();
         if (round == 0 && task.updatesMillis != task.timeMillis) recorded.markUpdatesAt(task.updatesMillis);
@@ -109,16 +110,16 @@ final class FoldExecutor {
             foldRecords(task, round, again);
         }
         again.fill(input, rest, input.length - rest);
-        foldAll(task, round, again);
+        foldAll(task, round, new Gatherer.Input(again));
     }
 
-    private void foldAll(TaskState task, int round, Buffer input) {
+    private void foldAll(TaskState task, int round, Gatherer.Input input) {
         shuffle.sendFrom(task.partition.partition(), round + 1);
         sums.replaying(task.replaying);
         if (round == 0) {
             // Earlier releases let an update saturate. One that fails now leaves a dead letter, and so a recorded
             // input.
-            boolean saturating = task.replaying && !RecordedInput.isOne(input);
+            boolean saturating = task.replaying && !RecordedInput.isOne(input.packed());
             editors.forUpdates(task, () -> {
                 for (int from = 0; from < task.updates.size() && from == task.takenUpdates; from += ProbeBatch.SIZE)
                     update(task, from, saturating);
@@ -137,7 +138,11 @@ final class FoldExecutor {
     }
 
     private void foldRecords(TaskState task, int round, Buffer records) {
-        batch.open(records);
+        foldRecords(task, round, new Gatherer.Input(records));
+    }
+
+    private void foldRecords(TaskState task, int round, Gatherer.Input input) {
+        batch.open(input);
         while (!shuffle.overflowed() && batch.advance()) runBatch(task, round);
         batch.reportLeader();
     }
@@ -278,6 +283,7 @@ final class FoldExecutor {
         } else if (stage.round() == round) {
             appender.append(task, stage.table(), record);
         } else if (!task.replaying) {
+            shuffle.mark();
             shuffle.send(stage, record); // For a later round: a retried dead letter, or part of a union.
         }
     }

@@ -5,17 +5,19 @@ import io.tidetable.core.spi.engine.Routing;
 import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.core.spi.engine.TimeNews;
 import io.tidetable.core.spi.engine.Workers;
+import io.tidetable.engine.input.Gatherer;
 import io.tidetable.engine.input.Slices;
-import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.shuffle.HotKeys;
 import io.tidetable.engine.shuffle.Inbox;
 import io.tidetable.engine.shuffle.RoundBudget;
+import io.tidetable.engine.shuffle.Runs;
 import io.tidetable.engine.task.DueWorkBudget;
 import io.tidetable.engine.task.EpochTimers;
 import io.tidetable.engine.task.TaskState;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -34,6 +36,7 @@ final class RunningEpoch implements EpochRun {
     private final long epoch;
     private final List<TaskState> tasks;
     private final List<Slices.Slice> slices;
+    private final BitSet partitions = new BitSet();
     private final Routing routing;
     private final Workers workers;
     private final HotKeys hotKeys;
@@ -53,6 +56,7 @@ final class RunningEpoch implements EpochRun {
         this.tasks = tasks;
         this.routing = routing;
         this.workers = workers;
+        for (TaskState task : tasks) partitions.set(task.partition.partition());
         timers = new EpochTimers(program.plan, tasks.size());
         slices = Slices.of(tasks, workers.count());
         hotKeys = new HotKeys(program.plan.tables().size());
@@ -93,7 +97,7 @@ final class RunningEpoch implements EpochRun {
         if (round == 0) dealBudgets();
         RoundBudget budget = new RoundBudget(shuffleBudget);
         latest = budget;
-        Inbox inbox = new Inbox(blocks, program.plan.version());
+        Inbox inbox = new Inbox(blocks, program.plan.version(), partitions);
         timers.watermarks.hear(inbox);
         Queue<Slices.Slice> waiting = new ConcurrentLinkedQueue<>(slices);
         int count = Math.min(workers.count(), slices.size());
@@ -167,17 +171,11 @@ final class RunningEpoch implements EpochRun {
             WorkerScratch scratch, int round, Inbox inbox, Queue<Slices.Slice> waiting, RoundBudget budget) {
         scratch.foldExecutor.checkNext();
         scratch.shuffle.spend(budget);
+        Runs runs = inbox.runs();
         while (!budget.overflowed()) {
             Slices.Slice slice = waiting.poll();
             if (slice == null) break;
-            for (Inbox.Runs runs : scratch.runs) runs.clear();
-            inbox.pick(
-                    slice.firstBucket(),
-                    slice.bucketLimit(),
-                    bucket -> scratch.runs[slice.placeOf(bucket)],
-                    scratch.warmer);
-            for (int i = 0; i < slice.tasks().size(); i++)
-                run(scratch, slice.tasks().get(i), round, inbox, i);
+            for (TaskState task : slice.tasks()) run(scratch, task, round, runs);
         }
         HotKeys found = new HotKeys(program.plan.tables().size());
         scratch.hotKeys.moveTo(found);
@@ -186,9 +184,9 @@ final class RunningEpoch implements EpochRun {
         return new WorkerOutput(List.of(), found);
     }
 
-    private void run(WorkerScratch scratch, TaskState task, int round, Inbox inbox, int place) {
+    private void run(WorkerScratch scratch, TaskState task, int round, Runs runs) {
         scratch.activity.progress();
-        Buffer input = scratch.gatherer.gather(inbox, round, scratch.runs[2 * place], scratch.runs[2 * place + 1]);
+        Gatherer.Input input = scratch.gatherer.gather(runs, round, task.partition.partition());
         long start = System.nanoTime();
         task.partition.write(() -> {
             if (round == 0) timers.prepare(task, program::unfired);

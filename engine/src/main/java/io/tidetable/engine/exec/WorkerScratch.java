@@ -5,13 +5,9 @@ import io.tidetable.engine.flow.Shuffle;
 import io.tidetable.engine.flow.StreamProgress;
 import io.tidetable.engine.guard.Activity;
 import io.tidetable.engine.input.Gatherer;
-import io.tidetable.engine.input.Slices;
-import io.tidetable.engine.memory.Warmer;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.read.ReadTask;
 import io.tidetable.engine.shuffle.HotKeys;
-import io.tidetable.engine.shuffle.Inbox;
-import java.util.Arrays;
 
 /** All the buffers and flyweights that one thread needs to run a program. A scratch space is reused, by one thread at a time. */
 final class WorkerScratch {
@@ -21,10 +17,6 @@ final class WorkerScratch {
     final ReadTask reader;
     final Gatherer gatherer;
     final FoldExecutor foldExecutor;
-    final Warmer warmer = new Warmer(0);
-
-    /** For each task of a slice, its ordered runs and then its partial ones. */
-    final Inbox.Runs[] runs = new Inbox.Runs[2 * Slices.MAX_TASKS];
 
     /** All that its buffers have taken as they grew, which is at most twice what they hold. */
     long grownBytes;
@@ -39,6 +31,5 @@ final class WorkerScratch {
         reader = new ReadTask(plan, program.partitions, shuffle, letters, activity);
         gatherer = new Gatherer(plan, shuffle.order, letters, hotKeys, activity);
         foldExecutor = new FoldExecutor(program, shuffle, letters, hotKeys, activity);
-        Arrays.setAll(runs, _ -> new Inbox.Runs());
     }
 }

@@ -69,10 +69,15 @@ public class Pipe implements Emitter {
             case Step.Mapping(Flow.Mapper mapper, Shape to, List<Step> then) -> {
                 Branch next = junction(then, plan, shuffle);
                 Slots mapped = new Slots(to);
-                yield record -> {
+                Branch mapping = record -> {
                     mapper.map(record, mapped.clear());
                     next.accept(mapped);
                 };
+                yield then.size() == 1
+                                && then.getFirst() instanceof Step.Send(int id)
+                                && plan.stages().get(id).merge() != null
+                        ? shuffle.mapping(mapper, to, plan.stages().get(id), mapping)
+                        : mapping;
             }
             case Step.Wrapping(Shape to, List<Step> then) -> new Wrapper(to, junction(then, plan, shuffle));
             case Step.FlatMapping(Flow.FlatMapper mapper, Shape to, List<Step> then) -> {

@@ -1,5 +1,6 @@
 package io.tidetable.engine.flow;
 
+import io.tidetable.api.Flow;
 import io.tidetable.core.spi.engine.Routing;
 import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.engine.buffer.EventTimeBufferPages;
@@ -12,6 +13,7 @@ import io.tidetable.engine.shuffle.Outbox;
 import io.tidetable.engine.shuffle.RoundBudget;
 import io.tidetable.engine.shuffle.StreamOrder;
 import io.tidetable.engine.tuple.RecordStore;
+import io.tidetable.engine.tuple.Shape;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
@@ -51,6 +53,11 @@ public final class Shuffle {
     /** The changes that have been noted and not sent on yet. */
     private long notedBytes;
 
+    /** What {@link #bytes} gives, and the size at which the budget must next be told. */
+    private long madeBytes;
+
+    private long dueBytes;
+
     /** What the budget has been told of, and what there was at the mark. */
     private long reportedBytes;
 
@@ -71,6 +78,7 @@ public final class Shuffle {
     /** Counts all that is made up to the next {@link #seal} against that budget. */
     public void spend(RoundBudget round) {
         budget = round;
+        dueBytes = 0;
     }
 
     public boolean overflowed() {
@@ -87,18 +95,18 @@ public final class Shuffle {
     /** Counts changes that wait to be sent on. A negative size takes them off again. */
     public void noted(long bytes) {
         notedBytes += bytes;
-        reportIfDue();
+        dueBytes -= bytes;
+        if (madeBytes >= dueBytes) report();
     }
 
-    private void reportIfDue() {
-        if (bytes() + notedBytes - reportedBytes >= budget.stepBytes) report();
-    }
-
-    /** Tells the budget what this thread has made. */
-    void report() {
-        long made = bytes() + notedBytes;
-        if (made != reportedBytes) budget.add(made - reportedBytes);
-        reportedBytes = made;
+    /** Tells the budget what this thread has made, and returns whether the round may make more. */
+    private boolean report() {
+        long all = madeBytes + notedBytes;
+        if (all != reportedBytes) budget.add(all - reportedBytes);
+        reportedBytes = all;
+        boolean hasRoom = !budget.overflowed();
+        dueBytes = hasRoom ? madeBytes + budget.stepBytes : 0;
+        return hasRoom;
     }
 
     public void sendFromReadTask() {
@@ -117,64 +125,108 @@ public final class Shuffle {
 
     /** For what the job's functions make. Their callers turn an exception into a dead letter. */
     void emit(Plan.Stage stage, Slots record) {
-        if (givenUp)
-            throw new IllegalStateException("one update or timer may make at most "
-                    + (ShuffleBudget.HIGHEST_BYTES >> 20) + " MiB of records in one round, here or in later stages");
+        if (givenUp) throw givenUp();
         send(stage, record);
     }
 
     public void send(Plan.Stage stage, Slots record) {
         int key = stage.key();
-        int length = record.length(key);
-        if (length == 0 || length > Limits.KEY_BYTES)
-            throw new IllegalArgumentException(
-                    "stage '" + stage.name() + "' needs a key of 1 to " + Limits.KEY_BYTES + " bytes, not " + length);
-        if (budget.overflowed()) return;
-        reportIfDue();
-        if (sent == 0) markedBytes = bytes();
-        else if (bytes() - markedBytes > MAX_BYTES_OF_A_RECORD)
-            throw new IllegalStateException(
-                    "one record may make at most " + (MAX_BYTES_OF_A_RECORD >> 20) + " MiB of records");
+        if (!admits(stage, record.length(key))) return;
         long hash = record.hash(key);
-        // A record for a later round, from a retry or a union, is passed along unmerged until then.
-        if (stage.merge() != null && stage.round() == nextRound) {
-            staged.add(stage.id(), record, hash, 1);
+        if (combines(stage)) {
+            madeBytes += staged.add(stage.id(), record, hash, 1);
             sent++;
             return;
         }
         int partition =
                 stage.fold() == null ? importedPartition(stage, record, hash) : Partitioning.ofHash(hash, partitions);
-        outbox.addOrdered(partition, stage.id(), record);
+        madeBytes += outbox.addOrdered(partition, stage.id(), record);
         sent += 1L << 32;
+    }
+
+    /** A branch that maps each record for a combining stage, straight into the combiner. */
+    Pipe.Branch mapping(Flow.Mapper mapper, Shape to, Plan.Stage stage, Pipe.Branch otherwise) {
+        Slots drafter = staged.drafter(to);
+        return record -> {
+            if (stage.round() == nextRound && !givenUp && madeBytes < dueBytes) map(mapper, record, stage, drafter);
+            else otherwise.accept(record);
+        };
+    }
+
+    private void map(Flow.Mapper mapper, Slots record, Plan.Stage stage, Slots drafter) {
+        long before = staged.bytes();
+        mapper.map(record, staged.draft(drafter));
+        if (!admits(stage, drafter.length(stage.key()))) return;
+        staged.addDraft(stage.id(), drafter, drafter.hash(stage.key()));
+        madeBytes += staged.bytes() - before;
+        sent++;
+    }
+
+    public void sendLetter(int partition, Slots letter) {
+        madeBytes += outbox.addOrdered(partition, Plan.DEAD_LETTER_STAGE, letter);
+    }
+
+    /** A record for a later round, from a retry or a union, is passed along unmerged until then. */
+    private boolean combines(Plan.Stage stage) {
+        return stage.merge() != null && stage.round() == nextRound;
+    }
+
+    /** Returns false if the round has overflowed, and so drops the record. */
+    private boolean admits(Plan.Stage stage, int keyLength) {
+        if (keyLength == 0 || keyLength > Limits.KEY_BYTES) throw badKey(stage, keyLength);
+        if (madeBytes >= dueBytes && !report()) return false;
+        if (madeBytes - markedBytes > MAX_BYTES_OF_A_RECORD)
+            throw new IllegalStateException(
+                    "one record may make at most " + (MAX_BYTES_OF_A_RECORD >> 20) + " MiB of records");
+        return true;
+    }
+
+    private static IllegalArgumentException badKey(Plan.Stage stage, int length) {
+        return new IllegalArgumentException(
+                "stage '" + stage.name() + "' needs a key of 1 to " + Limits.KEY_BYTES + " bytes, not " + length);
+    }
+
+    private static IllegalStateException givenUp() {
+        return new IllegalStateException("one update or timer may make at most " + (ShuffleBudget.HIGHEST_BYTES >> 20)
+                + " MiB of records in one round, here or in later stages");
     }
 
     /** About the size of all that has been sent since the last {@link #seal}. */
     public long bytes() {
-        return outbox.bytes() + staged.bytes() + combiner.merged.bytes();
+        return madeBytes;
+    }
+
+    /** Call when records have been dropped, merged or packed. */
+    private void recount() {
+        madeBytes = outbox.bytes() + staged.bytes() + combiner.merged.bytes();
     }
 
     /** Starts a record, whose output {@link #rollBack} can drop. */
     public void mark() {
         sent = 0;
+        markedBytes = madeBytes;
     }
 
     public void rollBack() {
         outbox.dropLast((int) (sent >>> 32));
         staged.dropLast((int) sent);
+        recount();
     }
 
-    /** Between records, every few dozen. Returns the nanoseconds that it took. */
+    /** Between records, every few hundred. Returns the nanoseconds that it took. */
     public long combine() {
         if (staged.size() == 0) return 0;
         long start = activity.progress();
         combiner.mergeStaged();
         if (combiner.merged.bytes() > MAX_COMBINED_BYTES) flush();
+        recount();
         return System.nanoTime() - start;
     }
 
     public List<byte[]> seal(Routing routing) {
         combiner.mergeStaged();
         flush();
+        recount();
         report();
         List<byte[]> segments = List.of();
         if (budget.overflowed()) outbox.clear();
@@ -188,6 +240,8 @@ public final class Shuffle {
         budget = RoundBudget.unlimited();
         notedBytes = 0;
         reportedBytes = 0;
+        dueBytes = 0;
+        recount();
     }
 
     private void flush() {
@@ -206,7 +260,7 @@ public final class Shuffle {
 
     private void reject(Plan.Stage stage, Slots record, Throwable cause) {
         int partition = Partitioning.ofHash(record.hash(stage.key()), partitions);
-        outbox.addOrdered(partition, Plan.DEAD_LETTER_STAGE, letters.of(stage, record, cause));
+        sendLetter(partition, letters.of(stage, record, cause));
     }
 
     /** Dead letters and pages of waiting records have keys that name their partition. */

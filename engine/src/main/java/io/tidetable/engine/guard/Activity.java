@@ -54,7 +54,7 @@ public final class Activity {
     public void at(int stage, Slots record, int key) {
         int length = Math.min(record.length(key), Limits.KEY_BYTES);
         Memory.putLong(address, (long) stage << 32 | length);
-        Memory.spill(record.address(key), address + Long.BYTES, length);
+        Memory.append(record.address(key), address + Long.BYTES, length);
     }
 
     Duration stalledFor() {

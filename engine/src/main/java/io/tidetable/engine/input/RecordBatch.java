@@ -1,6 +1,7 @@
 package io.tidetable.engine.input;
 
 import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Space;
 import io.tidetable.engine.memory.Varints;
@@ -8,11 +9,12 @@ import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.shuffle.HotKeys;
 import io.tidetable.engine.store.ProbeBatch;
 import io.tidetable.engine.tuple.Columns;
+import io.tidetable.engine.tuple.RecordStore;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.codec.MalformedException;
 import java.lang.foreign.MemorySegment;
 
-/** The next few dozen records of a partition's input, decoded and hashed, so that their rows can be fetched together. */
+/** The next few hundred records of a partition's input, decoded and hashed, so that their rows can be fetched together. */
 public final class RecordBatch {
     public final ProbeBatch probes = new ProbeBatch();
     /** How far apart the records' slots lie. */
@@ -39,6 +41,8 @@ public final class RecordBatch {
     private long at;
     private long end;
     private boolean inColumns;
+    private Longs merged = new Longs();
+    private int nextMerged;
 
     // The input's busiest key so far, as far as a vote by batches can tell.
     private long leaderHash;
@@ -59,8 +63,11 @@ public final class RecordBatch {
         firstSlots = slots.address();
     }
 
-    /** @param records in the {@link Gatherer}'s form or a {@link RecordedInput}; they must stay as they are meanwhile */
-    public void open(Buffer records) {
+    /** The input's packed records may also be a {@link RecordedInput}. It must stay as it is meanwhile. */
+    public void open(Gatherer.Input input) {
+        Buffer records = input.packed();
+        merged = input.merged();
+        nextMerged = 0;
         inColumns = RecordedInput.isOne(records);
         at = records.start() + (inColumns ? RecordedInput.MARK_BYTES : 0);
         end = records.end();
@@ -79,7 +86,24 @@ public final class RecordBatch {
             hash(from, size);
             mixed |= stage(from).table() != stage(0).table();
         }
+        while (size < ProbeBatch.SIZE && nextMerged < merged.size()) takeMerged();
         return size > 0;
+    }
+
+    /** Takes merged records for as long as they are of one stage. They have been decoded and hashed already. */
+    private void takeMerged() {
+        int from = size;
+        int id = runStages[from] = RecordStore.stage(merged.get(nextMerged));
+        int table = stage(from).table();
+        int bytes = stage(from).input().slotBytes();
+        for (; size < ProbeBatch.SIZE && nextMerged < merged.size(); size++, nextMerged++) {
+            long entry = merged.get(nextMerged);
+            if (RecordStore.stage(entry) != id) break;
+            Memory.appendWords(RecordStore.slots(entry), slots(size), bytes);
+            probes.set(size, table, RecordStore.hash(entry));
+        }
+        runEnds[from] = size;
+        mixed |= table != stage(0).table();
     }
 
     /** How many records must be taken together next. */

@@ -102,8 +102,6 @@ public final class RecordedInput {
         Columns.write(stage.input(), slots, stride, count, out);
     }
 
-    
-
     /** What has been added since the last call. */
     public byte[] take() {
         hasRuns = false;

@@ -1,6 +1,5 @@
 package io.tidetable.engine.input;
 
-import io.tidetable.engine.shuffle.Outbox;
 import io.tidetable.engine.task.TaskState;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,22 +7,13 @@ import java.util.List;
 
 /** A node's tasks, cut into slices of neighbouring partitions. The busiest lately go first, so that none is left for last. */
 public final class Slices {
-    public static final int MAX_TASKS = 16;
+    private static final int MAX_TASKS = 16;
 
     private static final int PER_WORKER = 8;
     /** Some 20 ms of work. A shorter slice holds no epoch up. */
     private static final int MIN_DOMINANT_RECORDS = 50_000;
 
-    /** Some tasks, and the buckets that are theirs or nobody's. */
-    public record Slice(List<TaskState> tasks, int firstBucket, int bucketLimit, long expectedRecords) {
-        /** The place of a bucket among the slice's: two for each task. */
-        public int placeOf(int bucket) {
-            for (int i = 0; i < tasks.size(); i++)
-                if (tasks.get(i).partition.partition() == bucket >> 1) return 2 * i + (bucket & 1);
-            throw new IllegalStateException(
-                    "a block holds records of partition " + (bucket >> 1) + ", which has no task here");
-        }
-    }
+    public record Slice(List<TaskState> tasks, long expectedRecords) {}
 
     private Slices() {}
 
@@ -36,7 +26,7 @@ public final class Slices {
             List<TaskState> part = List.copyOf(tasks.subList(from, to));
             long records = 0;
             for (TaskState task : part) records += task.partition.recentRecords();
-            slices.add(new Slice(part, from == 0 ? 0 : firstBucket(tasks, from), firstBucket(tasks, to), records));
+            slices.add(new Slice(part, records));
         }
         slices.sort(Comparator.comparingLong(Slice::expectedRecords).reversed());
         return slices;
@@ -47,11 +37,5 @@ public final class Slices {
         long first = slices.getFirst().expectedRecords();
         return first >= MIN_DOMINANT_RECORDS
                 && 3 * first > slices.stream().mapToLong(Slice::expectedRecords).sum();
-    }
-
-    private static int firstBucket(List<TaskState> tasks, int index) {
-        return index == tasks.size()
-                ? Integer.MAX_VALUE
-                : Outbox.orderedBucket(tasks.get(index).partition.partition());
     }
 }

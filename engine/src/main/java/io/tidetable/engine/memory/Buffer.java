@@ -37,7 +37,7 @@ public final class Buffer {
     }
 
     public void add(long address, int length) {
-        Memory.spill(address, reserve(length), length);
+        Memory.append(address, reserve(length), length);
         end += length;
     }
 

@@ -24,6 +24,7 @@ public final class Memory {
 
     public static final int TWO_WORDS = 2 * Long.BYTES;
 
+    private static final int SIX_WORDS = 3 * TWO_WORDS;
     private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
     private static final Unsafe UNSAFE = unsafe();
 
@@ -99,6 +100,32 @@ public final class Memory {
         else if (length > 0) copyTwoWords(from, to, 0);
     }
 
+    /** The same, to the end of a {@link Buffer} or a {@link Space}, where the {@link #SLACK} after the value may be spoilt. */
+    public static void append(long from, long to, int length) {
+        if (length > TWO_WORDS) appendLong(from, to, length);
+        else if (length > 0) copyTwoWords(from, to, 0);
+    }
+
+    /** As {@link #append}, for a length of one or more that is seldom under two words. */
+    public static void appendLong(long from, long to, int length) {
+        if (length > 2 * SIX_WORDS) {
+            copy(from, to, length);
+            return;
+        }
+        copySixWords(from, to, 0);
+        if (length > SIX_WORDS) copySixWords(from, to, SIX_WORDS);
+    }
+
+    /** As {@link #append}, for a record's slots. */
+    public static void appendWords(long from, long to, int length) {
+        if (length > SLACK) {
+            appendLong(from, to, length);
+            return;
+        }
+        copySixWords(from, to, 0);
+        copyTwoWords(from, to, SIX_WORDS);
+    }
+
     public static void read(long from, byte[] to, int at, int length) {
         MemorySegment.copy(ALL, JAVA_BYTE, from, to, at, length);
     }
@@ -115,6 +142,12 @@ public final class Memory {
 
     public static void zero(long at, int length) {
         UNSAFE.setMemory(at, length, (byte) 0);
+    }
+
+    /** The same, where the {@link #SLACK} after the range may be spoilt. */
+    public static void zeroWords(long at, int length) {
+        for (int word = 0; word < SLACK; word += Long.BYTES) putLong(at + word, 0);
+        if (length > SLACK) zero(at + SLACK, length - SLACK);
     }
 
     public static boolean isZero(long at, int length) {
@@ -134,6 +167,12 @@ public final class Memory {
     /** A word whose first bytes are ones: that many, which is from -8 to 16. */
     static long mask(int bytes) {
         return getLong(MASK_EDGE - bytes);
+    }
+
+    private static void copySixWords(long from, long to, int offset) {
+        copyTwoWords(from, to, offset);
+        copyTwoWords(from, to, offset + TWO_WORDS);
+        copyTwoWords(from, to, offset + 2 * TWO_WORDS);
     }
 
     private static void copyTwoWords(long from, long to, int offset) {

@@ -40,7 +40,7 @@ public final class Space {
     /** Returns the address of a copy. */
     public long keep(long address, int length) {
         long copy = reserve(length);
-        Memory.spill(address, copy, length);
+        Memory.append(address, copy, length);
         end = copy + length;
         return copy;
     }

@@ -51,11 +51,17 @@ public final class Warmer {
         sink += bytes <= LINE + 1 ? loadEachEnd(end, bytes - 1) : loadEachLine(end, bytes);
     }
 
-    /** Loads each line of a range. */
+    /** As {@link #loadLines}, for a range of an array that is not empty. The processor foresees the middle of a longer one. */
     public void load(byte[] bytes, int from, int end) {
-        long sum = 0;
-        for (int at = from; at < end; at += LINE) sum += bytes[at];
-        sink += sum;
+        int last = end - 1;
+        int second = Math.min(last - from, LINE);
+        int third = Math.min(last - from, 2 * LINE);
+        sink += bytes[from]
+                + bytes[from + second]
+                + bytes[from + third]
+                + bytes[last - third]
+                + bytes[last - second]
+                + bytes[last];
     }
 
     /** Loads the start of each array. */

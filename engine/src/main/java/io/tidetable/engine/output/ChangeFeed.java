@@ -141,9 +141,8 @@ public final class ChangeFeed {
             byte[] packed = Memory.read(from, (int) (end - from));
             String name = new String(Memory.read(change.address(KEY), change.length(KEY)), StandardCharsets.UTF_8);
             String cause = "the change of key '%s': %s".formatted(name, DeadLetters.describe(e));
-            shuffle.outbox.addOrdered(
+            shuffle.sendLetter(
                     task.partition.partition(),
-                    Plan.DEAD_LETTER_STAGE,
                     letters.of(
                             cause,
                             UnnamedChanges.stage(watch.change().name()),

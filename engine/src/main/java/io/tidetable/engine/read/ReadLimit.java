@@ -11,8 +11,7 @@ final class ReadLimit {
     private final Routing routing;
     private final Shuffle shuffle;
     private final long stepBytes;
-    private final long[] sorted;
-    private int talliedRecords;
+
     private long askedAtBytes;
     private boolean reached;
 
@@ -21,7 +20,6 @@ final class ReadLimit {
         this.routing = routing;
         this.shuffle = shuffle;
         stepBytes = room.stepBytes();
-        sorted = new long[routing.nodes()];
     }
 
     /** Call before each batch. Returns whether the task must stop there. */
@@ -42,7 +40,7 @@ final class ReadLimit {
 
     private long[] made() {
         askedAtBytes = shuffle.bytes();
-        talliedRecords = shuffle.outbox.tally(talliedRecords, routing, sorted);
+        long[] sorted = shuffle.outbox.tally(routing);
         // Records that are being combined have no partition yet. They have one key each, so they spread evenly.
         long combined = Math.ceilDiv(askedAtBytes - shuffle.outbox.bytes(), sorted.length);
         return Arrays.stream(sorted).map(bytes -> bytes + combined).toArray();

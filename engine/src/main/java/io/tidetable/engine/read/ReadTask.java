@@ -289,6 +289,6 @@ public final class ReadTask {
 
     private void post(Program.Input input, long offset, Slots letter) {
         int partition = Math.floorMod(input.stream().hashCode() + offset, partitions);
-        shuffle.outbox.addOrdered(partition, Plan.DEAD_LETTER_STAGE, letter);
+        shuffle.sendLetter(partition, letter);
     }
 }

@@ -4,6 +4,7 @@ import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.guard.Activity;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Varints;
 import io.tidetable.engine.memory.Warmer;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.store.ProbeBatch;
@@ -36,6 +37,7 @@ public final class Combiner {
     /** Each slot holds 16 bits of a hash, and the address of an entry in {@link #merged}. */
     private final Buffer index = new Buffer();
 
+    private long slots;
     private int mask;
 
     public Combiner(Plan plan, Activity activity, Rejects rejects) {
@@ -69,6 +71,16 @@ public final class Combiner {
         staged.clear();
     }
 
+    /** Merges partial results in the {@link Outbox}'s form. Their bytes must stay where they are until {@link #clear}. */
+    public void mergePartials(Buffer partials) {
+        long end = partials.end();
+        int count = 0;
+        for (long at = partials.start(); at < end; ) {
+            if (++count % ProbeBatch.SIZE == 0) activity.progress();
+            at = mergePartial(at, end);
+        }
+    }
+
     public void clear() {
         resetIndex(mask > 16 * merged.size() + 256 ? (mask + 1) / 2 : mask + 1);
         merged.clear();
@@ -76,25 +88,56 @@ public final class Combiner {
 
     private void merge(long entry) {
         long hash = RecordStore.hash(entry);
+        long weight = RecordStore.weight(entry);
         int stage = RecordStore.stage(entry);
         Views of = views[stage];
-        Slots record = of.from.point(RecordStore.slots(entry));
-        int key = of.key;
+        of.from.point(RecordStore.slots(entry));
+        long vacant = merge(of, stage, hash, weight);
+        if (vacant == 0) return;
+        merged.add(stage, of.from, hash, weight);
+        index(vacant, hash);
+    }
+
+    /** Returns where the next partial result starts. */
+    private long mergePartial(long at, long end) {
+        long weight = Varints.getSmall(at);
+        long tag = Varints.afterSmall(at);
+        int stage = (int) Varints.getSmall(tag);
+        Views of = views[stage];
+        long after = of.from.home().decode(Varints.afterSmall(tag), end);
+        long hash = of.from.hash(of.key);
+        long vacant = merge(of, stage, hash, weight);
+        if (vacant == 0) return after;
+        merged.addSlots(stage, of.from, hash, weight);
+        index(vacant, hash);
+        return after;
+    }
+
+    /** Merges the record that {@code of.from} shows, and returns 0. If its key is new, returns the index's slot for it instead. */
+    private long merge(Views of, int stage, long hash, long weight) {
+        Slots record = of.from;
         int probe = (int) hash;
-        for (long found; (found = Memory.getLong(slot(probe))) != 0; probe++) {
-            long other = found & ADDRESS;
-            if (found != (tag(hash) | other)
-                    || RecordStore.stage(other) != stage
-                    || !record.hasRun(key, RecordStore.slots(other))) continue;
-            activity.at(stage, record, key);
-            try {
-                merged.merge(other, of.into, record, RecordStore.weight(entry), of.merge, key);
-            } catch (Throwable e) {
-                rejects.reject(of.stage, record, e);
-            }
-            return;
+        long found;
+        while ((found = Memory.getLong(slot(probe))) != 0 && !holds(found, hash, stage, record, of.key)) probe++;
+        if (found == 0) return slot(probe);
+        activity.at(stage, record, of.key);
+        try {
+            merged.merge(found & ADDRESS, of.into, record, weight, of.merge, of.key);
+        } catch (Throwable e) {
+            rejects.reject(of.stage, record, e);
         }
-        Memory.putLong(slot(probe), tag(hash) | merged.add(stage, record, hash, RecordStore.weight(entry)));
+        return 0;
+    }
+
+    private static boolean holds(long found, long hash, int stage, Slots record, int key) {
+        long entry = found & ADDRESS;
+        return found == (tag(hash) | entry)
+                && RecordStore.stage(entry) == stage
+                && record.hasRun(key, RecordStore.slots(entry));
+    }
+
+    private void index(long vacant, long hash) {
+        Memory.putLong(vacant, tag(hash) | merged.lastEntry());
         if (merged.size() > mask / 2) grow();
     }
 
@@ -116,12 +159,13 @@ public final class Combiner {
     }
 
     private long slot(int probe) {
-        return index.start() + (long) (probe & mask) * Long.BYTES;
+        return slots + (long) (probe & mask) * Long.BYTES;
     }
 
-    private void resetIndex(int slots) {
-        mask = slots - 1;
-        Memory.zero(index.reserve(slots * Long.BYTES), slots * Long.BYTES);
+    private void resetIndex(int count) {
+        mask = count - 1;
+        slots = index.reserve(count * Long.BYTES);
+        Memory.zero(slots, count * Long.BYTES);
     }
 
     private void grow() {

@@ -3,6 +3,7 @@ package io.tidetable.engine.shuffle;
 import io.tidetable.core.spi.engine.Routing;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Varints;
 import io.tidetable.engine.tuple.Slots;
 import java.util.Arrays;
 import java.util.List;
@@ -29,11 +30,20 @@ public final class Outbox {
 
     private final Buffer sorted = new Buffer();
 
+    /** For each bucket the size of its records that have been tallied, and while sealing where its next record goes. */
     private final int[] places;
+
+    private long[] nodeBytes = {};
+
+    /** How much of {@link #records} has been tallied. */
+    private int talliedBytes;
+
+    private final boolean ranked;
     private final StreamOrder order;
 
     public Outbox(int partitions, StreamOrder order) {
         this.order = order;
+        ranked = order.needed;
         places = new int[2 * partitions];
     }
 
@@ -41,7 +51,7 @@ public final class Outbox {
         return 2 * partition;
     }
 
-    static int partialBucket(int partition) {
+    public static int partialBucket(int partition) {
         return 2 * partition + 1;
     }
 
@@ -49,14 +59,23 @@ public final class Outbox {
         return data.size();
     }
 
-    /** Adds the sizes of the records from that one on to their nodes' sums, and returns how many records there are. */
-    public int tally(int first, Routing routing, long[] bytesByNode) {
-        long at = records.start() + (long) first * Long.BYTES;
-        for (int from = first == 0 ? 0 : Memory.getInt(at - Long.BYTES); at != records.end(); at += Long.BYTES) {
-            bytesByNode[routing.nodeOfPartition()[Memory.getInt(at + Integer.BYTES) >> 1]] += Memory.getInt(at) - from;
-            from = Memory.getInt(at);
+    /** The size of the records for each node. The result is valid until this outbox next changes. */
+    public long[] tally(Routing routing) {
+        if (talliedBytes == 0) nodeBytes = new long[routing.nodes()];
+        long[] bytesByNode = nodeBytes;
+        int[] nodeOf = routing.nodeOfPartition();
+        int[] sizes = places;
+        long at = records.start() + talliedBytes;
+        int from = talliedBytes == 0 ? 0 : Memory.getInt(at - Long.BYTES);
+        for (long end = records.end(); at < end; at += Long.BYTES) {
+            int bucket = Memory.getInt(at + Integer.BYTES);
+            int length = Memory.getInt(at) - from;
+            sizes[bucket] += length;
+            bytesByNode[nodeOf[bucket >> 1]] += length;
+            from += length;
         }
-        return records.size() / Long.BYTES;
+        talliedBytes = records.size();
+        return bytesByNode;
     }
 
     public void clear() {
@@ -66,31 +85,39 @@ public final class Outbox {
     public void dropLast(int count) {
         records.truncate(records.size() - count * Long.BYTES);
         data.truncate(records.size() == 0 ? 0 : Memory.getInt(records.end() - Long.BYTES));
+        if (records.size() >= talliedBytes) return;
+        Arrays.fill(places, 0);
+        talliedBytes = 0;
     }
 
-    public void addOrdered(int partition, int stage, Slots record) {
-        int start = order.needed ? order.open(data, records.size() / Long.BYTES) : 0;
-        data.addSmall(stage);
-        record.encode(data);
-        if (order.needed) order.close(data, start);
-        end(orderedBucket(partition));
+    /** Returns the bytes that the record takes. */
+    public int addOrdered(int partition, int stage, Slots record) {
+        int before = data.size();
+        int start = ranked ? order.open(data, records.size() / Long.BYTES) : 0;
+        int end = add(orderedBucket(partition), reserve(record), stage, record);
+        if (ranked) order.close(data, start);
+        return end - before;
     }
 
     public void addPartial(int partition, int stage, Slots record, long weight) {
-        data.addVarint(weight);
-        data.addSmall(stage);
-        record.encode(data);
-        end(partialBucket(partition));
+        add(partialBucket(partition), Varints.putSmall(reserve(record), weight), stage, record);
+    }
+
+    private long reserve(Slots record) {
+        return data.reserve(2 * Varints.MAX_BYTES + record.mostPackedBytes);
+    }
+
+    /** Returns where the record ends. */
+    private int add(int bucket, long at, int stage, Slots record) {
+        data.endAt(record.encode(Varints.putSmall(at, stage)));
+        int end = data.size();
+        records.addLong(pair(end, bucket));
+        return end;
     }
 
     /** Empties this into a segment for each node, with no bytes for one that gets nothing. */
     public List<byte[]> seal(int version, Routing routing) {
-        Arrays.fill(places, 0);
-        int from = 0;
-        for (long at = records.start(); at != records.end(); at += Long.BYTES) {
-            places[Memory.getInt(at + Integer.BYTES)] += Memory.getInt(at) - from;
-            from = Memory.getInt(at);
-        }
+        tally(routing);
         int[] starts = layOut(version, routing);
         scatter();
         clear();
@@ -146,9 +173,5 @@ public final class Outbox {
 
     private static long pair(int first, int second) {
         return (long) second << 32 | Integer.toUnsignedLong(first);
-    }
-
-    private void end(int bucket) {
-        records.addLong(pair(data.size(), bucket));
     }
 }

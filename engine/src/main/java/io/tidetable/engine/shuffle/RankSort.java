@@ -36,7 +36,7 @@ final class RankSort {
     }
 
     /** @param numbers how many each rank has */
-    void sort(Inbox inbox, int numbers) {
+    void sort(Runs runs, int numbers) {
         indexBits = bits(size());
         int sentBits = bits(mostSent);
         int excess = Math.max(0, bits(lastTask + 2) + sentBits + indexBits - 63);
@@ -47,7 +47,7 @@ final class RankSort {
         keys.sort();
         for (int from = 0, to; from < size(); from = to) {
             for (to = from + 1; to < size() && keys.get(to) >>> indexBits == keys.get(from) >>> indexBits; ) to++;
-            if (to - from > 1) sortTies(inbox, numbers, from, to);
+            if (to - from > 1) sortTies(runs, numbers, from, to);
         }
     }
 
@@ -64,20 +64,19 @@ final class RankSort {
         return (int) place(keys.get(at));
     }
 
-    private void sortTies(Inbox inbox, int numbers, int from, int to) {
+    private void sortTies(Runs runs, int numbers, int from, int to) {
         int at = from;
         for (long key : IntStream.range(from, to)
                 .mapToObj(keys::get)
-                .sorted((a, b) -> compare(inbox, numbers, place(a), place(b)))
+                .sorted((a, b) -> compare(runs, numbers, place(a), place(b)))
                 .toList()) keys.set(at++, key);
     }
 
-    private static int compare(Inbox inbox, int numbers, long a, long b) {
+    private static int compare(Runs runs, int numbers, long a, long b) {
         int order = 0;
         for (int i = 0; order == 0 && i < numbers; i++)
             order = Integer.compare(
-                    number(inbox.block((int) (a >>> 32)), (int) a, i),
-                    number(inbox.block((int) (b >>> 32)), (int) b, i));
+                    number(runs.block((int) (a >>> 32)), (int) a, i), number(runs.block((int) (b >>> 32)), (int) b, i));
         return order;
     }
 

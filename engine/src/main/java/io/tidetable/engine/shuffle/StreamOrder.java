@@ -38,26 +38,26 @@ public final class StreamOrder {
     }
 
     /** Adds a partition's ordered records to its input, in order and without their headers. */
-    public void gather(Inbox inbox, int round, Inbox.Runs runs, Buffer input) {
+    public void gather(Runs runs, int round, int bucket, Buffer input) {
         rankBytes = rankBytes(round);
         ranks.truncate(0);
         int headerBytes = round == 0 ? rankBytes : Integer.BYTES + rankBytes;
-        for (int run = 0; run < runs.count(); run++) {
-            byte[] block = inbox.block(runs.block(run));
+        for (int run = runs.first(bucket); run < runs.first(bucket + 1); run++) {
+            byte[] block = runs.block(runs.blockOf(run));
             for (int at = runs.from(run); at < runs.end(run); at += headerBytes + Bytes.getInt(block, at)) {
                 if (round == 0) {
-                    addInt(ranks, runs.block(run));
+                    addInt(ranks, runs.blockOf(run));
                     addInt(ranks, RankSort.number(block, at, 0));
                     input.add(block, at + headerBytes, Bytes.getInt(block, at));
                 } else {
-                    arrivals.add(runs.block(run), block, at);
+                    arrivals.add(runs.blockOf(run), block, at);
                 }
             }
         }
         if (round == 0) return;
-        arrivals.sort(inbox, rankBytes / Integer.BYTES);
+        arrivals.sort(runs, rankBytes / Integer.BYTES);
         for (int i = 0; i < arrivals.size(); i++) {
-            byte[] block = inbox.block(arrivals.block(i));
+            byte[] block = runs.block(arrivals.block(i));
             int header = arrivals.header(i);
             for (int number = 0; number < rankBytes / Integer.BYTES; number++)
                 addInt(ranks, RankSort.number(block, header, number));

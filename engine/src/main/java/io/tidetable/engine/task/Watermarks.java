@@ -1,6 +1,5 @@
 package io.tidetable.engine.task;
 
-import io.tidetable.engine.memory.Warmer;
 import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.shuffle.Inbox;
 import io.tidetable.engine.shuffle.Outbox;
@@ -158,12 +157,6 @@ public final class Watermarks {
     }
 
     private static void hear(Inbox inbox, int bucket, Heard heard) {
-        Inbox.Runs runs = new Inbox.Runs();
-        inbox.pick(bucket, bucket + 1, _ -> runs, new Warmer(0));
-        for (int run = 0; run < runs.count(); run++) {
-            ByteBuffer in = ByteBuffer.wrap(inbox.block(runs.block(run))).order(ByteOrder.LITTLE_ENDIAN);
-            in.position(runs.from(run));
-            heard.accept(in.getInt(), in.getLong(), in.getLong());
-        }
+        for (ByteBuffer in : inbox.announcements(bucket)) heard.accept(in.getInt(), in.getLong(), in.getLong());
     }
 }

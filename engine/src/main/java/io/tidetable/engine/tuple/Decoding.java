@@ -2,9 +2,12 @@ package io.tidetable.engine.tuple;
 
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Varints;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.codec.MalformedException;
 import java.lang.invoke.MethodHandles;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The turns of the loop that reads a {@link Packed} record into slots. Runs stay where they lie. The cursor goes one
@@ -14,12 +17,35 @@ final class Decoding {
     private Decoding() {}
 
     static FieldLoop of(Shape shape) {
-        return FieldLoop.of(MethodHandles.lookup(), shape.turns((field, slot) -> switch (field.type()) {
+        return FieldLoop.of(MethodHandles.lookup(), reading(shape));
+    }
+
+    /** Also holds an event to its declaration. If a field breaks that, the loop ends with the complement of the first such slot. */
+    static FieldLoop checked(Shape shape) {
+        return FieldLoop.of(
+                MethodHandles.lookup(),
+                Stream.concat(reading(shape).stream(), checking(shape).stream()).toList());
+    }
+
+    private static List<FieldLoop.Turn> reading(Shape shape) {
+        return shape.turns((field, slot) -> switch (field.type()) {
             case INTEGER -> new FieldLoop.Turn("integer", slot);
             case BOOLEAN, CHOICE -> new FieldLoop.Turn("small", slot);
             case DOUBLE -> new FieldLoop.Turn("word", slot);
             case STRING, BYTES, FLOATS -> new FieldLoop.Turn("run", slot, Shape.unitBytes(field));
-        }));
+        });
+    }
+
+    private static List<FieldLoop.Turn> checking(Shape shape) {
+        return shape.turns((field, slot) -> switch (field.type()) {
+            case INTEGER -> new FieldLoop.Turn("between", slot, field.least(), Long.MAX_VALUE);
+            case DOUBLE -> new FieldLoop.Turn("between", slot, Long.MIN_VALUE, Long.MAX_VALUE);
+            case BOOLEAN -> new FieldLoop.Turn("between", slot, 0, 1);
+            case CHOICE ->
+                new FieldLoop.Turn("between", slot, 0, field.choices().size() - 1);
+            case STRING, BYTES -> new FieldLoop.Turn("between", slot, field.required() ? 1 : 0, field.size());
+            case FLOATS -> new FieldLoop.Turn("noneOrAll", slot, Shape.mostRunBytes(field));
+        });
     }
 
     static long integer(long at, long end, long slots, long slot) {
@@ -48,6 +74,29 @@ final class Decoding {
         Memory.putLong(slots + slot, units * unitBytes);
         Memory.putLong(slots + slot + Slots.ADDRESS, from);
         return within(from + units * unitBytes, end);
+    }
+
+    static long between(long at, long end, long slots, long slot, long least, long most) {
+        long value = Memory.getLong(slots + slot);
+        return (value < least || value > most) && at >= 0 ? ~slot : at;
+    }
+
+    /** No floats are short for all zeros. */
+    static long noneOrAll(long at, long end, long slots, long slot, long bytes) {
+        long length = Memory.getLong(slots + slot);
+        return length != bytes && length != 0 && at >= 0 ? ~slot : at;
+    }
+
+    static MalformedException broken(Catalog.Field field, long value) {
+        String rule = switch (field.type()) {
+            case INTEGER, DOUBLE -> "is at least " + field.least() + ", not " + value;
+            case BOOLEAN -> "is true or false";
+            case CHOICE -> "is one of " + field.choices();
+            case STRING, BYTES ->
+                value == 0 ? "must not be empty" : "holds at most " + field.size() + " bytes, not " + value;
+            case FLOATS -> "holds " + field.size() + " floats, not " + value / Float.BYTES;
+        };
+        return new MalformedException("field '" + field.name() + "' " + rule);
     }
 
     private static long missing(long end, long slot) {

@@ -46,7 +46,7 @@ final class Encoding {
     static long run(long to, long slots, long unused, long slot, long unitBytes, long mostBytes) {
         int length = length(slots + slot, mostBytes);
         long at = Varints.putSmall(to, length / unitBytes);
-        Memory.spill(Memory.getLong(slots + slot + Slots.ADDRESS), at, length);
+        Memory.append(Memory.getLong(slots + slot + Slots.ADDRESS), at, length);
         return at + length;
     }
 
@@ -57,7 +57,7 @@ final class Encoding {
 
     static long copyRun(long runs, long from, long to, long slot, long mostBytes) {
         int length = length(from + slot, mostBytes);
-        Memory.spill(Memory.getLong(from + slot + Slots.ADDRESS), runs, length);
+        Memory.append(Memory.getLong(from + slot + Slots.ADDRESS), runs, length);
         Memory.putLong(to + slot, length);
         Memory.putLong(to + slot + Slots.ADDRESS, runs);
         return runs + length;

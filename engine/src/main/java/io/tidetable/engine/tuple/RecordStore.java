@@ -56,13 +56,50 @@ public final class RecordStore {
         return Memory.getLong(entries.start() + (long) index * Long.BYTES);
     }
 
+    public long lastEntry() {
+        return Memory.getLong(entries.end() - Long.BYTES);
+    }
+
+    /** Adds a copy of a record, and returns the bytes that it takes. */
     public long add(int stage, Slots record, long hash, long weight) {
         long entry = space.reserve(SLOTS + record.slotBytes + record.mostPackedBytes);
+        long end = record.copyTo(entry + SLOTS) + Long.BYTES - 1 & -Long.BYTES;
+        space.endAt(end);
+        keep(entry, stage, hash, weight);
+        return end - entry;
+    }
+
+    /** Adds a copy of a record's slots alone. Its runs must last as long, and a merge may overwrite them. */
+    public void addSlots(int stage, Slots record, long hash, long weight) {
+        long entry = take(SLOTS + record.slotBytes);
+        Memory.appendWords(record.slots(), entry + SLOTS, record.slotBytes);
+        keep(entry, stage, hash, weight);
+    }
+
+    /** A flyweight for {@link #draft}, which keeps the runs that are written to it in this store. */
+    public Slots drafter(Shape shape) {
+        return new Slots(shape, new Sums(), space);
+    }
+
+    /** Points a {@link #drafter} at a blank record, which is written where it will stay. {@link #addDraft} makes it an entry. */
+    public Slots draft(Slots drafter) {
+        return drafter.point(take(SLOTS + drafter.slotBytes) + SLOTS).zero();
+    }
+
+    public void addDraft(int stage, Slots drafter, long hash) {
+        keep(drafter.slots() - SLOTS, stage, hash, 1);
+    }
+
+    private long take(int bytes) {
+        long start = space.reserve(bytes + Long.BYTES) + Long.BYTES - 1 & -Long.BYTES;
+        space.endAt(start + bytes);
+        return start;
+    }
+
+    private void keep(long entry, int stage, long hash, long weight) {
         Memory.putLong(entry, hash);
         Memory.putLong(entry + TAG, weight << STAGE_BITS | stage);
-        space.endAt(record.copyTo(entry + SLOTS) + Long.BYTES - 1 & -Long.BYTES);
         entries.addLong(entry);
-        return entry;
     }
 
     /**
@@ -74,7 +111,7 @@ public final class RecordStore {
     public void merge(long entry, Slots into, Slots from, long weight, KeyedFlow.Merge merge, int key) {
         int bytes = into.slotBytes;
         long before = backup.reserve(bytes);
-        Memory.spill(slots(entry), before, bytes);
+        Memory.appendWords(slots(entry), before, bytes);
         try {
             merge.merge(into.point(slots(entry)), from);
             if (into.ownsRuns() && !from.hasRun(key, slots(entry)))

@@ -25,7 +25,7 @@ public final class Shape {
 
     // Made on first use, since most shapes need few of them. A race only makes one twice.
     private @Nullable FieldLoop decoding;
-    private @Nullable FieldLoop checking;
+    private @Nullable FieldLoop checkedDecoding;
     private @Nullable FieldLoop packing;
     private @Nullable FieldLoop copying;
 
@@ -154,9 +154,9 @@ public final class Shape {
         return decoding;
     }
 
-    FieldLoop checking() {
-        if (checking == null) checking = Checking.of(this);
-        return checking;
+    FieldLoop checkedDecoding() {
+        if (checkedDecoding == null) checkedDecoding = Decoding.checked(this);
+        return checkedDecoding;
     }
 
     FieldLoop packing() {

@@ -29,14 +29,15 @@ public final class Slots implements RawTuple {
 
     final Shape shape;
     final int slotBytes;
-    final int mostPackedBytes;
+    public final int mostPackedBytes;
 
     private final int[] slotOfId;
     private final int[] sizeOfId;
-    private final Space own = new Space();
+    private final Space own;
     private final Transfer transfer = new Transfer();
     private final Sums sums;
     private final MemorySegment home;
+    private final long homeAddress;
     private long at;
     private boolean ownsRuns;
 
@@ -50,6 +51,11 @@ public final class Slots implements RawTuple {
     }
 
     public Slots(Shape shape, Sums sums) {
+        this(shape, sums, new Space());
+    }
+
+    Slots(Shape shape, Sums sums, Space own) {
+        this.own = own;
         this.shape = shape;
         this.sums = sums;
         slotOfId = shape.byId(shape::slot);
@@ -57,7 +63,7 @@ public final class Slots implements RawTuple {
         slotBytes = shape.slotBytes();
         mostPackedBytes = shape.mostPackedBytes();
         home = Memory.allocate(shape.slotBytes());
-        at = home.address();
+        at = homeAddress = home.address();
     }
 
     public Shape shape() {
@@ -74,6 +80,11 @@ public final class Slots implements RawTuple {
         return this;
     }
 
+    /** Views its own slots again. */
+    public Slots home() {
+        return point(homeAddress);
+    }
+
     /**
      * Takes on a {@link Packed} record, which is then only read, up to its last field or to {@code end}.
      *
@@ -86,17 +97,22 @@ public final class Slots implements RawTuple {
 
     /** @throws MalformedException naming the first field that breaks its declaration */
     public long decodeChecked(long from, long end) {
-        long after = decode(from, end);
+        long after = shape.checkedDecoding().run(from, end, at);
+        if (after < 0) throw Decoding.broken(shape.fieldAt((int) ~after), number((int) ~after));
         packedAt = from;
         packedLength = after > end ? 0 : (int) (after - from);
-        int fault = (int) shape.checking().run(Checking.NONE, at, 0);
-        if (fault != Checking.NONE) throw Checking.broken(shape.fieldAt(fault), number(fault));
         return after;
     }
 
     public void encode(Buffer out) {
-        if (packedLength > 0) out.add(packedAt, packedLength);
-        else out.endAt(shape.packing().run(out.reserve(mostPackedBytes), at, 0));
+        out.endAt(encode(out.reserve(mostPackedBytes)));
+    }
+
+    /** Packs the record at the end of a buffer that has room for {@link #mostPackedBytes}, and returns the address after it. */
+    public long encode(long to) {
+        if (packedLength == 0) return shape.packing().run(to, at, 0);
+        Memory.appendLong(packedAt, to, packedLength);
+        return to + packedLength;
     }
 
     /** Copies the slots, and the runs to just behind them, and returns where those end. */
@@ -105,11 +121,13 @@ public final class Slots implements RawTuple {
     }
 
     public Slots clear() {
-        for (long word = at, end = at + slotBytes; word < end; word += Memory.TWO_WORDS) {
-            Memory.putLong(word, 0);
-            Memory.putLong(word + Long.BYTES, 0);
-        }
         dropRuns();
+        return zero();
+    }
+
+    /** May spoil the {@link Memory#SLACK} behind the slots. */
+    Slots zero() {
+        Memory.zeroWords(at, slotBytes);
         return this;
     }
 

@@ -24,7 +24,7 @@ public final class ReleasedLineage {
         Buffer out = new Buffer();
         IN.fill(input, 0, input.length);
         RecordBatch batch = new RecordBatch(plan, new HotKeys(plan.tables().size()));
-        for (batch.open(IN); batch.advance(); ) {
+        for (batch.open(new Gatherer.Input(IN)); batch.advance(); ) {
             for (int from = 0; from < batch.size; from = batch.runEnd(from)) {
                 Plan.Stage stage = batch.stage(from);
                 for (int i = from; i < batch.runEnd(from); i++) {

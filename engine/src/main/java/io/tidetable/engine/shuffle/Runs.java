@@ -1,0 +1,88 @@
+package io.tidetable.engine.shuffle;
+
+import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Warmer;
+import java.util.BitSet;
+import java.util.List;
+
+/** Where each bucket's records lie in an {@link Inbox}. Runs are numbered by bucket, and within a bucket in the order of the blocks. */
+public final class Runs {
+
+    private static final int BLOCK = 0, FROM = 1, END = 2, INTS = 3;
+
+    private final byte[][] blocks;
+    private final int[] firstRuns;
+    private final int[] places;
+
+    Runs(byte[][] blocks, List<Inbox.Segment> segments, BitSet partitions) {
+        this.blocks = blocks;
+        firstRuns = new int[Outbox.orderedBucket(partitions.length()) + 1];
+        for (Inbox.Segment segment : segments) count(segment, partitions);
+        for (int bucket = 1; bucket < firstRuns.length; bucket++) firstRuns[bucket] += firstRuns[bucket - 1];
+        places = new int[INTS * firstRuns[firstRuns.length - 1]];
+        int[] nextRuns = firstRuns.clone();
+        for (Inbox.Segment segment : segments) place(segment, nextRuns);
+    }
+
+    public boolean isEmpty(int bucket) {
+        return first(bucket) == first(bucket + 1);
+    }
+
+    /** Adds a bucket's records to a buffer. They are a little of each block, so all are fetched before any is copied. */
+    public void concatenate(int bucket, Buffer out, Warmer warmer) {
+        int limit = first(bucket + 1);
+        int bytes = 0;
+        for (int run = first(bucket); run < limit; run++) {
+            warmer.load(block(blockOf(run)), from(run), end(run));
+            bytes = Math.addExact(bytes, end(run) - from(run));
+        }
+        long to = out.reserve(bytes);
+        for (int run = first(bucket); run < limit; run++) {
+            Memory.write(block(blockOf(run)), from(run), to, end(run) - from(run));
+            to += end(run) - from(run);
+        }
+        out.endAt(to);
+    }
+
+    /** The number of a bucket's first run. Its last comes just before the next bucket's first. */
+    int first(int bucket) {
+        return firstRuns[bucket];
+    }
+
+    byte[] block(int block) {
+        return blocks[block];
+    }
+
+    int blockOf(int run) {
+        return places[INTS * run + BLOCK];
+    }
+
+    int from(int run) {
+        return places[INTS * run + FROM];
+    }
+
+    int end(int run) {
+        return places[INTS * run + END];
+    }
+
+    private void count(Inbox.Segment segment, BitSet partitions) {
+        for (int run = 0; run < segment.runs(); run++) {
+            int bucket = segment.bucket(run);
+            if (!partitions.get(bucket >> 1))
+                throw new IllegalStateException(
+                        "a block holds records of partition " + (bucket >> 1) + ", which has no task here");
+            firstRuns[bucket + 1]++;
+        }
+    }
+
+    private void place(Inbox.Segment segment, int[] nextRuns) {
+        int from = segment.from(0);
+        for (int run = 0; run < segment.runs(); run++) {
+            int at = INTS * nextRuns[segment.bucket(run)]++;
+            places[at + BLOCK] = segment.block();
+            places[at + FROM] = from;
+            places[at + END] = from = segment.from(run + 1);
+        }
+    }
+}
