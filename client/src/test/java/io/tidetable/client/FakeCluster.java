@@ -105,6 +105,7 @@ public final class FakeCluster implements AutoCloseable {
     final AtomicLong epoch = new AtomicLong(10);
     volatile int intervalMillis = 500;
     volatile int epochsPerMap;
+    volatile boolean asksToGather = true;
     volatile String secret = "";
     volatile LongFunction<Reply> welcome = Reply.Done::new;
     volatile Catalog catalog = catalog(1, ROW_FIELDS);
@@ -228,6 +229,7 @@ public final class FakeCluster implements AutoCloseable {
             Got got = new Got(node, Request.CODEC.decode(in.readNBytes(in.readInt())), socket);
             if (paused.contains(node)) continue;
             if (got.request() instanceof Request.Hello hello) {
+                if (asksToGather) got.reply(id -> new Reply.Gather(id, true));
                 if (hello.secret().equals(secret)) got.reply(welcome);
                 else got.refuse(Refusal.UNAUTHENTICATED);
             } else if (got.request() instanceof Request.MeantFor meant) meantFor.add(meant.cluster());

@@ -218,6 +218,19 @@ class ReadTest {
     }
 
     @Test
+    void overlappingCallsAreNotHeldForANodeThatHasTime() throws Exception {
+        cluster.asksToGather = false;
+        try (Tidetable gathering = Tidetable.connect(cluster.options().withGather(Duration.ofHours(1)))) {
+            Session own = gathering.session();
+            var unanswered = own.getAsync(A);
+            cluster.next();
+            cluster.script = got -> got.row(10, count(1));
+            assertThat(own.getAsync(A)).succeedsWithin(Duration.ofSeconds(20));
+            assertThat(unanswered).isNotDone();
+        }
+    }
+
+    @Test
     void overlappingCallsAreHeldUntilSomethingUrgentTakesThemAlong() throws Exception {
         try (Tidetable gathering = Tidetable.connect(cluster.options().withGather(Duration.ofHours(1)))) {
             Session own = gathering.session();

@@ -44,7 +44,7 @@ public final class Gateway implements AutoCloseable {
                 new Clients(config.tls().map(tls -> plain.withTls(tls.client())).orElse(plain), config.sockets());
         listener = new Listener(
                 loops,
-                config.pollCycle(),
+                config.gathering(),
                 config.sockets(),
                 config.tls().map(GatewayConfig.Tls::server),
                 budgets,

@@ -4,9 +4,9 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.ssl.SslContext;
 import io.tidetable.client.HomeNode;
 import io.tidetable.net.auth.Accounts;
+import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.Sockets;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
  * @param node this node, from which the gateway learns the cluster
  * @param ready whether this node serves; called on network threads, so it must not block
  * @param registry the node's meters, to which the gateway adds its own and the cluster's; served at /metrics
- * @param pollCycle a busy thread takes a turn in each third of it; zero for not at all
+ * @param gathering says when a thread sleeps between its turns
  */
 public record GatewayConfig(
         InetSocketAddress http,
@@ -28,7 +28,7 @@ public record GatewayConfig(
         Accounts accounts,
         Sockets sockets,
         int threads,
-        Duration pollCycle) {
+        Gathering gathering) {
 
     /**
      * @param server for the gateway's two ports; it should not demand client certificates

@@ -5,6 +5,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidetable.gateway.http.PostedBatches;
 import io.tidetable.gateway.limits.Budgets;
 import io.tidetable.net.auth.Accounts;
+import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.Sockets;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -59,7 +60,7 @@ public final class TestGateway implements AutoCloseable {
                 accounts,
                 Sockets.NIO,
                 2,
-                Duration.ofMillis(3)));
+                new Gathering(Duration.ofMillis(1))));
     }
 
     public int httpPort() {

@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.tidetable.net.auth.Accounts;
+import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.Sockets;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -48,7 +49,7 @@ class TlsTest {
                         Accounts.openOnLoopback(),
                         Sockets.NIO,
                         2,
-                        Duration.ofMillis(3)))) {
+                        new Gathering(Duration.ofMillis(1))))) {
             assertThat(talk(caller, gateway.respAddress(), "PING\r\nQUIT\r\n")).isEqualTo("+PONG\r\n+OK\r\n");
             assertThat(talk(caller, gateway.httpAddress(), "GET /readyz HTTP/1.0\r\n\r\n"))
                     .startsWith("HTTP/1.1 200");

@@ -15,6 +15,7 @@ import io.tidetable.core.spi.input.Sources;
 import io.tidetable.core.spi.storage.DamageLog;
 import io.tidetable.engine.OffHeapEngine;
 import io.tidetable.engine.time.TimerCounts;
+import io.tidetable.net.transport.Gathering;
 import io.tidetable.node.link.PeerTrust;
 import io.tidetable.node.link.TcpLinks;
 import io.tidetable.node.memory.MemoryAccount;
@@ -49,6 +50,7 @@ final class Incarnation implements AutoCloseable {
             Sources sources,
             DamageLog damage,
             MemoryAccount memory,
+            Gathering gathering,
             Stopwatch stopwatch) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
@@ -79,7 +81,7 @@ final class Incarnation implements AutoCloseable {
                 around.trust,
                 new TcpLinks.Threads(host, host.loop(), threads.network()),
                 (from, envelope) -> node.join().receive(from, envelope));
-        clients = new ClientPort(around.policy, host.loop(), threads.clientPace(), this::handle, this::read);
+        clients = new ClientPort(around.policy, host.loop(), around.gathering, this::handle, this::read);
         Ports ports = new Ports(
                 host,
                 workers,
@@ -101,7 +103,8 @@ final class Incarnation implements AutoCloseable {
 
     /** Returns once it has started, or has ended in trying to. */
     static Incarnation start(Surroundings around, Timer longTasks) throws IOException {
-        ProtocolThread host = new ProtocolThread(nanos -> longTasks.record(nanos, TimeUnit.NANOSECONDS), around.memory);
+        ProtocolThread host = new ProtocolThread(
+                nanos -> longTasks.record(nanos, TimeUnit.NANOSECONDS), around.memory, around.gathering);
         Storage storage;
         try {
             storage = Storage.open(

@@ -14,6 +14,7 @@ import io.tidetable.kafka.source.KafkaSources;
 import io.tidetable.net.auth.Account;
 import io.tidetable.net.auth.Accounts;
 import io.tidetable.net.transport.Address;
+import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.Transport;
 import io.tidetable.node.link.PeerTrust;
 import io.tidetable.node.memory.MemoryAccount;
@@ -23,6 +24,7 @@ import io.tidetable.node.security.AccountsWatcher;
 import io.tidetable.node.security.NodeAccount;
 import io.tidetable.node.security.SecretsFolder;
 import io.tidetable.node.security.Tls;
+import io.tidetable.node.threads.FreeTime;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
@@ -38,6 +40,7 @@ public final class Server {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
     private final ServerConfig config;
+    private final Gathering gathering;
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final DamageLog damage = DamageMeters.watch(registry);
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -45,6 +48,7 @@ public final class Server {
 
     public Server(ServerConfig config) {
         this.config = config;
+        gathering = new Gathering(config.threads().turn());
     }
 
     /** Serves until {@link #stop}, or throws the reason why it cannot. */
@@ -61,6 +65,7 @@ public final class Server {
         ClientPolicy policy = new ClientPolicy(accounts, tls, config.clients(), new RequestMeters(registry));
         try (FileChannel lock = config.folder().lock();
                 MemoryAccount memory = new MemoryAccount(config.protocol().memory(), registry);
+                FreeTime freeTime = new FreeTime(gathering, config.threads().sharing());
                 AccountsWatcher watcher = new AccountsWatcher(accounts, secrets.accounts(), damage);
                 Acceptor acceptor = Acceptor.open(
                         config.bound(config.advertised()),
@@ -88,6 +93,7 @@ public final class Server {
                     sources,
                     damage,
                     memory,
+                    gathering,
                     UptimeStopwatch.ofThisMachine(config.folder().stopwatch()));
             supervisor = Optional.of(new Supervisor(around, acceptor, stopped, registry));
             supervisor.get().run();
@@ -155,6 +161,6 @@ public final class Server {
                 policy.accounts(),
                 Transport.SOCKETS,
                 config.threads().network(),
-                config.threads().gatewayRound());
+                gathering);
     }
 }

@@ -38,9 +38,14 @@ public record ServerConfig(
      * @param network the threads that serve clients, and as many again for the gateway and for bulk traffic between nodes
      */
     public record Threads(
-            int workers, int steadyWorkers, WorkerPriority workerPriority, int network, Duration gatewayRound) {
-        /** The client port's requests have been gathered once already, by a client or a gateway. */
-        Duration clientPace() {
+            int sharing,
+            int workers,
+            int steadyWorkers,
+            WorkerPriority workerPriority,
+            int network,
+            Duration gatewayRound) {
+        /** A read through a gateway takes three turns: one to start, one at its owner, and one to be answered. */
+        Duration turn() {
             return gatewayRound.dividedBy(3);
         }
     }

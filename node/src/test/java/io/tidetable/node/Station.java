@@ -7,6 +7,7 @@ import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.net.auth.Accounts;
+import io.tidetable.net.transport.Gathering;
 import io.tidetable.node.link.PeerTrust;
 import io.tidetable.node.link.TcpLinks;
 import io.tidetable.node.port.ClientLimits;
@@ -50,6 +51,7 @@ public final class Station implements AutoCloseable {
     public ClientPort clients;
 
     private final Setup setup;
+    public final Gathering gathering = new Gathering(Duration.ofMillis(1));
     private final Acceptor acceptor;
 
     public Station(Setup setup) throws IOException {
@@ -79,7 +81,7 @@ public final class Station implements AutoCloseable {
     }
 
     private void begin(int advertisedPort) {
-        host = new ProtocolThread(_ -> {}, _ -> 0);
+        host = new ProtocolThread(_ -> {}, _ -> 0, gathering);
         self = new Peer("station", host.randomLong() | 1, "127.0.0.1:" + advertisedPort);
         links = new TcpLinks(
                 self,
@@ -89,7 +91,7 @@ public final class Station implements AutoCloseable {
         clients = new ClientPort(
                 new ClientPolicy(setup.accounts, setup.tls, setup.limits, new RequestMeters(meters)),
                 host.loop(),
-                Duration.ofMillis(1),
+                gathering,
                 setup.node,
                 setup.reads);
         acceptor.leadTo(Optional.of(new Acceptor.Rooms(clients, links)));

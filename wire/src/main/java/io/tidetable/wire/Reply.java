@@ -22,6 +22,10 @@ public sealed interface Reply {
     @Tag(0xebee)
     record Clock(long id, long nanos) implements Reply {}
 
+    /** Sent unasked, with id 0: whether the node is short of processor time, and wants this connection's requests to share packets. */
+    @Tag(0x6a71)
+    record Gather(long id, boolean wanted) implements Reply {}
+
     @Tag(0x1ff6)
     record AtEpoch(long id, long epoch) implements Reply {}
 

@@ -32,6 +32,11 @@ public interface Host {
         return 0;
     }
 
+    /** Whether the node is short of processor time, so that requests should wait to share packets and syncs. Any thread. */
+    default boolean gatheringPays() {
+        return false;
+    }
+
     /** How full this process's memory is, as a share of the level at which input is pushed back on. Any thread. */
     default double memoryPressure() {
         return memoryPressureWith(0);

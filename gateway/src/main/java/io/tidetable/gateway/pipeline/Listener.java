@@ -25,11 +25,10 @@ import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.gateway.limits.Intake;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.gateway.request.RequestMeters;
-import io.tidetable.net.transport.Pacing;
+import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.Sockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +42,7 @@ public final class Listener {
     private static final int READ_BYTES = 16 << 10;
 
     private final EventLoopGroup loops;
-    private final Duration pollCycle;
+    private final Gathering gathering;
     private final Sockets sockets;
     private final Optional<SslContext> tls;
     private final MeterRegistry registry;
@@ -54,14 +53,14 @@ public final class Listener {
 
     public Listener(
             EventLoopGroup loops,
-            Duration pollCycle,
+            Gathering gathering,
             Sockets sockets,
             Optional<SslContext> tls,
             Budgets budgets,
             MeterRegistry registry) {
         this.budgets = budgets;
         this.loops = loops;
-        this.pollCycle = pollCycle;
+        this.gathering = gathering;
         this.sockets = sockets;
         this.tls = tls;
         this.registry = registry;
@@ -132,9 +131,7 @@ public final class Listener {
     }
 
     private PollCycles newPollCycles(EventLoop loop) {
-        Pacing pacing = new Pacing(System.nanoTime());
-        return new PollCycles(
-                (SingleThreadEventLoop) loop, pollCycle, now -> pollCycle.isPositive() && pacing.onRequest(now));
+        return new PollCycles((SingleThreadEventLoop) loop, gathering::turnNanos);
     }
 
     /** Under TLS only those that may be probes get a message, since a handshake is the cost that the limit is there to spare. */

@@ -2,42 +2,36 @@ package io.tidetable.gateway.pipeline;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SingleThreadEventLoop;
-import io.tidetable.net.transport.Pacing;
-import java.time.Duration;
+import io.tidetable.net.transport.Gathering;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 
 /**
  * The rhythm of one gateway thread. A packet or a wake-up costs several times what a read does. So each turn of the loop
  * ends by sending each connection one packet, and a busy thread then sleeps until its next turn, while requests and the
- * owners' answers gather in the sockets. {@link Pacing} says when. Belongs to that thread.
+ * owners' answers gather in the sockets. {@link Gathering} says when. Belongs to that thread.
  */
 final class PollCycles implements Turns {
-    /** A read takes one turn to start, one for its owner's own turn, and one to be answered. */
-    private static final int TURNS = 3;
-
     private final SingleThreadEventLoop loop;
-    private final long turnNanos;
-    private final LongPredicate waits;
+    private final LongSupplier turnNanos;
     private final Set<ChannelHandlerContext> unflushed = new LinkedHashSet<>();
     private boolean inTurn;
     private boolean paced;
     private long turnBeganNanos;
 
-    /** @param waits told the time of each call, and says whether the thread is to sleep between turns */
-    PollCycles(SingleThreadEventLoop loop, Duration pollCycle, LongPredicate waits) {
+    /** @param turnNanos the time from one turn to the next, or 0 if the thread is not to sleep */
+    PollCycles(SingleThreadEventLoop loop, LongSupplier turnNanos) {
         this.loop = loop;
-        turnNanos = pollCycle.toNanos() / TURNS;
-        this.waits = waits;
+        this.turnNanos = turnNanos;
     }
 
     @Override
     public void started() {
         beginTurn();
-        paced = waits.test(turnBeganNanos);
+        paced = true;
     }
 
     @Override
@@ -62,7 +56,7 @@ final class PollCycles implements Turns {
             connections.forEach(ChannelHandlerContext::flush);
         }
         inTurn = false;
-        if (paced) LockSupport.parkNanos(turnBeganNanos + turnNanos - System.nanoTime());
+        if (paced) LockSupport.parkNanos(turnBeganNanos + turnNanos.getAsLong() - System.nanoTime());
         paced = false;
     }
 }

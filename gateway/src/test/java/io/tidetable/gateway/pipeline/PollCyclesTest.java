@@ -10,7 +10,6 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tidetable.net.transport.Sockets;
-import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +22,7 @@ class PollCyclesTest {
     private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, Sockets.NIO.io());
     private final SingleThreadEventLoop loop = (SingleThreadEventLoop) loops.next();
     private final BlockingQueue<String> seen = new LinkedBlockingQueue<>();
-    private final PollCycles pollCycles = new PollCycles(loop, Duration.ofMillis(3), _ -> true);
+    private final PollCycles pollCycles = new PollCycles(loop, () -> 1_000_000);
     private final ChannelHandlerContext connection = new EmbeddedChannel(
                     new ChannelOutboundHandlerAdapter() {
                         @Override

@@ -9,12 +9,12 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.engine.Lookups;
+import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.SparseLog;
 import io.tidetable.node.port.released.Dialect;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.codec.Format;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -28,7 +28,7 @@ public final class ClientPort implements AutoCloseable {
 
     private final ClientPolicy policy;
     private final EventLoop protocol;
-    private final Duration pace;
+    private final Gathering gathering;
     private final BiConsumer<Request, Caller> node;
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final Map<EventLoop, Mailbox> mailboxes = new ConcurrentHashMap<>();
@@ -39,18 +39,17 @@ public final class ClientPort implements AutoCloseable {
 
     /**
      * @param protocol the loop from which most late replies come
-     * @param pace the time between two turns of a busy loop
      * @param reads answers what it can of a batch; the node then gets the rest one by one
      */
     public ClientPort(
             ClientPolicy policy,
             EventLoop protocol,
-            Duration pace,
+            Gathering gathering,
             BiConsumer<Request, Caller> node,
             Consumer<Lookups> reads) {
         this.policy = policy;
         this.protocol = protocol;
-        this.pace = pace;
+        this.gathering = gathering;
         this.node = node;
         this.reads = reads;
         requestBudget = new Budget(policy.limits().bufferBytes());
@@ -100,7 +99,11 @@ public final class ClientPort implements AutoCloseable {
 
     ReadBatch readBatch(EventLoop loop) {
         return readBatches.computeIfAbsent(
-                loop, _ -> new ReadBatch((SingleThreadEventLoop) loop, pace, reads, meters()));
+                loop, _ -> new ReadBatch((SingleThreadEventLoop) loop, gathering, reads, meters()));
+    }
+
+    Gathering gathering() {
+        return gathering;
     }
 
     ReplyBudget replyBudget() {

@@ -57,6 +57,8 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     private Dialect dialect = Dialect.CURRENT;
     private int inFlight;
     private boolean resuming;
+    private int packetRequests;
+    private boolean toldToGather;
     /** The request that is being handled on this thread, until it is answered. */
     private @Nullable Request current;
 
@@ -144,6 +146,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
 
     @Override
     public boolean takeUndecoded(ByteBuf in, int at, int length) {
+        packetRequests++;
         // Reads left over from a pause go first, or a client that reads slowly would add to them after each reply.
         answerReads();
         return dialect.equals(Dialect.CURRENT) && mayRead && readBatch.add(this, in, at, length);
@@ -178,7 +181,16 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+        port.gathering().countPacket(packetRequests);
+        packetRequests = 0;
+        tellWhetherToGather();
         if (!readBatch.endsWith(this)) flush();
+    }
+
+    private void tellWhetherToGather() {
+        if (port.gathering().pays() == toldToGather || !isKnown() || isOfEarlierRelease()) return;
+        toldToGather = !toldToGather;
+        replies.add(new Reply.Gather(0, toldToGather), dialect);
     }
 
     /** In a task, since this may be called while a reply is written. */

@@ -3,12 +3,11 @@ package io.tidetable.node.port;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.SingleThreadEventLoop;
 import io.tidetable.core.spi.engine.Lookups;
-import io.tidetable.net.transport.Pacing;
+import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.SparseLog;
 import io.tidetable.net.transport.Transport;
 import io.tidetable.wire.frame.ReadFrames;
 import io.tidetable.wire.frame.RowFrames;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,15 +16,14 @@ import java.util.function.Consumer;
 
 /**
  * Gathers the reads that one event loop finds on all its connections in one turn, so that their rows are fetched from
- * memory together. A busy loop also takes its turns at a pace, as a network card coalesces interrupts: each wake-up costs
+ * memory together. While {@link Gathering} says so, the loop also takes its turns at a pace, as a network card coalesces interrupts: each wake-up costs
  * as much as a dozen reads, and puts a worker off its core. It lives on that loop.
  */
 final class ReadBatch {
     private static final SparseLog LOG = new SparseLog(ReadBatch.class);
 
     private final SingleThreadEventLoop loop;
-    private final long paceNanos;
-    private final Pacing pacing = new Pacing(System.nanoTime());
+    private final Gathering gathering;
     private final Consumer<Lookups> node;
     private final RequestMeters meters;
     private final ReadFrames frames = new ReadFrames();
@@ -34,11 +32,10 @@ final class ReadBatch {
     private final List<ClientSession> unflushed = new ArrayList<>();
     private boolean endQueued;
     private long turnNanos;
-    private boolean paced;
 
-    ReadBatch(SingleThreadEventLoop loop, Duration pace, Consumer<Lookups> node, RequestMeters meters) {
+    ReadBatch(SingleThreadEventLoop loop, Gathering gathering, Consumer<Lookups> node, RequestMeters meters) {
         this.loop = loop;
-        paceNanos = pace.toNanos();
+        this.gathering = gathering;
         this.node = node;
         this.meters = meters;
     }
@@ -52,7 +49,6 @@ final class ReadBatch {
             turnNanos = System.nanoTime();
             Transport.submit(loop, this::endTurn);
         }
-        paced = pacing.onRequest(turnNanos);
         if (lookups.size() == ReadFrames.CAPACITY) {
             answer();
             flushAllBut(asker);
@@ -127,7 +123,8 @@ final class ReadBatch {
         answer();
         unflushed.forEach(ClientSession::flush);
         unflushed.clear();
-        if (paced && !loop.isShuttingDown())
+        long paceNanos = gathering.turnNanos();
+        if (paceNanos > 0 && !loop.isShuttingDown())
             loop.executeAfterEventLoopIteration(() -> LockSupport.parkNanos(turnNanos + paceNanos - System.nanoTime()));
     }
 }

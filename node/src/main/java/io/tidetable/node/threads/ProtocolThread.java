@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.AbstractEventExecutor;
 import io.tidetable.core.spi.Host;
+import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.Transport;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -29,6 +30,7 @@ public final class ProtocolThread implements Host, AutoCloseable {
 
     private final LongConsumer longTasks;
     private final MemoryGauge memory;
+    private final Gathering gathering;
     private final EventLoopGroup group = Transport.loops("protocol", 1);
     private final EventLoop loop = group.next();
     private final CompletableFuture<Ending> ending = new CompletableFuture<>();
@@ -40,7 +42,8 @@ public final class ProtocolThread implements Host, AutoCloseable {
     private long stallEndedNanos = nanos() - AFTERMATH_NANOS;
 
     /** @param longTasks told the nanoseconds of each task that kept updates waiting for over a millisecond */
-    public ProtocolThread(LongConsumer longTasks, MemoryGauge memory) {
+    public ProtocolThread(LongConsumer longTasks, MemoryGauge memory, Gathering gathering) {
+        this.gathering = gathering;
         this.memory = memory;
         this.longTasks = longTasks;
         execute(this::probe);
@@ -105,6 +108,15 @@ public final class ProtocolThread implements Host, AutoCloseable {
         long now = nanos();
         noteStall(now);
         return now - stallEndedNanos < AFTERMATH_NANOS ? now - stallBeganNanos : 0;
+    }
+
+    Gathering gathering() {
+        return gathering;
+    }
+
+    @Override
+    public boolean gatheringPays() {
+        return gathering.pays();
     }
 
     @Override

@@ -232,6 +232,7 @@ public final class WorkerPool implements Workers {
         long start = System.nanoTime();
         long processorStart = THREADS.getCurrentThreadCpuTime();
         task.run();
+        host.gathering().countBatchWork(System.nanoTime() - start);
         tier.starvation.record(System.nanoTime() - start, THREADS.getCurrentThreadCpuTime() - processorStart);
         onDuty();
     }

@@ -57,6 +57,20 @@ class ClientPortTest {
     }
 
     @Test
+    void aClientIsToldOnceWhenGatheringBeginsAndOnceWhenItEnds() throws IOException {
+        setup.node = (request, caller) -> caller.reply(new Reply.Done(request.id()));
+        RawClient client = anonymous();
+        for (boolean wanted : List.of(true, false)) {
+            station.gathering.review(wanted ? 0 : 1, 1, 1_000_000_000);
+            client.send(new Request.Sync(1, 0));
+            assertThat(List.of(client.receive(), client.receive()))
+                    .containsOnly(new Reply.Done(1), new Reply.Gather(0, wanted));
+            client.send(new Request.Sync(2, 0));
+            assertThat(client.receive()).isEqualTo(new Reply.Done(2));
+        }
+    }
+
+    @Test
     void everyRequestGetsItsReplyFromWhicheverThread() throws IOException {
         setup.node = (request, caller) -> {
             Runnable reply = () -> caller.reply(new Reply.AtEpoch(request.id(), -request.id()));

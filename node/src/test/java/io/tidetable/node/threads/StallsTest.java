@@ -2,6 +2,8 @@ package io.tidetable.node.threads;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.net.transport.Gathering;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -11,7 +13,7 @@ class StallsTest {
     @Test
     @Timeout(30)
     void theProtocolThreadReportsATimerThatWasHeldUp() {
-        try (ProtocolThread host = new ProtocolThread(_ -> {}, _ -> 0)) {
+        try (ProtocolThread host = new ProtocolThread(_ -> {}, _ -> 0, new Gathering(Duration.ZERO))) {
             CompletableFuture<Long> stalled = new CompletableFuture<>();
             host.execute(() -> {
                 host.after(0, () -> stalled.complete(host.stalledNanos()));
@@ -24,7 +26,7 @@ class StallsTest {
     @Test
     @Timeout(30)
     void aStallShowsBeforeAnyTimerHasRun() {
-        try (ProtocolThread host = new ProtocolThread(_ -> {}, _ -> 0)) {
+        try (ProtocolThread host = new ProtocolThread(_ -> {}, _ -> 0, new Gathering(Duration.ZERO))) {
             CompletableFuture<Long> stalled = new CompletableFuture<>();
             host.execute(() -> {
                 holdUp(100);

@@ -3,10 +3,12 @@ package io.tidetable.node.threads;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.spi.engine.Workers.Urgency;
+import io.tidetable.net.transport.Gathering;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +27,7 @@ class WorkerPoolTest {
     private static final int NICENESS = 16;
     private static final int POLICY = 38;
 
-    private final ProtocolThread host = new ProtocolThread(_ -> {}, _ -> 0);
+    private final ProtocolThread host = new ProtocolThread(_ -> {}, _ -> 0, new Gathering(Duration.ZERO));
     private final WorkerPool pool = new WorkerPool(host, 1, 1, WorkerPriority.LOW, _ -> () -> 0);
     private final CompletableFuture<Void> release = new CompletableFuture<>();
 

@@ -75,7 +75,7 @@ public final class SharedSettings {
             paramLabel = "TIME",
             converter = Units.TimeOrZero.class,
             description =
-                    "A busy thread for HTTP, Redis or Java clients gathers requests for a third of this; 0s for never. Default: 3ms.")
+                    "A node that is short of processor time gathers requests for a third of this; 0s for never. Default: 3ms.")
     Duration gatewayRound = Duration.ofMillis(3);
 
     @Option(
@@ -122,6 +122,7 @@ public final class SharedSettings {
     public ServerConfig.Threads threads() {
         // Nodes that share a machine get twice their share of workers: they are not all busy at once.
         return new ServerConfig.Threads(
+                sharing,
                 workers.orElse(Math.min(CORES, Math.ceilDiv(2 * CORES, sharing))),
                 Math.max(1, CORES * 3 / 4 / sharing),
                 workerPriority,

@@ -67,9 +67,9 @@ public abstract class Call<T> implements Exchange {
     /** Whether a late try at that node should be given up for another. */
     public abstract boolean leaves(String node);
 
-    /** Whether its node will hold it too, for a group commit. */
-    public boolean waitsAtNode() {
-        return false;
+    /** For how many fifths of the gathering period it may be held, after the one in which it is made. */
+    public int holdSteps() {
+        return Packets.STEPS - 1;
     }
 
     public Links.TrafficClass trafficClass() {

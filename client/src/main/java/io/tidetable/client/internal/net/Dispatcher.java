@@ -42,7 +42,7 @@ public final class Dispatcher {
         this.options = options;
         loop = network.loops().next();
         view = new ClusterView(options.addresses());
-        Packets packets = new Packets(loop, () -> view.topology().addresses().size());
+        Packets packets = new Packets(loop);
         links = new Links(options, loop, packets, view, network.channelType());
         outbox = new Outbox(loop, packets, options.gather());
     }

@@ -49,7 +49,7 @@ public final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     private final Packets packets;
     private final ClusterView view;
     private final RemoteClock nodeClock = new RemoteClock();
-    private final Packets.Rate rate = new Packets.Rate();
+    private final Packets.Next nextPacket = new Packets.Next(this::flush);
     /** Not an open-addressed map, in which consecutive ids form one run that each removal walks. */
     private final Map<Long, Pending> pending = new HashMap<>();
 
@@ -178,10 +178,6 @@ public final class Link extends SimpleChannelInboundHandler<ByteBuf> {
         return true;
     }
 
-    Packets.Rate rate() {
-        return rate;
-    }
-
     String address() {
         return address;
     }
@@ -215,6 +211,7 @@ public final class Link extends SimpleChannelInboundHandler<ByteBuf> {
         Reply reply = Reply.CODEC.read(frame);
         answered = true;
         if (reply instanceof Reply.Clock clock) nodeClock.heard(clock.nanos(), System.nanoTime());
+        if (reply instanceof Reply.Gather gather) packets.gather(nextPacket, gather.wanted() && !failed());
         if (!ready) {
             onHello(reply);
             return;
@@ -257,6 +254,7 @@ public final class Link extends SimpleChannelInboundHandler<ByteBuf> {
         if (failure != null) return List.of();
         failure = why;
         failedNanos = System.nanoTime();
+        packets.gather(nextPacket, false);
         if (channel != null) {
             var unused = channel.close();
         }
@@ -286,9 +284,8 @@ public final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private ByteBuf buffer() {
-        boolean first = out == null;
         if (out == null) out = Objects.requireNonNull(channel).alloc().ioBuffer(512);
-        packets.written(this, first);
+        packets.written(nextPacket);
         return out;
     }
 

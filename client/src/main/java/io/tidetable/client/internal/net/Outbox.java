@@ -9,9 +9,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Hands calls from any thread to the event loop. A packet costs a node far more than a request does, so a stream of
- * patient calls is taken in steps, and a node's share of it waits for company if that is likely to come. Any other call
- * takes all with it at once.
+ * Hands calls from any thread to the event loop, usually at once. A packet costs a node far more than a request does. So while a
+ * node is short of processor time, a stream of patient calls is taken in steps, and that node's share of the stream waits for
+ * company. Any other call takes all with it at once.
  */
 final class Outbox {
     private static final int STEPS = Packets.STEPS;
@@ -27,9 +27,6 @@ final class Outbox {
     private final AtomicBoolean stepping = new AtomicBoolean();
     private volatile long drainedNanos;
 
-    /** For so many more steps, calls leave with the step that takes them, since some of them wait again at their node. */
-    private int briefSteps;
-
     /** Counted, not timed: a loop that is held up holds up the callers that share it, which is no pause of theirs. */
     private int emptySteps;
 
@@ -43,7 +40,7 @@ final class Outbox {
     /** @throws RejectedExecutionException if the event loop has ended */
     void add(Call<?> call, boolean patient, long now) {
         calls.add(call);
-        if (patient && stepNanos > 0 && (stepping.get() || !quiet(now))) {
+        if (patient && stepNanos > 0 && packets.anyGathers() && (stepping.get() || !quiet(now))) {
             startStepping();
         } else if (drainQueued.compareAndSet(false, true)) {
             loop.execute(() -> {
@@ -60,7 +57,7 @@ final class Outbox {
         drainedNanos = now;
         emptySteps = 0;
         for (Call<?> call; (call = calls.poll()) != null; ) {
-            if (call.waitsAtNode()) briefSteps = STEPS;
+            packets.mayHold(call.holdSteps());
             call.attempt(now);
         }
     }
@@ -81,8 +78,9 @@ final class Outbox {
 
     private void step() {
         emptySteps++;
+        packets.beginStep(Math.floorDiv(System.nanoTime(), stepNanos));
         try {
-            packets.hold(Math.floorDiv(System.nanoTime(), stepNanos), this::drain);
+            drain();
         } finally {
             endStep();
         }
@@ -90,11 +88,8 @@ final class Outbox {
 
     /** Also after an exception: nothing else takes the calls that wait for a step, or looks at their deadlines. */
     private void endStep() {
-        boolean ended = emptySteps >= QUIET_STEPS;
-        int most = briefSteps > 0 ? 0 : STEPS - 1;
-        briefSteps = Math.max(0, briefSteps - 1);
-        if (!ended) {
-            packets.sendHeldFor(most);
+        packets.endStep();
+        if (emptySteps < QUIET_STEPS) {
             stepLater();
             return;
         }

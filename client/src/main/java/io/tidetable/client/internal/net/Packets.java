@@ -1,67 +1,59 @@
 package io.tidetable.client.internal.net;
 
-import io.netty.channel.EventLoop;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.function.IntSupplier;
+import java.util.concurrent.Executor;
 
 /** Decides when the requests written to a client's links leave: at the end of the loop's turn, unless they are held. Event loop only. */
 final class Packets {
     /** The steps in a gathering period. */
     static final int STEPS = 5;
 
-    /** A link is swamped if it gets this many times its share of the requests. */
-    private static final int SWAMPED_SHARES = 4;
+    private static final long NOTHING_UNSENT = Long.MAX_VALUE;
 
-    /** Recent requests for each step, of one link or of all. */
-    static final class Rate {
-        private static final double KEPT_PER_STEP = 15.0 / 16;
+    /** The next packet of one link. */
+    static final class Next {
+        private final Runnable send;
+        private boolean gathers;
+        private long dueStep = NOTHING_UNSENT;
+        private long writtenStep = Long.MIN_VALUE;
 
-        private double perStep;
-        private long atStep;
-
-        /** Counts a request, and says whether another is likely to follow within a gathering period. */
-        boolean count(long step) {
-            if (step > atStep) perStep *= Math.pow(KEPT_PER_STEP, (double) (step - atStep));
-            atStep = step;
-            boolean companyLikely = perStep * STEPS >= 1;
-            perStep += 1 - KEPT_PER_STEP;
-            return companyLikely;
-        }
-
-        /** Whether its node has a hot key. Call just after both have counted a request. */
-        boolean swamped(Rate all, int nodes) {
-            return perStep * nodes > SWAMPED_SHARES * all.perStep;
+        Next(Runnable send) {
+            this.send = send;
         }
     }
 
-    private record Unsent(Link link, long heldAtStep) {}
-
-    private final EventLoop loop;
-    private final IntSupplier nodes;
-    private final Rate all = new Rate();
-    private final Deque<Unsent> unsent = new ArrayDeque<>();
-    private final Deque<Unsent> swamped = new ArrayDeque<>();
-    private final List<Link> lonely = new ArrayList<>();
+    private final Executor loop;
+    private final List<Next> unsent = new ArrayList<>();
+    private int gatheringLinks;
+    private volatile boolean anyGathers;
     private long step;
-    private boolean holding;
+    private int holdSteps;
+    private boolean inStep;
     private boolean sendQueued;
 
-    Packets(EventLoop loop, IntSupplier nodes) {
+    Packets(Executor loop) {
         this.loop = loop;
-        this.nodes = nodes;
     }
 
-    /** @param first whether the link had nothing unsent before */
-    void written(Link link, boolean first) {
-        boolean alone = holding && !link.rate().count(step);
-        if (holding) all.count(step);
-        if (first && alone) lonely.add(link);
-        else if (first && holding && link.rate().swamped(all, nodes.getAsInt())) swamped.add(new Unsent(link, step));
-        else if (first) unsent.add(new Unsent(link, step));
-        if (holding || sendQueued) return;
+    /** Whether some node has asked for its requests to be gathered. Any thread. */
+    boolean anyGathers() {
+        return anyGathers;
+    }
+
+    void gather(Next packet, boolean wanted) {
+        if (packet.gathers != wanted) gatheringLinks += wanted ? 1 : -1;
+        packet.gathers = wanted;
+        anyGathers = gatheringLinks > 0;
+    }
+
+    /** A request is held only if its node asks for that, and if the link's last request was recent, so that another may well follow. */
+    void written(Next packet) {
+        boolean held = inStep && packet.gathers && packet.writtenStep >= step - 2 * STEPS;
+        if (packet.dueStep == NOTHING_UNSENT) unsent.add(packet);
+        packet.dueStep = Math.min(packet.dueStep, held ? step + holdSteps : step);
+        packet.writtenStep = step;
+        if (inStep || sendQueued) return;
         sendQueued = true;
         loop.execute(() -> {
             sendQueued = false;
@@ -69,32 +61,38 @@ final class Packets {
         });
     }
 
-    /** Starts a step, and holds what the task writes to busy links. Steps are numbered by the clock, so a late one holds nothing longer. */
-    void hold(long number, Runnable writes) {
+    /** Steps are numbered by the clock, so a late step holds nothing longer. */
+    void beginStep(long number) {
         step = number;
-        holding = true;
-        try {
-            writes.run();
-        } finally {
-            holding = false;
-            lonely.forEach(Link::flush);
-            lonely.clear();
-        }
+        inStep = true;
     }
 
-    /** Sends each link's requests whose oldest has been held for that many steps. A swamped link's are held for a whole period. */
-    void sendHeldFor(int steps) {
-        send(unsent, steps);
-        send(swamped, STEPS - 1);
+    /** What is written next in this step may wait for so many further steps. */
+    void mayHold(int steps) {
+        holdSteps = steps;
+    }
+
+    void endStep() {
+        inStep = false;
+        sendDueBy(step);
     }
 
     void sendAll() {
-        send(unsent, 0);
-        send(swamped, 0);
+        sendDueBy(NOTHING_UNSENT);
     }
 
-    private void send(Deque<Unsent> held, int steps) {
-        while (!held.isEmpty() && step - held.getFirst().heldAtStep >= steps)
-            held.removeFirst().link.flush();
+    /** A failed send may write to other links, so the list can grow meanwhile. */
+    private void sendDueBy(long lastStep) {
+        int kept = 0;
+        for (int i = 0; i < unsent.size(); i++) {
+            Next packet = unsent.get(i);
+            if (packet.dueStep > lastStep) {
+                unsent.set(kept++, packet);
+            } else {
+                packet.dueStep = NOTHING_UNSENT;
+                packet.send.run();
+            }
+        }
+        unsent.subList(kept, unsent.size()).clear();
     }
 }

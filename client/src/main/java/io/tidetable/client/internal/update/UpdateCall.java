@@ -93,9 +93,10 @@ public abstract class UpdateCall extends RowCall<Saved> {
         return true;
     }
 
+    /** Less than a read, since an update waits again at its node, for a group commit. */
     @Override
-    public final boolean waitsAtNode() {
-        return true;
+    public final int holdSteps() {
+        return 1;
     }
 
     @Override

@@ -2,31 +2,49 @@ package io.tidetable.client.internal.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PacketsTest {
-    private final Packets.Rate rate = new Packets.Rate();
+    private final Packets packets = new Packets(Runnable::run);
+    private final List<Long> sentAt = new ArrayList<>();
+    private long step;
+    private final Packets.Next link = new Packets.Next(() -> sentAt.add(step));
 
     @Test
-    void aLinkWithARequestInEveryOtherStepExpectsCompanyUntilItFallsQuiet() {
-        for (int step = 0; step < 100; step += 2) rate.count(step);
-        assertThat(rate.count(100)).isTrue();
-        assertThat(rate.count(200)).isFalse();
+    void requestsShareAPacketOnlyWhileTheirNodeAsksForThat() {
+        steps(3, 1);
+        packets.gather(link, true);
+        assertThat(packets.anyGathers()).isTrue();
+        steps(10, 1);
+        packets.gather(link, false);
+        assertThat(packets.anyGathers()).isFalse();
+        steps(2, 1);
+        assertThat(sentAt).containsExactly(0L, 1L, 2L, 7L, 12L, 13L, 14L);
     }
 
     @Test
-    void aLinkWithARequestInEveryTenthStepNeverDoes() {
-        for (int step = 0; step < 1000; step += 10) assertThat(rate.count(step)).isFalse();
+    void aRareRequestIsNotHeld() {
+        packets.gather(link, true);
+        steps(50, 20);
+        assertThat(sentAt).containsExactly(0L, 20L, 40L);
     }
 
     @Test
-    void aThirdOfAllRequestsSwampsOneOfNinetyNodesButNotOneOfFive() {
-        Packets.Rate all = new Packets.Rate();
-        for (int step = 0; step < 100; step++) {
-            rate.count(step);
-            for (int i = 0; i < 3; i++) all.count(step);
+    void aRequestOutsideAStepTakesHeldOnesAlong() {
+        packets.gather(link, true);
+        steps(3, 1);
+        packets.written(link);
+        assertThat(sentAt).containsExactly(0L, 3L);
+    }
+
+    private void steps(int count, int stepsPerRequest) {
+        for (int i = 0; i < count; i++, step++) {
+            packets.beginStep(step);
+            packets.mayHold(Packets.STEPS - 1);
+            if (i % stepsPerRequest == 0) packets.written(link);
+            packets.endStep();
         }
-        assertThat(rate.swamped(all, 90)).isTrue();
-        assertThat(rate.swamped(all, 5)).isFalse();
     }
 }

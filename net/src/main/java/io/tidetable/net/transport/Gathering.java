@@ -1,0 +1,67 @@
+package io.tidetable.net.transport;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * A node's one rule for whether requests wait for one another. Waiting saves packets and wake-ups, and adds latency. So requests
+ * wait only while the node would otherwise be short of processor time. See journal/gathering.md. Any thread.
+ */
+public final class Gathering {
+    /** Epochs come in bursts, and turn late well before the cores are full on average. */
+    private static final double MIN_FREE_SHARE = 1.0 / 3;
+
+    /** Roughly what a packet and its answer cost a node. An error shifts only the load at which gathering ends. */
+    private static final long PACKET_NANOS = 15_000;
+
+    /** More requests than this in one packet are a caller's own batch, which would share a packet anyway. */
+    private static final int MOST_GATHERED = 8;
+
+    /** The share of one core below which batch work gains nothing from a sleeping network thread. */
+    private static final double MIN_BATCH_SHARE = 0.1;
+
+    private final long turnNanos;
+    private final LongAdder savedPackets = new LongAdder();
+    private final LongAdder batchNanos = new LongAdder();
+    private volatile boolean pays;
+    private volatile boolean batchesRun;
+
+    /** @param turn the time between two turns of a network thread that gathers; zero if such a thread never sleeps */
+    public Gathering(Duration turn) {
+        turnNanos = turn.toNanos();
+    }
+
+    /** Whether requests should wait to share packets and syncs. */
+    public boolean pays() {
+        return pays;
+    }
+
+    /**
+     * The time from one turn of a network thread to its next, or 0 if the thread should not sleep. Sleeping leaves the core to batch
+     * work. Without batch work, sleeping would only slow down callers that wait for each answer.
+     */
+    public long turnNanos() {
+        return pays && batchesRun ? turnNanos : 0;
+    }
+
+    /** Counts a packet from a client. */
+    public void countPacket(int requests) {
+        if (requests > 1 && pays) savedPackets.add(Math.min(requests, MOST_GATHERED) - 1);
+    }
+
+    public void countBatchWork(long nanos) {
+        batchNanos.add(nanos);
+    }
+
+    /**
+     * Decides anew. The time that gathering has saved counts as used, or gathering would end as soon as it had helped.
+     *
+     * @param freeShare the share of the node's processor time that was free since the last call
+     * @param cores how many cores are the node's
+     */
+    public void review(double freeShare, double cores, long elapsedNanos) {
+        double savedShare = savedPackets.sumThenReset() * PACKET_NANOS / (cores * elapsedNanos);
+        batchesRun = batchNanos.sumThenReset() >= MIN_BATCH_SHARE * elapsedNanos;
+        pays = freeShare - savedShare < MIN_FREE_SHARE;
+    }
+}
