@@ -11,9 +11,14 @@ public record RowKey(String table, byte[] key) {
     /** @throws RefusedException if the key is empty or too long */
     public RowKey {
         Objects.requireNonNull(table, "table");
-        if (key.length == 0 || key.length > Limits.KEY_BYTES)
-            throw RefusedException.invalid("a key takes 1 to " + Limits.KEY_BYTES + " bytes, not " + key.length);
+        checkLength(key.length);
         key = key.clone();
+    }
+
+    /** @throws RefusedException if a key of that many bytes is empty or too long */
+    public static void checkLength(int length) {
+        if (length == 0 || length > Limits.KEY_BYTES)
+            throw RefusedException.invalid("a key takes 1 to " + Limits.KEY_BYTES + " bytes, not " + length);
     }
 
     @Override

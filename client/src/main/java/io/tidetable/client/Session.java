@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client in the sense of P4: its epochs never go backward, and it sees its own acknowledged updates. A read of a key
@@ -12,8 +13,14 @@ import java.util.function.ObjIntConsumer;
 public interface Session {
     CompletableFuture<ReadResult> getAsync(RowKey key);
 
+    /** The row has only these fields, in the table's order. Its owner sends no others. An unknown field is refused. */
+    CompletableFuture<ReadResult> getAsync(RowKey key, List<String> fields);
+
     /** Rows of any tables, all at one epoch. */
     CompletableFuture<MultiReadResult> getAllAsync(List<RowKey> keys);
+
+    /** The same, with only these fields of each row. */
+    CompletableFuture<MultiReadResult> getAllAsync(List<RowKey> keys, List<String> fields);
 
     /**
      * The same, for a caller that must bound its memory. The rows are asked for in growing groups, and each that is found
@@ -21,6 +28,17 @@ public interface Session {
      * again. If {@code arrived} throws, the row is dropped and the read fails with that exception.
      */
     CompletableFuture<MultiReadResult> getAllAsync(List<RowKey> keys, ObjIntConsumer<Row> arrived);
+
+    /** Up to 10,000 rows at one epoch, each with its own choice of fields. It waits for own updates even {@link #withOverlay}. */
+    default CompletableFuture<RowSet> readAsync(ReadSet reads) {
+        return readAsync(reads, null);
+    }
+
+    /** @param arrived told the place of each row that is found, on the client's thread. If it throws, the read fails with that exception. */
+    CompletableFuture<RowSet> readAsync(ReadSet reads, @Nullable ObjIntConsumer<RowSet> arrived);
+
+    /** As {@link #readAsync}, but a row that cannot be read has a {@link RowSet#failure}, and the others are still given. */
+    CompletableFuture<RowSet> readEachAsync(ReadSet reads);
 
     /** Completes once the update is on three disks or, if it has conditions, has been applied. Fails with {@link RefusedException} or {@link OutcomeUnknownException}. */
     CompletableFuture<Saved> updateAsync(Update update);
@@ -40,7 +58,13 @@ public interface Session {
 
     ReadResult get(RowKey key);
 
+    ReadResult get(RowKey key, List<String> fields);
+
     MultiReadResult getAll(List<RowKey> keys);
+
+    MultiReadResult getAll(List<RowKey> keys, List<String> fields);
+
+    RowSet read(ReadSet reads);
 
     Saved update(Update update);
 

@@ -111,6 +111,9 @@ public final class FakeCluster implements AutoCloseable {
     volatile Catalog catalog = catalog(1, ROW_FIELDS);
     volatile Consumer<Got> script;
 
+    /** Unless a test takes the lists of reads, each is declined, so that its reads reach the script one by one. */
+    volatile Consumer<Got> lists = got -> got.reply(id -> new Reply.Rows(id, 0, false, 1, new byte[0]));
+
     private final List<ServerSocket> servers = new ArrayList<>();
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private final List<Tidetable> clients = new ArrayList<>();
@@ -238,6 +241,7 @@ public final class FakeCluster implements AutoCloseable {
             else if (got.request() instanceof Request.ProgressReport || got.request() instanceof Request.Leave)
                 progressReports.add(got);
             else if (got.request() instanceof Request.GetStandbys) got.reply(this::standbys);
+            else if (got.request() instanceof Request.ReadRows) lists.accept(got);
             else script.accept(got);
         }
     }

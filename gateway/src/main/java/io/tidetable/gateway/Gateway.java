@@ -31,7 +31,7 @@ public final class Gateway implements AutoCloseable {
     private final InetSocketAddress respAddress;
 
     private Gateway(GatewayConfig config) throws IOException {
-        work = new HeavyWork(config.threads(), budgets.largeReplies());
+        work = new HeavyWork(config.threads(), budgets);
         loops = new MultiThreadIoEventLoopGroup(
                 config.threads(),
                 new DefaultThreadFactory("gateway"),
@@ -54,7 +54,8 @@ public final class Gateway implements AutoCloseable {
         try {
             httpAddress =
                     listener.listen(config.http(), new HttpProtocol(config.accounts(), clients, work, node, posted));
-            respAddress = listener.listen(config.resp(), new RespProtocol(config.accounts(), clients, work));
+            respAddress =
+                    listener.listen(config.resp(), new RespProtocol(config.accounts(), clients, work, node.address()));
         } catch (IOException e) {
             close();
             throw e;

@@ -33,6 +33,7 @@ import io.tidetable.client.internal.produce.SendCall;
 import io.tidetable.client.internal.produce.StreamBatch;
 import io.tidetable.client.internal.produce.StreamProducer;
 import io.tidetable.client.internal.read.EpochSpread;
+import io.tidetable.client.internal.read.ReadLists;
 import io.tidetable.client.internal.scan.Lister;
 import io.tidetable.client.internal.scan.OutputRead;
 import io.tidetable.client.internal.scan.PinnedSnapshot;
@@ -63,6 +64,7 @@ public final class Client implements Tidetable {
 
     private final ClientOptions.Network network;
     private final Dispatcher dispatcher;
+    private final ReadLists readLists;
     private final EpochSpread spread;
     private final Set<Producer> producers = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -71,6 +73,7 @@ public final class Client implements Tidetable {
         options.addresses().forEach(Link::parse);
         network = Objects.requireNonNullElseGet(options.network(), Client::ownNetwork);
         dispatcher = new Dispatcher(options, network);
+        readLists = new ReadLists(dispatcher);
         spread = new EpochSpread(dispatcher);
     }
 
@@ -98,7 +101,7 @@ public final class Client implements Tidetable {
 
     @Override
     public Session session() {
-        return new ClientSession(dispatcher);
+        return new ClientSession(readLists);
     }
 
     @Override

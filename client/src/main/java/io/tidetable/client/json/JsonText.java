@@ -1,6 +1,7 @@
 package io.tidetable.client.json;
 
 import io.tidetable.client.Row;
+import io.tidetable.client.RowSet;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Values;
 import io.tidetable.wire.Catalog;
@@ -54,6 +55,12 @@ public final class JsonText {
 
     public JsonText row(@Nullable Row row) {
         return row == null ? raw("null") : row(row.schema(), row.packed(), 0, row.packed().length);
+    }
+
+    public JsonText row(RowSet rows, int place) {
+        return rows.found(place)
+                ? row(rows.schema(place), rows.bytes(), rows.start(place), rows.end(place))
+                : raw("null");
     }
 
     /** Adds a row's key to the open object, as "key", or as "key_base64" if it is not UTF-8. */

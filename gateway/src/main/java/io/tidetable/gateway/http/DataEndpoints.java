@@ -4,19 +4,21 @@ import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Listing;
 import io.tidetable.client.OverlapException;
-import io.tidetable.client.ReadResult;
+import io.tidetable.client.ReadSet;
 import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
+import io.tidetable.client.RowSet;
+import io.tidetable.client.Selection;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.UnmetConditionException;
 import io.tidetable.client.json.JsonText;
 import io.tidetable.client.json.UpdateJson;
 import io.tidetable.gateway.limits.HeavyWork;
+import io.tidetable.gateway.limits.ReadLoad;
 import io.tidetable.gateway.pipeline.Clients;
 import io.tidetable.gateway.request.Failure;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -26,38 +28,42 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads, updates and events. */
 record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
-    CompletableFuture<Response> get(Tidetable client, Exchange request, RowKey key) {
-        return show(request.openSession(client), key, read -> read.row() == null ? 404 : 200);
+    CompletableFuture<Response> get(Tidetable client, Exchange request, ReadSet row) {
+        return show(request.openSession(client), row, found -> found.found(0) ? 200 : 404);
     }
 
-    private CompletableFuture<Response> show(Session session, RowKey key, ToIntFunction<ReadResult> status) {
-        return session.getAsync(key)
-                .thenCompose(read -> work.format(
-                        Collections.singletonList(read.row()),
-                        () -> Response.json(
-                                status.applyAsInt(read),
-                                out -> atEpoch(out, read.epoch(), read.stale())
-                                        .name("row")
-                                        .row(read.row()))));
+    private CompletableFuture<Response> show(Session session, ReadSet row, ToIntFunction<RowSet> status) {
+        return read(
+                session,
+                row,
+                0,
+                found -> Response.json(
+                        status.applyAsInt(found),
+                        out -> atEpoch(out, found).name("row").row(found, 0)));
     }
 
     CompletableFuture<Response> read(Tidetable client, Exchange request) {
         Session session = request.openSession(client);
-        return work.runIf(request.hasLargeBody(), () -> KeysJson.parse(request.takeBody()))
-                .thenCompose(keys -> work.holding(
-                        keys.size(),
-                        held -> session.getAllAsync(keys, held::add)
-                                .thenCompose(read -> work.format(
-                                        held,
-                                        () -> Response.json(200, out -> {
-                                            atEpoch(out, read.epoch(), read.stale())
-                                                    .name("rows")
-                                                    .raw("[");
-                                            for (int i = 0; i < read.rows().size(); i++)
-                                                out.raw(i == 0 ? "" : ",")
-                                                        .row(read.rows().get(i));
-                                            out.raw("]");
-                                        })))));
+        int counted = request.footprint().weight();
+        return work.runIf(request.hasLargeBody(), () -> KeysJson.reads(request.takeBody()))
+                .thenCompose(reads ->
+                        read(session, reads, new ReadLoad(client, reads).weight() - counted, DataEndpoints::showAll));
+    }
+
+    private CompletableFuture<Response> read(
+            Session session, ReadSet reads, int weight, Function<RowSet, Response> show) {
+        return work.holding(
+                weight,
+                held -> session.readAsync(reads, held).thenCompose(rows -> work.format(held, () -> show.apply(rows))));
+    }
+
+    private static Response showAll(RowSet rows) {
+        return Response.json(200, out -> {
+            atEpoch(out, rows).name("rows").raw("[");
+            for (int place = 0; place < rows.size(); place++)
+                out.raw(place == 0 ? "" : ",").row(rows, place);
+            out.raw("]");
+        });
     }
 
     CompletableFuture<Response> list(Tidetable client, Exchange request, Route.ListRows list) {
@@ -100,7 +106,7 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
                 .thenApply(saved -> Response.json(200, out -> UpdateJson.describe(saved, out)))
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof UnmetConditionException
                         // The verdict stands even if the row cannot be read just now, and is then a plain error.
-                        ? show(session, key, _ -> 412)
+                        ? show(session, new ReadSet().add(Selection.all(key.table()), key.key()), _ -> 412)
                                 .exceptionallyCompose(_ -> CompletableFuture.failedFuture(failure))
                         : CompletableFuture.failedFuture(failure));
     }
@@ -186,7 +192,10 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
         });
     }
 
-    private static JsonText atEpoch(JsonText out, long epoch, boolean stale) {
-        return out.name("epoch").number(epoch).name("stale").raw(Boolean.toString(stale));
+    private static JsonText atEpoch(JsonText out, RowSet rows) {
+        return out.name("epoch")
+                .number(rows.epoch())
+                .name("stale")
+                .raw(Boolean.toString(rows.anyStale(0, rows.size())));
     }
 }

@@ -2,6 +2,7 @@ package io.tidetable.gateway.http;
 
 import io.tidetable.client.Operator;
 import io.tidetable.client.Tidetable;
+import io.tidetable.gateway.limits.ReadLoad;
 import io.tidetable.gateway.pipeline.Clients;
 import io.tidetable.gateway.request.Stages;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +42,7 @@ record Endpoints(Clients clients, DataEndpoints data, StatusEndpoints status) {
     /** The tables of a read of several rows are not known until its body has been parsed. */
     boolean mayReadWideRows(Exchange request) {
         return request.route() instanceof Route.GetRow get
-                ? Clients.mayBeWide(client(request), get.row().table())
+                ? new ReadLoad(clients.ifConnected(request.login(), request.loop()), get.row()).mayBeWide()
                 : request.route() instanceof Route.ReadRows;
     }
 

@@ -14,7 +14,7 @@ final class ErasureEndpoints {
         byte[] body = request.takeBody();
         return CompletableFuture.supplyAsync(
                 () -> {
-                    Erasure erasure = client.erase(KeysJson.parse(body));
+                    Erasure erasure = client.erase(KeysJson.rows(body));
                     return Response.json(202, out -> {
                         out.name("erasure").number(erasure.number());
                         out.name("rows").number(erasure.rows());
@@ -30,7 +30,7 @@ final class ErasureEndpoints {
     static CompletableFuture<Response> resume(Tidetable client, Exchange request, long number) {
         byte[] body = request.takeBody();
         return CompletableFuture.runAsync(
-                        () -> client.resumeErasure(number, KeysJson.parse(body)), Thread::startVirtualThread)
+                        () -> client.resumeErasure(number, KeysJson.rows(body)), Thread::startVirtualThread)
                 .thenCompose(_ -> progress(client, number));
     }
 

@@ -180,9 +180,9 @@ final class Exchange implements Call {
     @Override
     public Footprint footprint() {
         if (route instanceof Route.ReadRows)
-            return new Footprint(Footprint.Kind.READ, List.of(), KeysJson.mostKeysIn(upload.size()));
+            return new Footprint(Footprint.Kind.READ, KeysJson.mostKeysIn(upload.size()));
         if (route instanceof Route.SendEvents)
-            return new Footprint(Footprint.Kind.EVENTS, List.of(), 1 + (int) (upload.size() / EVENT_BYTES_PER_WEIGHT));
+            return new Footprint(Footprint.Kind.EVENTS, 1 + (int) (upload.size() / EVENT_BYTES_PER_WEIGHT));
         return head.method().equals(HttpMethod.POST) ? Footprint.EVERYTHING : Footprint.NOTHING;
     }
 

@@ -39,6 +39,11 @@ final class Query {
         return new Query(parameters, true);
     }
 
+    /** Whether it is a question mark with no parameter after it. Ask before any {@link #get}. */
+    boolean isBare() {
+        return present && unread.isEmpty();
+    }
+
     /** Ask once for each parameter that the call takes. */
     Optional<String> get(String name) {
         if (!present) return Optional.empty();

@@ -1,6 +1,7 @@
 package io.tidetable.gateway.http;
 
 import io.tidetable.client.OutputCursor;
+import io.tidetable.client.ReadSet;
 import io.tidetable.client.RowKey;
 import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.gateway.request.Operation;
@@ -10,7 +11,7 @@ import java.util.Optional;
 
 /** What a request asks for. */
 sealed interface Route {
-    record GetRow(RowKey row) implements Route {}
+    record GetRow(ReadSet row) implements Route {}
 
     record UpdateRow(RowKey row) implements Route {}
 

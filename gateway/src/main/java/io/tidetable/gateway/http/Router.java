@@ -2,7 +2,10 @@ package io.tidetable.gateway.http;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.tidetable.client.Listing;
+import io.tidetable.client.ReadSet;
+import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
+import io.tidetable.client.Selection;
 import io.tidetable.gateway.limits.Listings;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.gateway.request.Utf8;
@@ -54,7 +57,17 @@ final class Router {
                     text(path.substring(TABLES.length(), endOfTable)),
                     unescape(path.substring(endOfTable + ROWS.length())));
             if (method.equals(HttpMethod.POST)) return new Route.UpdateRow(row);
-            return only(isGet(method), target, new Route.GetRow(row));
+            return only(
+                    isGet(method),
+                    target,
+                    new Route.GetRow(new ReadSet()
+                            .add(
+                                    new Selection(
+                                            row.table(),
+                                            query.isBare()
+                                                    ? null
+                                                    : query.fields().orElse(null)),
+                                    row.key())));
         }
         if (isListing(path))
             return only(isGet(method), target, listRows(text(path.substring(TABLES.length(), endOfTable)), query));

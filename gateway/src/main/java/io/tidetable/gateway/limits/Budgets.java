@@ -24,6 +24,10 @@ public record Budgets(
                 new Budget(GatewayLimits.PIPELINED_BYTES));
     }
 
+    public static Failure tooManyInFlight() {
+        return Failure.Kind.BUSY.because("too many requests are in flight on this node");
+    }
+
     public static Failure tooManyReplies() {
         return Failure.Kind.BUSY.because("this node holds too many large replies");
     }

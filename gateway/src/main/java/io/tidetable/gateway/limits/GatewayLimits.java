@@ -1,6 +1,7 @@
 package io.tidetable.gateway.limits;
 
 import io.tidetable.gateway.request.Failure;
+import io.tidetable.wire.Limits;
 import java.time.Duration;
 
 /** The limits that docs/http.md and docs/redis.md state. Together they cap the gateway's memory. */
@@ -11,9 +12,7 @@ public final class GatewayLimits {
     /** So many more may be open for a moment, in case they are probes or ask for metrics or the status. */
     public static final int PROBE_CONNECTIONS = 64;
 
-    public static final int KEYS_PER_READ = 1000;
-
-    /** A read counts once for each key. */
+    /** A read counts as {@link ReadLoad} says. */
     public static final int IN_FLIGHT = 16_384;
 
     /** Past this a connection's requests wait their turn, and nothing is refused. */
@@ -71,7 +70,7 @@ public final class GatewayLimits {
 
     /** @throws Failure if one read cannot take that many keys */
     public static void checkKeyCount(int keys) {
-        if (keys > KEYS_PER_READ)
-            throw Failure.Kind.TOO_LARGE.because("a read takes at most " + KEYS_PER_READ + " keys");
+        if (keys > Limits.READ_KEYS)
+            throw Failure.Kind.TOO_LARGE.because("a read takes at most " + Limits.READ_KEYS + " keys");
     }
 }

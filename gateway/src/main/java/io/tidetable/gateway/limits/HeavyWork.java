@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps long parsing and formatting off the network threads. The limit on requests in flight bounds its queue. */
 public final class HeavyWork {
-    private final Budget largeReplies;
+    private final Budgets budgets;
     private final ExecutorService threads;
     private final Listings listings = new Listings();
 
-    public HeavyWork(int threadCount, Budget largeReplies) {
-        this.largeReplies = largeReplies;
+    public HeavyWork(int threadCount, Budgets budgets) {
+        this.budgets = budgets;
         threads = Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("gateway-work", true));
     }
 
@@ -33,8 +33,12 @@ public final class HeavyWork {
 
     /** @throws Failure if the rows are over {@link GatewayLimits#ROWS_BYTES}, or there is no room for them */
     public <T> CompletableFuture<T> format(List<@Nullable Row> rows, Supplier<T> work) {
-        return holding(rows.size(), held -> {
-            for (int i = 0; i < rows.size(); i++) held.add(rows.get(i), i);
+        return holding(0, held -> {
+            held.hold(
+                    rows.stream()
+                            .mapToLong(row -> row == null ? 0 : row.sizeBytes())
+                            .sum(),
+                    rows.size());
             return format(held, work);
         });
     }
@@ -43,15 +47,24 @@ public final class HeavyWork {
         return runIf(rows.areLarge(), work);
     }
 
-    /** Runs a read of so many rows, and frees the room that they take when it ends. */
-    public <T> CompletableFuture<T> holding(int count, Function<HeldRows, CompletableFuture<T>> read) {
-        HeldRows rows = new HeldRows(largeReplies, count);
+    /**
+     * Runs a read, and frees the room that its rows take when it ends.
+     *
+     * @param weight what it counts among the requests in flight, beyond what its connection has counted
+     */
+    public <T> CompletableFuture<T> holding(int weight, Function<HeldRows, CompletableFuture<T>> read) {
+        if (weight > 0 && !budgets.inFlight().tryTake(weight)) throw Budgets.tooManyInFlight();
+        HeldRows rows = new HeldRows(budgets.largeReplies());
+        CompletableFuture<T> result;
         try {
-            return read.apply(rows).whenComplete((_, _) -> rows.release());
+            result = read.apply(rows);
         } catch (RuntimeException e) {
-            rows.release();
-            throw e;
+            result = CompletableFuture.failedFuture(e);
         }
+        return result.whenComplete((_, _) -> {
+            rows.release();
+            if (weight > 0) budgets.inFlight().giveBack(weight);
+        });
     }
 
     public Listings listings() {

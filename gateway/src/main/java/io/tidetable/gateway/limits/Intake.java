@@ -63,6 +63,10 @@ public final class Intake extends ChannelDuplexHandler {
         }
     }
 
+    /** Decoders are told instead when the bytes that are fed to them end, which may be later. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {}
+
     /** Decoders ask for more whenever they lack a whole message, paused or not. */
     @Override
     public void read(ChannelHandlerContext context) {
@@ -119,6 +123,7 @@ public final class Intake extends ChannelDuplexHandler {
             boolean whole = first.readableBytes() <= SLICE_BYTES;
             if (whole && charged > 0) giveBack(Math.min(charged, first.capacity()));
             context.fireChannelRead(whole ? held.removeFirst() : first.readRetainedSlice(SLICE_BYTES));
+            if (paused || held.isEmpty()) context.fireChannelReadComplete();
         }
         feeding = false;
         if (!inputEnded) context.channel().config().setAutoRead(wantsBytes());

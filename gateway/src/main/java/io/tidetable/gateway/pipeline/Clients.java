@@ -7,8 +7,6 @@ import io.tidetable.client.Futures;
 import io.tidetable.client.Operator;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
-import io.tidetable.client.UnknownNameException;
-import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.net.transport.Sockets;
 import io.tidetable.wire.Refusal;
 import java.util.Map;
@@ -16,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The gateway's Java clients: one for each account and network thread, so that a request stays on its thread. */
 public final class Clients {
@@ -42,14 +41,10 @@ public final class Clients {
         return client;
     }
 
-    /** Whether the table's fields allow rows that make a large reply. Without a catalog that has the table, they may. */
-    public static boolean mayBeWide(CompletableFuture<Tidetable> client, String table) {
-        if (client.state() != Future.State.SUCCESS) return true;
-        try {
-            return client.resultNow().table(table).declaredBytes() > GatewayLimits.SMALL_REPLY_BYTES;
-        } catch (UnknownNameException _) {
-            return true;
-        }
+    /** Null while it is connecting. */
+    public @Nullable Tidetable ifConnected(Login login, EventLoop loop) {
+        CompletableFuture<Tidetable> client = of(login, loop);
+        return client.state() == Future.State.SUCCESS ? client.resultNow() : null;
     }
 
     /** For the status, which matters most when the node has not joined. */

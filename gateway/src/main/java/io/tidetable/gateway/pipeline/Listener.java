@@ -2,6 +2,7 @@ package io.tidetable.gateway.pipeline;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -24,6 +25,7 @@ import io.tidetable.gateway.limits.Budgets;
 import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.gateway.limits.Intake;
 import io.tidetable.gateway.request.Failure;
+import io.tidetable.gateway.request.Latencies;
 import io.tidetable.gateway.request.RequestMeters;
 import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.Sockets;
@@ -46,6 +48,7 @@ public final class Listener {
     private final Sockets sockets;
     private final Optional<SslContext> tls;
     private final MeterRegistry registry;
+    private final Latencies durations;
     private final Budgets budgets;
     private final ChannelGroup ports = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final Map<String, Budget> connectionsByPort = new ConcurrentSkipListMap<>();
@@ -57,14 +60,18 @@ public final class Listener {
             Sockets sockets,
             Optional<SslContext> tls,
             Budgets budgets,
-            MeterRegistry registry) {
+            PrometheusMeterRegistry registry) {
+        durations = RequestMeters.durations(registry);
         this.budgets = budgets;
         this.loops = loops;
         this.gathering = gathering;
         this.sockets = sockets;
         this.tls = tls;
         this.registry = registry;
-        gauge("requests.in.flight", "Requests being run; a read counts once for each key", budgets.inFlight());
+        gauge(
+                "requests.in.flight",
+                "Requests being run; a read counts once for each key, or for each 4 KiB of narrow rows",
+                budgets.inFlight());
         gauge("upload.bytes", "Memory held by large requests", budgets.uploads());
         gauge("reply.bytes", "Memory held by large replies", budgets.largeReplies());
         gauge("replies.waiting", "Replies that wait behind an earlier request", budgets.waitingReplies());
@@ -78,7 +85,7 @@ public final class Listener {
         gauge("connections", "Open connections", connections, "protocol", protocol.name());
         connectionsByPort.put(protocol.name(), connections);
         Budget probes = new Budget(GatewayLimits.PROBE_CONNECTIONS);
-        RequestMeters meters = new RequestMeters(registry, protocol.name());
+        RequestMeters meters = new RequestMeters(registry, durations, protocol.name());
         ChannelFuture bound = new ServerBootstrap()
                 .group(loops)
                 .channel(sockets.server())

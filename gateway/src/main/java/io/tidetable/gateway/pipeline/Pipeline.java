@@ -169,7 +169,7 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
         slot.charged = 0;
         int weight = slot.call.isLocal() ? 0 : slot.footprint.weight();
         if (weight > 0 && !budgets.inFlight().tryTake(weight)) {
-            hold(slot, refuse(slot, Failure.Kind.BUSY.because("too many requests are in flight on this node")));
+            hold(slot, refuse(slot, Budgets.tooManyInFlight()));
             return;
         }
         boolean mayBeWide = slot.call.mayReadWideRows();
@@ -193,11 +193,11 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
     private void hold(Slot slot, Answer answer) {
         slot.answer = answer;
         slot.waits = !slot.equals(started.peekFirst());
-        if (slot.waits) budgets.waitingReplies().take(1);
+        if (slot.waits) budgets.waitingReplies().take(slot.footprint.weight());
     }
 
     private void stopWaiting(Slot slot) {
-        if (slot.waits) budgets.waitingReplies().giveBack(1);
+        if (slot.waits) budgets.waitingReplies().giveBack(slot.footprint.weight());
         slot.waits = false;
     }
 
@@ -211,7 +211,7 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
 
     /** A write's answer is small, so no write is refused after the fact. */
     private Answer admit(Slot slot, Answer answer) {
-        if (answer.sizeBytes() <= GatewayLimits.SMALL_REPLY_BYTES) return answer;
+        if (answer.sizeBytes() / slot.call.requests() <= GatewayLimits.SMALL_REPLY_BYTES) return answer;
         if (!budgets.largeReplies().tryTake(answer.sizeBytes())) return refuse(slot, Budgets.tooManyReplies());
         slot.charged = answer.sizeBytes();
         return answer;
@@ -219,7 +219,7 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
 
     private Answer refuse(Slot slot, Throwable error) {
         Failure failure = Failure.of(error, slot.call.operation());
-        meters.failed(failure.kind());
+        for (int i = 0; i < slot.call.requests(); i++) meters.failed(failure.kind());
         return slot.call.failed(failure);
     }
 
@@ -252,7 +252,8 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
     private void write(ChannelHandlerContext context, Slot slot) {
         Objects.requireNonNull(slot.answer).write(context);
         if (slot.answer instanceof Answer.AtEpoch read) newestEpoch = read.epoch();
-        meters.answered(slot.call.operation(), System.nanoTime() - slot.arrivalNanos);
+        for (Failure.Kind kind : slot.answer.failedParts()) meters.failed(kind);
+        meters.answered(slot.call.operation(), slot.call.requests(), System.nanoTime() - slot.arrivalNanos);
     }
 
     /** Reads that run side by side reach different owners, so a later one can come back with an earlier epoch. */

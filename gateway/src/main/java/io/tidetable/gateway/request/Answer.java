@@ -1,6 +1,7 @@
 package io.tidetable.gateway.request;
 
 import io.netty.channel.ChannelHandlerContext;
+import java.util.List;
 
 /** A reply, ready to be written. */
 @FunctionalInterface
@@ -18,6 +19,11 @@ public interface Answer {
         return sizeBytes();
     }
 
+    /** Of an answer to several requests: the errors that some of them got. */
+    default List<Failure.Kind> failedParts() {
+        return List.of();
+    }
+
     /** An answer that must not follow one of a later epoch on its connection. */
     record AtEpoch(long epoch, long fetchedBytes, Answer answer) implements Answer {
         @Override
@@ -28,6 +34,11 @@ public interface Answer {
         @Override
         public int sizeBytes() {
             return answer.sizeBytes();
+        }
+
+        @Override
+        public List<Failure.Kind> failedParts() {
+            return answer.failedParts();
         }
     }
 }

@@ -2,11 +2,16 @@ package io.tidetable.gateway.request;
 
 import java.util.concurrent.CompletableFuture;
 
-/** One request in a {@code Pipeline}. All methods are called on the connection's thread. */
+/** One request, or several that are answered together, in a {@code Pipeline}. All methods are called on the connection's thread. */
 public interface Call {
     Footprint footprint();
 
     Operation operation();
+
+    /** How many requests it answers. */
+    default int requests() {
+        return 1;
+    }
 
     /** Whether the node answers it by itself and at once. It is then never in flight, and so not refused for those that are. */
     default boolean isLocal() {

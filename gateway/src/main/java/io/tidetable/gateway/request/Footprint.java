@@ -1,8 +1,9 @@
 package io.tidetable.gateway.request;
 
+import io.tidetable.client.ReadSet;
 import io.tidetable.client.RowKey;
-import java.util.Collections;
-import java.util.List;
+import io.tidetable.client.Selection;
+import java.util.Arrays;
 
 /**
  * What a request touches, which decides whether it may run beside earlier ones from its connection.
@@ -10,12 +11,15 @@ import java.util.List;
  * @param rows empty if it needs no order among reads and updates
  * @param weight what it counts against the limits on requests in flight
  */
-public record Footprint(Kind kind, List<RowKey> rows, int weight) {
-    public static final Footprint NOTHING = new Footprint(Kind.READ, List.of());
-    public static final Footprint EVERYTHING = new Footprint(Kind.ALONE, List.of());
+public record Footprint(Kind kind, ReadSet rows, int weight) {
+    private static final ReadSet NO_ROWS = new ReadSet();
+
+    public static final Footprint NOTHING = new Footprint(Kind.READ, 1);
+    public static final Footprint EVERYTHING = new Footprint(Kind.ALONE, 1);
 
     public enum Kind {
         READ,
+        /** Of one row. */
         WRITE,
         /** It runs beside other posts of events, so that they share an epoch, and beside nothing else. */
         EVENTS,
@@ -23,13 +27,30 @@ public record Footprint(Kind kind, List<RowKey> rows, int weight) {
         ALONE
     }
 
-    public Footprint(Kind kind, List<RowKey> rows) {
-        this(kind, rows, Math.max(1, rows.size()));
+    public Footprint(Kind kind, int weight) {
+        this(kind, NO_ROWS, weight);
+    }
+
+    public static Footprint ofReads(ReadSet rows, int weight) {
+        return new Footprint(Kind.READ, rows, weight);
+    }
+
+    public static Footprint ofWrite(RowKey row) {
+        return new Footprint(Kind.WRITE, new ReadSet().add(Selection.all(row.table()), row.key()), 1);
     }
 
     public boolean conflictsWith(Footprint other) {
         if (kind == Kind.ALONE || other.kind == Kind.ALONE) return true;
         if (kind == Kind.EVENTS || other.kind == Kind.EVENTS) return kind != other.kind;
-        return (kind == Kind.WRITE || other.kind == Kind.WRITE) && !Collections.disjoint(rows, other.rows);
+        return kind == Kind.WRITE ? writesOneOf(other.rows) : other.kind == Kind.WRITE && other.writesOneOf(rows);
+    }
+
+    private boolean writesOneOf(ReadSet others) {
+        for (int place = 0; place < others.size(); place++) {
+            int start = others.keyStart(place);
+            if (Arrays.equals(rows.keys(), 0, rows.keyLength(0), others.keys(), start, start + others.keyLength(place))
+                    && rows.selection(0).table().equals(others.selection(place).table())) return true;
+        }
+        return false;
     }
 }

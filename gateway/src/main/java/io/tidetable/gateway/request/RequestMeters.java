@@ -2,38 +2,41 @@ package io.tidetable.gateway.request;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Timer;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.prometheus.metrics.model.snapshots.Labels;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /** The latency and errors of one protocol's requests. */
 public final class RequestMeters {
     /** They include the service levels of 10, 20 and 50 ms. */
-    private static final Duration[] BUCKETS = LongStream.of(1, 2, 5, 10, 20, 50, 100, 250, 500, 1000, 2500, 10_000)
+    private static final List<Duration> BUCKETS = LongStream.of(1, 2, 5, 10, 20, 50, 100, 250, 500, 1000, 2500, 10_000)
             .mapToObj(Duration::ofMillis)
-            .toArray(Duration[]::new);
+            .toList();
 
-    private final Map<Operation, Timer> timers = new EnumMap<>(Operation.class);
+    private final Map<Operation, Latencies.Series> timers = new EnumMap<>(Operation.class);
     private final Map<Failure.Kind, Counter> errors = new EnumMap<>(Failure.Kind.class);
 
-    public RequestMeters(MeterRegistry registry, String protocol) {
+    /** For all protocols of a node. */
+    public static Latencies durations(PrometheusMeterRegistry registry) {
+        return Latencies.register(
+                registry,
+                "tidetable_gateway_request_duration_seconds",
+                "Time from a request's last byte to its answer",
+                BUCKETS);
+    }
+
+    public RequestMeters(MeterRegistry registry, Latencies durations, String protocol) {
         for (Operation operation : Operation.values())
             timers.put(
                     operation,
-                    Timer.builder("tidetable.gateway.request.duration")
-                            .description("Time from a request's last byte to its answer")
-                            .tags(
-                                    "protocol",
-                                    protocol,
-                                    "operation",
-                                    operation.name().toLowerCase(Locale.ROOT))
-                            .serviceLevelObjectives(BUCKETS)
-                            .register(registry));
+                    durations.labelled(
+                            Labels.of("operation", operation.name().toLowerCase(Locale.ROOT), "protocol", protocol)));
         for (Failure.Kind kind : Failure.Kind.values())
             errors.put(
                     kind,
@@ -43,8 +46,8 @@ public final class RequestMeters {
                             .register(registry));
     }
 
-    public void answered(Operation operation, long nanos) {
-        Objects.requireNonNull(timers.get(operation)).record(nanos, TimeUnit.NANOSECONDS);
+    public void answered(Operation operation, int requests, long nanos) {
+        Objects.requireNonNull(timers.get(operation)).record(requests, nanos);
     }
 
     public void failed(Failure.Kind kind) {

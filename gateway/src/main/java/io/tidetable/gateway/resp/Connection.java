@@ -1,13 +1,12 @@
 package io.tidetable.gateway.resp;
 
 import io.netty.channel.Channel;
-import io.tidetable.client.RowKey;
+import io.tidetable.client.Tidetable;
 import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.gateway.pipeline.Login;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.net.auth.Accounts;
 import io.tidetable.net.auth.Right;
-import java.util.List;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -68,9 +67,10 @@ final class Connection {
         readOnly = wanted;
     }
 
-    boolean mayBeWide(List<RowKey> rows) {
-        for (RowKey row : rows) if (seat != null && seat.mayBeWide(row.table())) return true;
-        return false;
+    /** Null until the connection has authenticated, and its client has connected. */
+    @Nullable
+    Tidetable client() {
+        return seat == null ? null : seat.client();
     }
 
     RespWriter reply() {

@@ -3,10 +3,11 @@ package io.tidetable.gateway.resp;
 import io.tidetable.gateway.pipeline.Login;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.gateway.request.Footprint;
+import io.tidetable.gateway.request.Operation;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
-/** The commands that stock clients send on connecting. */
+/** The commands that stock clients send on connecting, and TT.SESSION. */
 record ConnectionCommands(Connection connection) {
     private static final Pattern CLIENT_NAME = Pattern.compile("[!-~]{0,128}");
 
@@ -83,13 +84,24 @@ record ConnectionCommands(Connection connection) {
         return connection.reply().ok();
     }
 
+    Plan session(Command command) {
+        command.expectArguments(0, 1);
+        return new Plan(Footprint.EVERYTHING, Operation.OTHER, () -> {
+            RespWriter out = connection.reply();
+            return connection.seat().forReads().thenApply(open -> {
+                if (command.count() == 1) open.session().merge(command.text(0));
+                return out.bulk(open.session().token());
+            });
+        });
+    }
+
     RespWriter ping(Command command) {
         return command.count() == 0 ? connection.reply().status("PONG") : echo(command);
     }
 
     RespWriter echo(Command command) {
         command.expectArguments(1, 1);
-        return connection.reply().bulk(command.arguments().getFirst());
+        return connection.reply().bulk(command.argument(0));
     }
 
     RespWriter select(Command command) {

@@ -5,46 +5,94 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.tidetable.client.RefusedException;
 import io.tidetable.gateway.limits.HeavyWork;
-import io.tidetable.gateway.request.Answer;
+import io.tidetable.gateway.limits.Upload;
 import io.tidetable.gateway.request.Call;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.gateway.request.Footprint;
-import io.tidetable.gateway.request.Operation;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a connection's commands into calls. */
+/** Turns a connection's commands into calls. Reads that arrive together become one call where they can. */
 final class Dispatcher extends ChannelInboundHandlerAdapter {
-
     private final Connection connection;
-    private final ReadCommands reads;
+    private final HeavyWork work;
+    private final Supplier<Upload> uploads;
+    private final RowQueries queries = new RowQueries();
     private final UpdateCommands updates;
     private final ScanCommand scans;
     private final ConnectionCommands housekeeping;
+    private final ClusterCommands cluster;
+
+    /** The reads that the next command may still join. */
+    private @Nullable ReadRun run;
+
     private @Nullable Transaction transaction;
     private boolean ended;
 
-    Dispatcher(Connection connection, HeavyWork work) {
+    Dispatcher(Connection connection, HeavyWork work, String nodeAddress, Supplier<Upload> uploads) {
         this.connection = connection;
-        reads = new ReadCommands(connection, work);
+        this.work = work;
+        this.uploads = uploads;
         updates = new UpdateCommands(connection, work);
         scans = new ScanCommand(connection, work.listings());
         housekeeping = new ConnectionCommands(connection);
+        cluster = new ClusterCommands(connection, nodeAddress);
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (message instanceof Command command) {
-            if (ended) {
-                command.upload().release();
-                return;
-            }
-            context.fireChannelRead(new PlannedCall(connection, plan(command), command.upload()::release));
-            if (command.name().equals("QUIT")) end(context);
+            if (ended) command.upload().release();
+            else take(context, command);
         } else if (message instanceof CommandDecoder.Refused refused && !ended) {
-            context.fireChannelRead(new PlannedCall(connection, refusal(refused.failure()), () -> {}));
+            pass(context, refusal(refused.failure()));
             if (refused.last()) end(context);
         }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        passRun(context);
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        if (transaction != null) transaction.abort();
+    }
+
+    private void take(ChannelHandlerContext context, Command command) {
+        RowQuery.Verb verb = RowQuery.Verb.of(command);
+        try {
+            if (transaction != null) pass(context, callIn(transaction, command));
+            else if (verb != null) read(context, verb, command);
+            else pass(context, plan(command.copy()).holding(command.upload()));
+        } catch (Failure | RefusedException reason) {
+            pass(context, refusal(reason).holding(command.upload()));
+        }
+        if (verb == null && command.name().equals("QUIT")) end(context);
+    }
+
+    private void read(ChannelHandlerContext context, RowQuery.Verb verb, Command command) {
+        RowQuery query = queries.of(verb, command);
+        boolean alone =
+                !RowQueries.readsOneRow(verb, command) || command.upload().isLarge();
+        if (run != null && (alone || !run.takes(query))) passRun(context);
+        ReadRun joined = run != null ? run : new ReadRun(connection, work, false, command.upload());
+        queries.addRows(verb, query, command, joined.reads());
+        joined.add(query);
+        run = joined;
+        if (alone) passRun(context);
+    }
+
+    private void pass(ChannelHandlerContext context, Call call) {
+        passRun(context);
+        context.fireChannelRead(call);
+    }
+
+    private void passRun(ChannelHandlerContext context) {
+        ReadRun whole = run;
+        run = null;
+        if (whole != null) context.fireChannelRead(whole);
     }
 
     private void end(ChannelHandlerContext context) {
@@ -52,23 +100,15 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
         context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
     }
 
-    private Plan plan(Command command) {
-        try {
-            return transaction != null ? planIn(transaction, command) : planAlone(command);
-        } catch (Failure | RefusedException reason) {
-            return refusal(reason);
-        }
-    }
-
     private Plan refusal(RuntimeException reason) {
         if (transaction != null) transaction.abort();
         return Plan.refusal(reason);
     }
 
-    private Plan planAlone(Command command) {
-        if (RowQuery.COMMANDS.contains(command.name())) return reads.read(RowQuery.of(command));
+    private Plan plan(Command command) {
         return switch (command.name()) {
-            case "TT.SESSION" -> reads.session(command);
+            case "TT.SESSION" -> housekeeping.session(command);
+            case "CLUSTER" -> cluster.cluster(command);
             case "TT.UPDATE" -> updates.update(command);
             case "SCAN" -> scans.scan(command);
             case "HELLO" -> housekeeping.alone(() -> housekeeping.hello(command));
@@ -83,20 +123,22 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
             case "COMMAND" -> housekeeping.authenticated(() -> ServerFacts.command(command, connection.reply()));
             case "QUIT" -> ok();
             case "MULTI" -> {
-                transaction = new Transaction();
+                transaction = new Transaction(connection, work, queries, uploads.get());
                 yield ok();
             }
             default -> throw PlainWrites.refusalOf(command);
         };
     }
 
-    private Plan planIn(Transaction open, Command command) {
+    private Call callIn(Transaction open, Command command) {
+        command.upload().release();
         return switch (command.name()) {
             case "EXEC" -> {
                 transaction = null;
-                yield open.execute(reads);
+                yield open.execute(connection);
             }
             case "DISCARD", "QUIT" -> {
+                open.abort();
                 transaction = null;
                 yield ok();
             }
@@ -109,43 +151,5 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
 
     private Plan ok() {
         return Plan.local(Footprint.NOTHING, () -> connection.reply().ok());
-    }
-
-    private record PlannedCall(Connection connection, Plan plan, Runnable memory) implements Call {
-        @Override
-        public Footprint footprint() {
-            return plan.footprint();
-        }
-
-        @Override
-        public Operation operation() {
-            return plan.operation();
-        }
-
-        @Override
-        public boolean isLocal() {
-            return plan.isLocal();
-        }
-
-        @Override
-        public boolean mayReadWideRows() {
-            return operation() == Operation.READ
-                    && connection.mayBeWide(footprint().rows());
-        }
-
-        @Override
-        public CompletableFuture<Answer> start() {
-            return plan.work().get();
-        }
-
-        @Override
-        public Answer failed(Failure failure) {
-            return new RespWriter(false).error(failure);
-        }
-
-        @Override
-        public void release() {
-            memory.run();
-        }
     }
 }

@@ -77,7 +77,7 @@ final class PlainWrites {
 
     /** People paste the suggestion, so a word that would need quoting is left as a placeholder. */
     private static String word(Command command, int index, String placeholder) {
-        if (index >= command.count() || command.arguments().get(index).length > SHOWN_BYTES) return placeholder;
+        if (index >= command.count() || command.argument(index).length > SHOWN_BYTES) return placeholder;
         return PLAIN_WORD.matcher(command.text(index)).matches() ? command.text(index) : placeholder;
     }
 }

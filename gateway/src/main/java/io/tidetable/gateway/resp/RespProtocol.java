@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.tidetable.gateway.limits.Budget;
 import io.tidetable.gateway.limits.HeavyWork;
+import io.tidetable.gateway.limits.Upload;
 import io.tidetable.gateway.pipeline.Clients;
 import io.tidetable.gateway.pipeline.Protocol;
 import io.tidetable.gateway.request.Failure;
@@ -16,9 +17,11 @@ public final class RespProtocol implements Protocol {
     private final Accounts accounts;
     private final SharedSessions sessions;
     private final HeavyWork work;
+    private final String nodeAddress;
     private final AtomicLong connectionIds = new AtomicLong();
 
-    public RespProtocol(Accounts accounts, Clients clients, HeavyWork work) {
+    public RespProtocol(Accounts accounts, Clients clients, HeavyWork work, String nodeAddress) {
+        this.nodeAddress = nodeAddress;
         this.accounts = accounts;
         this.sessions = new SharedSessions(clients);
         this.work = work;
@@ -32,7 +35,9 @@ public final class RespProtocol implements Protocol {
     @Override
     public List<ChannelHandler> handlers(Channel channel, Budget uploads) {
         Connection connection = new Connection(connectionIds.incrementAndGet(), channel, accounts, sessions);
-        return List.of(new ReplyGatherer(), new CommandDecoder(uploads), new Dispatcher(connection, work));
+        return List.of(
+                new CommandDecoder(channel, uploads),
+                new Dispatcher(connection, work, nodeAddress, () -> new Upload(channel, uploads)));
     }
 
     @Override

@@ -1,23 +1,22 @@
 package io.tidetable.gateway.resp;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
-import io.tidetable.client.Row;
+import io.tidetable.client.Schema;
 import io.tidetable.client.Values;
 import io.tidetable.client.json.JsonText;
 import io.tidetable.gateway.request.Answer;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import tools.jackson.core.io.NumberOutput;
 
-/** Builds one reply, in RESP2 or RESP3. */
+/** Builds replies, in RESP2 or RESP3. */
 final class RespWriter implements Answer {
     private static final int LINE_CHARACTERS = 4000;
 
@@ -25,11 +24,14 @@ final class RespWriter implements Answer {
     private static final int MIN_HEAD_BYTES = 4;
 
     private static final int MAX_HEAD_BYTES = 13;
+    private static final byte[] TRUE = new RespWriter(false).bulk("true").toBytes();
+    private static final byte[] FALSE = new RespWriter(false).bulk("false").toBytes();
     private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
 
     private final boolean resp3;
     private byte[] bytes = new byte[32];
     private int size;
+    private List<Failure.Kind> failedParts = List.of();
 
     RespWriter(boolean resp3) {
         this.resp3 = resp3;
@@ -86,19 +88,41 @@ final class RespWriter implements Answer {
         };
     }
 
-    RespWriter row(Row row) {
-        List<Catalog.Field> fields = row.schema().fields();
-        byte[] packed = row.packed();
-        PackedReader in = new PackedReader(packed, 0, packed.length);
-        reserve(32 * fields.size() + 2 * packed.length);
+    /** The field's value at the reader's position, or its default if the reader is at its end. */
+    void value(Catalog.Field field, byte[] packed, PackedReader in) {
+        switch (field.type()) {
+            case INTEGER -> number(in.hasMore() ? Packed.unzigzag(in.varint()) : 0);
+            case BOOLEAN -> append(in.hasMore() && in.varint() != 0 ? TRUE : FALSE);
+            case STRING, BYTES -> {
+                int length = in.hasMore() ? in.length() : 0;
+                line('$', length).append(packed, in.skip(length), length).endLine();
+            }
+            case DOUBLE, CHOICE, FLOATS -> value(Values.read(field, packed, in));
+        }
+    }
+
+    RespWriter row(Schema schema, byte[] packed, int from, int to) {
+        List<Catalog.Field> fields = schema.fields();
+        PackedReader in = new PackedReader(packed, from, to);
+        reserve(32 * fields.size() + 2 * (to - from));
         map(fields.size());
         for (int i = 0; i < fields.size(); i++) {
-            Catalog.Field field = fields.get(i);
-            name(field.name());
-            if (field.type() == FieldType.INTEGER) number(in.hasMore() ? Packed.unzigzag(in.varint()) : 0);
-            else value(Values.readExact(field, packed, in));
+            name(fields.get(i).name());
+            value(fields.get(i), packed, in);
         }
         return this;
+    }
+
+    /** The error of one of the commands whose replies this holds. */
+    void failPart(Failure failure) {
+        if (failedParts.isEmpty()) failedParts = new ArrayList<>();
+        failedParts.add(failure.kind());
+        error(failure);
+    }
+
+    @Override
+    public List<Failure.Kind> failedParts() {
+        return failedParts;
     }
 
     byte[] toBytes() {
@@ -112,11 +136,7 @@ final class RespWriter implements Answer {
 
     @Override
     public void write(ChannelHandlerContext context) {
-        var _ = context.write(this, context.voidPromise()); // to the ReplyGatherer
-    }
-
-    void copyTo(ByteBuf out) {
-        out.writeBytes(bytes, 0, size);
+        var _ = context.write(context.alloc().ioBuffer(size).writeBytes(bytes, 0, size), context.voidPromise());
     }
 
     @SuppressWarnings("deprecation") // It takes each character's low byte, which is right for a field's name.
@@ -180,13 +200,17 @@ final class RespWriter implements Answer {
     }
 
     private RespWriter append(byte[] more) {
-        reserve(more.length);
-        System.arraycopy(more, 0, bytes, size, more.length);
-        size += more.length;
+        return append(more, 0, more.length);
+    }
+
+    private RespWriter append(byte[] more, int from, int length) {
+        reserve(length);
+        System.arraycopy(more, from, bytes, size, length);
+        size += length;
         return this;
     }
 
-    private void reserve(int more) {
+    void reserve(int more) {
         if (size + more > bytes.length) bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
     }
 }

@@ -1,147 +1,167 @@
 package io.tidetable.gateway.resp;
 
-import io.tidetable.client.MultiReadResult;
-import io.tidetable.client.Row;
-import io.tidetable.client.RowKey;
+import io.tidetable.client.RowSet;
 import io.tidetable.client.Schema;
-import io.tidetable.client.Tidetable;
+import io.tidetable.client.Selection;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.wire.Catalog;
-import java.util.ArrayList;
+import io.tidetable.wire.PackedReader;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/**
- * A command that reads rows, taken apart, so that it can run alone or with others at one epoch.
- *
- * @param statesAge whether its reply tells the epoch or that it is stale, without which a stale read would mislead
- */
-record RowQuery(List<RowKey> keys, boolean statesAge, Format format) {
-    static final Set<String> COMMANDS =
-            Set.of("HGET", "HMGET", "HGETALL", "HEXISTS", "HLEN", "HKEYS", "HVALS", "EXISTS", "TT.GET");
+/** What a command that reads rows asks of them, apart from their keys, and how its reply looks. Many commands share one. */
+final class RowQuery {
+    enum Verb {
+        HGET,
+        HMGET,
+        HGETALL,
+        HEXISTS,
+        HLEN,
+        HKEYS,
+        HVALS,
+        EXISTS,
+        TT_GET,
+        TT_MGET;
+
+        private static final Map<String, Verb> BY_NAME = Arrays.stream(values())
+                .collect(Collectors.toMap(verb -> verb.name().replace('_', '.'), verb -> verb));
+
+        /** Null for a command that reads no rows. */
+        static @Nullable Verb of(Command command) {
+            return BY_NAME.get(command.name());
+        }
+    }
 
     // No field of a table starts with an underscore.
     private static final String EPOCH = "_epoch";
     private static final String STALE = "_stale";
 
-    interface Format {
-        /** @param read has one row for each of the query's keys */
-        void write(Tidetable client, MultiReadResult read, RespWriter out);
-    }
+    /** For each of {@link #names}, its place in that schema, or a negative number if it is no field. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Places(Schema schema, int[] ofNames) {}
 
-    /** @param command one of {@link #COMMANDS} */
-    static RowQuery of(Command command) {
-        return switch (command.name()) {
-            case "HGET" -> fields(command, false);
-            case "HMGET" -> fields(command, true);
-            case "HEXISTS" -> hasField(command);
-            case "HGETALL" -> wholeRow(command, out -> out.map(0), RespWriter::row);
-            case "HLEN" ->
-                wholeRow(
-                        command,
-                        out -> out.integer(0),
-                        (out, row) -> out.integer(row.schema().fields().size()));
-            case "HKEYS" ->
-                list(
-                        command,
-                        row -> row.schema().fields().stream()
-                                .map(Catalog.Field::name)
-                                .toList());
-            case "HVALS" -> list(command, Row::exactValues);
-            case "EXISTS" ->
-                new RowQuery(
-                        command.rows(),
-                        false,
-                        (_, read, out) -> out.integer(
-                                read.rows().stream().filter(Objects::nonNull).count()));
-            case "TT.GET" -> new RowQuery(command.rows(), true, (_, read, out) -> withEpoch(read, out));
-            default -> throw new IllegalArgumentException("not a read: " + command.name());
+    private final Verb verb;
+    private final List<String> names;
+    private final Selection selection;
+    private final boolean statesAge;
+    private volatile @Nullable Places lastPlaces;
+
+    /** @param names of the fields that the command names, in its order */
+    RowQuery(Verb verb, String table, List<String> names) {
+        this.verb = verb;
+        this.names = names;
+        List<String> fields = names.stream()
+                .filter(name -> !name.equals(EPOCH) && !name.equals(STALE))
+                .toList();
+        selection = switch (verb) {
+            case HGET, HMGET, TT_MGET ->
+                new Selection(table, fields.stream().distinct().toList());
+            case HGETALL, HVALS, TT_GET -> Selection.all(table);
+            case HEXISTS, HLEN, HKEYS, EXISTS -> Selection.of(table);
         };
+        statesAge =
+                verb == Verb.TT_GET || verb == Verb.TT_MGET || (verb != Verb.HEXISTS && fields.size() < names.size());
     }
 
-    /** One query whose reply is an array of these queries' replies. */
-    static RowQuery together(List<RowQuery> queries) {
-        List<RowKey> keys =
-                queries.stream().flatMap(query -> query.keys.stream()).toList();
-        return new RowQuery(keys, queries.stream().anyMatch(RowQuery::statesAge), (client, read, out) -> {
-            out.array(queries.size());
-            int at = 0;
-            for (RowQuery query : queries) {
-                var rows = read.rows().subList(at, at + query.keys.size());
-                query.format.write(client, new MultiReadResult(read.epoch(), read.stale(), read.overlaid(), rows), out);
-                at += rows.size();
+    Selection selection() {
+        return selection;
+    }
+
+    /** Whether its reply tells the epoch or that it is stale, without which a stale read would mislead. */
+    boolean statesAge() {
+        return statesAge;
+    }
+
+    /**
+     * Writes the reply for the rows of the places {@code from} up to {@code to}. Any thread.
+     *
+     * @throws Failure before it writes any of the reply
+     */
+    void write(RowSet rows, int from, int to, RespWriter out) {
+        switch (verb) {
+            case HGET -> values(rows, from, placesIn(rows.schema(from)), out);
+            case HMGET -> values(rows, from, placesIn(rows.schema(from)), out.array(names.size()));
+            case HGETALL -> {
+                if (rows.found(from)) wholeRow(rows, from, out);
+                else out.map(0);
             }
-        });
-    }
-
-    private static void withEpoch(MultiReadResult read, RespWriter out) {
-        out.array(3)
-                .integer(read.epoch())
-                .integer(read.stale() ? 1 : 0)
-                .array(read.rows().size());
-        for (Row row : read.rows()) {
-            if (row == null) out.nothing();
-            else out.row(row);
+            // Asking whether a field exists is no mistake, so an unknown one gets a no.
+            case HEXISTS ->
+                out.integer(rows.found(from) && rows.schema(from).whole().find(names.getFirst()) >= 0 ? 1 : 0);
+            case HLEN -> out.integer(fieldsOf(rows, from).size());
+            case HKEYS -> {
+                out.array(fieldsOf(rows, from).size());
+                for (Catalog.Field field : fieldsOf(rows, from)) out.bulk(field.name());
+            }
+            case HVALS -> {
+                out.array(fieldsOf(rows, from).size());
+                var in = new PackedReader(rows.bytes(), rows.start(from), rows.end(from));
+                for (Catalog.Field field : fieldsOf(rows, from)) out.value(field, rows.bytes(), in);
+            }
+            case EXISTS -> {
+                int found = 0;
+                for (int place = from; place < to; place++) if (rows.found(place)) found++;
+                out.integer(found);
+            }
+            case TT_GET -> {
+                age(rows, from, to, out).array(to - from);
+                for (int place = from; place < to; place++) {
+                    if (rows.found(place)) wholeRow(rows, place, out);
+                    else out.nothing();
+                }
+            }
+            case TT_MGET -> {
+                age(rows, from, to, out).array((to - from) * names.size());
+                for (int place = from; place < to; place++) values(rows, place, placesIn(rows.schema(place)), out);
+            }
         }
     }
 
-    private static RowQuery wholeRow(Command command, Consumer<RespWriter> missing, BiConsumer<RespWriter, Row> found) {
-        command.expectArguments(1, 1);
-        return new RowQuery(List.of(command.row(0)), false, (_, read, out) -> {
-            Row row = read.rows().getFirst();
-            if (row == null) missing.accept(out);
-            else found.accept(out, row);
-        });
+    private static RespWriter age(RowSet rows, int from, int to, RespWriter out) {
+        return out.array(3).integer(rows.epoch()).integer(rows.anyStale(from, to) ? 1 : 0);
     }
 
-    private static RowQuery list(Command command, Function<Row, List<?>> part) {
-        return wholeRow(command, out -> out.array(0), (out, row) -> {
-            List<?> elements = part.apply(row);
-            out.array(elements.size());
-            elements.forEach(out::value);
-        });
+    private static void wholeRow(RowSet rows, int place, RespWriter out) {
+        out.row(rows.schema(place), rows.bytes(), rows.start(place), rows.end(place));
     }
 
-    /** Asking whether a field exists is no mistake, so an unknown one gets a no. */
-    private static RowQuery hasField(Command command) {
-        command.expectArguments(2, 2);
-        String name = command.text(1);
-        return new RowQuery(List.of(command.row(0)), false, (_, read, out) -> {
-            Row row = read.rows().getFirst();
-            out.integer(
-                    row != null
-                                    && row.schema().fields().stream()
-                                            .anyMatch(field -> field.name().equals(name))
-                            ? 1
-                            : 0);
-        });
+    /** A missing row has none. */
+    private static List<Catalog.Field> fieldsOf(RowSet rows, int place) {
+        return rows.found(place) ? rows.schema(place).whole().fields() : List.of();
     }
 
-    private static RowQuery fields(Command command, boolean asArray) {
-        command.expectArguments(2, asArray ? Integer.MAX_VALUE : 2);
-        RowKey key = command.row(0);
-        List<String> names = new ArrayList<>(command.count() - 1);
-        for (int i = 1; i < command.count(); i++) names.add(command.text(i));
-        return new RowQuery(List.of(key), names.contains(EPOCH) || names.contains(STALE), (client, read, out) -> {
-            Row row = read.rows().getFirst();
-            Schema schema = row == null ? client.table(key.table()) : row.schema();
-            List<Object> values = row == null ? null : row.exactValues();
-            if (names.size() > Math.max(schema.fields().size() + 2, 16))
-                throw Failure.Kind.TOO_LARGE.because("the command names more fields than the table has");
-            if (asArray) out.array(names.size());
-            for (String name : names) {
-                if (name.equals(EPOCH)) out.value(read.epoch());
-                else if (name.equals(STALE)) out.value(read.stale());
-                else {
-                    int field = schema.field(name);
-                    if (values == null) out.nothing();
-                    else out.value(values.get(field));
+    /** The row has its fields in the table's order. A name that is out of that order is looked for from the row's start. */
+    private void values(RowSet rows, int place, int[] ofNames, RespWriter out) {
+        List<Catalog.Field> fields = rows.schema(place).fields();
+        int field = 0;
+        int position = rows.start(place);
+        for (int i = 0; i < ofNames.length; i++) {
+            if (ofNames[i] < 0) out.value(names.get(i).equals(EPOCH) ? rows.epoch() : rows.stale(place));
+            else if (!rows.found(place)) out.nothing();
+            else {
+                if (ofNames[i] < field) {
+                    field = 0;
+                    position = rows.start(place);
                 }
+                var in = new PackedReader(rows.bytes(), position, rows.end(place));
+                for (; field < ofNames[i]; field++)
+                    if (in.hasMore()) in.skipValue(fields.get(field).type());
+                out.value(fields.get(field++), rows.bytes(), in);
+                position = in.position();
             }
-        });
+        }
+    }
+
+    private int[] placesIn(Schema schema) {
+        Places known = lastPlaces;
+        if (known != null && known.schema.equals(schema)) return known.ofNames;
+        if (names.size() > Math.max(schema.whole().fields().size() + 2, 16))
+            throw Failure.Kind.TOO_LARGE.because("the command names more fields than the table has");
+        known = new Places(schema, names.stream().mapToInt(schema::find).toArray());
+        lastPlaces = known;
+        return known.ofNames;
     }
 }

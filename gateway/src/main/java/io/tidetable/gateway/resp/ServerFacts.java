@@ -8,7 +8,7 @@ final class ServerFacts {
     /** Clients choose their handshake by it. */
     private static final String REDIS_VERSION = "7.2.0";
 
-    /** Arity counts the name, and is negative for "or more". The keys are arguments 1 to {@code lastKey}. */
+    /** Arity counts the name, and is negative for "or more". The keys are arguments 1 to {@code lastKey}. A client in cluster mode picks a node by them, and any node will do. */
     private record Entry(String name, int arity, String flag, int lastKey) {}
 
     private static final List<Entry> COMMANDS = List.of(
@@ -22,6 +22,8 @@ final class ServerFacts {
             new Entry("hvals", 2, "readonly", 1),
             new Entry("exists", -2, "readonly", -1),
             new Entry("tt.get", -2, "readonly", -1),
+            new Entry("tt.mget", -7, "readonly", 1),
+            new Entry("cluster", -2, "fast", 0),
             new Entry("tt.update", -4, "write", 1),
             new Entry("tt.session", -1, "fast", 0),
             new Entry("readonly", 1, "fast", 0),

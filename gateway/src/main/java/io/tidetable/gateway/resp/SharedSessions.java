@@ -99,8 +99,12 @@ final class SharedSessions {
             return login;
         }
 
-        boolean mayBeWide(String table) {
-            return Clients.mayBeWide(clients.of(login, loop), table);
+        /** Null while it is connecting. */
+        @Nullable
+        Tidetable client() {
+            return opened != null && opened.state() == Future.State.SUCCESS
+                    ? opened.resultNow().client()
+                    : null;
         }
 
         CompletableFuture<Open> forUpdates() {

@@ -1,53 +1,67 @@
 package io.tidetable.gateway.resp;
 
 import io.tidetable.gateway.limits.GatewayLimits;
+import io.tidetable.gateway.limits.HeavyWork;
+import io.tidetable.gateway.limits.Upload;
+import io.tidetable.gateway.request.Call;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.gateway.request.Footprint;
-import java.util.ArrayList;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The commands between MULTI and EXEC. Only reads are taken, and one command that is refused aborts them all. */
 final class Transaction {
-    /** Queued commands are outside the node's budget for large requests, so they must stay small. */
-    private static final int MAX_BYTES = 128 << 10;
+    /** Beyond this, queued commands count as a large request that is arriving. */
+    private static final int UNCHARGED_BYTES = 128 << 10;
 
-    private static final int BYTES_PER_WORD = 16;
+    private static final int BYTES_PER_COMMAND = 16;
 
-    private final List<RowQuery> queries = new ArrayList<>();
-    private int keys;
+    private final RowQueries queries;
+    private final Upload upload;
+
+    /** Null once it is aborted. */
+    private @Nullable ReadRun run;
+
     private long bytes;
-    private boolean aborted;
+
+    Transaction(Connection connection, HeavyWork work, RowQueries queries, Upload upload) {
+        this.queries = queries;
+        this.upload = upload;
+        run = new ReadRun(connection, work, true, upload);
+    }
 
     /** @throws Failure if the command is refused; the caller then aborts */
     void add(Command command) {
-        if (!RowQuery.COMMANDS.contains(command.name()))
+        RowQuery.Verb verb = RowQuery.Verb.of(command);
+        if (verb == null)
             throw Failure.Kind.INVALID.because(
                     "a transaction may only read rows: send these commands in a plain pipeline");
-        RowQuery query = RowQuery.of(command);
-        if (aborted) return;
-        keys += query.keys().size();
-        GatewayLimits.checkKeyCount(keys);
-        for (byte[] word : command.arguments()) bytes += BYTES_PER_WORD + word.length;
-        if (bytes > MAX_BYTES)
-            throw Failure.Kind.TOO_LARGE.because("a transaction's commands take at most " + MAX_BYTES + " bytes");
-        queries.add(query);
+        RowQuery query = queries.of(verb, command);
+        if (run == null) return;
+        bytes += BYTES_PER_COMMAND + command.sizeBytes();
+        if (bytes > GatewayLimits.REQUEST_BYTES)
+            throw Failure.Kind.TOO_LARGE.because(
+                    "a transaction's commands take at most " + GatewayLimits.REQUEST_BYTES + " bytes");
+        if (bytes > UNCHARGED_BYTES && !upload.grow((int) (bytes - upload.size())))
+            throw Failure.Kind.BUSY.because("this node holds too many large requests");
+        queries.addRows(verb, query, command, run.reads());
+        run.add(query);
     }
 
     void abort() {
-        aborted = true;
-        queries.clear();
+        run = null;
+        upload.release();
     }
 
-    Plan execute(ReadCommands reads) {
-        Connection connection = reads.connection();
-        if (aborted)
+    Call execute(Connection connection) {
+        upload.complete();
+        if (run == null)
             return Plan.local(
                     Footprint.NOTHING,
                     () -> connection
                             .reply()
                             .error("EXECABORT", "nothing ran, since a command in the transaction was refused"));
-        if (queries.isEmpty())
-            return Plan.local(Footprint.NOTHING, () -> connection.reply().array(0));
-        return reads.read(RowQuery.together(queries));
+        return run.isEmpty()
+                ? Plan.local(Footprint.NOTHING, () -> connection.reply().array(0))
+                : run;
     }
 }

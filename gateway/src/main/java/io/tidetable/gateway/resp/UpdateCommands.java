@@ -30,7 +30,7 @@ record UpdateCommands(Connection connection, HeavyWork work) {
         RowKey key = command.row(0);
         // Spring Data Redis takes nothing but strings in the reply to a command that it does not know.
         boolean asJson = command.keyword(2).equals("JSON");
-        return new Plan(new Footprint(Footprint.Kind.WRITE, List.of(key)), Operation.UPDATE, () -> {
+        return new Plan(Footprint.ofWrite(key), Operation.UPDATE, () -> {
             RespWriter out = connection.reply();
             return connection
                     .seat(Right.UPDATE)
@@ -49,7 +49,7 @@ record UpdateCommands(Connection connection, HeavyWork work) {
         return Clients.byCurrentSchema(client, () -> {
             List<Edit> edits = edits(client.table(key.table()), command, firstEdit);
             return work.runIf(command.upload().isLarge(), () -> {
-                Update update = Update.of(key).withKey(command.arguments().get(1));
+                Update update = Update.of(key).withKey(command.argument(1));
                 for (Edit edit : edits) update = edit.addTo(update);
                 return update;
             });
@@ -71,7 +71,7 @@ record UpdateCommands(Connection connection, HeavyWork work) {
             if (!List.of("IF", "SET", "ADD").contains(verb) || at + 2 > command.count())
                 throw Failure.Kind.INVALID.because("syntax error at argument " + at + ": use " + USAGE);
             Catalog.Field field = table.fields().get(table.field(command.text(at++)));
-            byte[] given = command.arguments().get(at++);
+            byte[] given = command.argument(at++);
             if (verb.equals("ADD")) edits.add(update -> update.addText(field.name(), text(field, given)));
             else if (verb.equals("IF")) edits.add(update -> update.onlyIf(field.name(), value(field, given)));
             else edits.add(update -> update.set(field.name(), value(field, given)));

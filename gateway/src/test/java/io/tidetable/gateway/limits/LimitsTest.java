@@ -64,12 +64,12 @@ class LimitsTest {
     @Test
     void anOversizedCommandGetsOneRefusalAndKeepsItsConnection() throws IOException {
         String commands =
-                resp("ECHO", "x".repeat(5 << 20), "PING") + "*5000\r\n" + "$1\r\nx\r\n".repeat(5000) + "PING\r\n";
+                resp("ECHO", "x".repeat(5 << 20), "PING") + "*20000\r\n" + "$1\r\nx\r\n".repeat(20_000) + "PING\r\n";
 
         assertThat(TestGateway.talk(gateway.respPort(), commands).lines())
                 .containsExactly(
                         "-ERR a command takes at most 2097152 bytes",
-                        "-ERR a command takes at most 4096 arguments",
+                        "-ERR a command takes at most 16384 arguments",
                         "+PONG");
     }
 
@@ -79,8 +79,8 @@ class LimitsTest {
         assertThat(gateway.post(ROW, "{\"set\": {\"model\": " + "[".repeat(100_000))
                         .body())
                 .contains("nesting");
-        assertThat(gateway.post("/v1/read", keys(1001)).body()).contains("at most 1000 keys");
-        assertThat(TestGateway.talk(gateway.respPort(), "*99999\r\n")).contains("at most 4096 arguments");
+        assertThat(gateway.post("/v1/read", keys(10_001)).body()).contains("at most 10000 keys");
+        assertThat(TestGateway.talk(gateway.respPort(), "*99999\r\n")).contains("at most 16384 arguments");
         assertThat(TestGateway.talk(gateway.respPort(), "*1\r\n$99999999\r\n")).contains("at most 2097152 bytes");
     }
 
@@ -163,11 +163,11 @@ class LimitsTest {
         assertThat(gateway.post(ROW, "{\"set\": {\"note\": \"" + "x".repeat(200_000) + "\"}}")
                         .status())
                 .isEqualTo(200);
-        String[] exists = Stream.concat(Stream.of("EXISTS"), Collections.nCopies(1000, "viewers:a").stream())
+        String[] command = Stream.concat(Stream.of("TT.GET"), Collections.nCopies(1000, "viewers:a").stream())
                 .toArray(String[]::new);
 
         assertThat(gateway.post("/v1/read", keys(1000)).status()).isEqualTo(413);
-        assertThat(TestGateway.talk(gateway.respPort(), resp(exists))).contains("ask for fewer at a time");
+        assertThat(TestGateway.talk(gateway.respPort(), resp(command))).contains("ask for fewer at a time");
 
         assertThat(gateway.node.received(Request.Read.class).size()).isBetween(80, 300);
     }

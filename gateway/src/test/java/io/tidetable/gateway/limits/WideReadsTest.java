@@ -43,7 +43,7 @@ class WideReadsTest {
     @ValueSource(booleans = {true, false})
     void manyPipelinesStartFewReadsOfRowsThatMayBeWideAndAllAreAnswered(boolean http) throws IOException {
         holdReadsAfter(0);
-        String read = http ? get("viewers") : "EXISTS viewers:a\r\n";
+        String read = http ? get("viewers") : "HGETALL viewers:a\r\n";
         for (int i = 0; i < 20; i++) send(http ? gateway.httpPort() : gateway.respPort(), read.repeat(DEPTH));
 
         await().until(() -> inFlight() >= 2 * DEPTH + 10);
@@ -53,7 +53,7 @@ class WideReadsTest {
         for (Socket socket : sockets) {
             socket.shutdownOutput();
             assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8).lines())
-                    .filteredOn(line -> line.startsWith(http ? "HTTP/1.1 404" : ":0"))
+                    .filteredOn(line -> line.startsWith(http ? "HTTP/1.1 404" : "*0"))
                     .hasSize(DEPTH);
         }
         assertThat(budget.used()).isZero();
@@ -72,14 +72,17 @@ class WideReadsTest {
     }
 
     @Test
-    void aWideRowCountsEvenIfOnlyASmallFieldIsShown() throws IOException {
+    void rowsThatTurnOutWideAreReadOneAtATime() throws IOException {
         gateway.post("/v1/tables/viewers/rows/a", "{\"set\": {\"note\": \"" + "x".repeat(100_000) + "\"}}");
         budget.take(GatewayLimits.WIDE_READS);
         holdReadsAfter(3);
 
-        Socket socket = send(gateway.respPort(), "EXISTS viewers:a\r\n".repeat(DEPTH));
+        Socket socket = send(gateway.respPort(), "HGET viewers:a note\r\n".repeat(DEPTH));
 
-        assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo(":1\r\n".repeat(3));
+        String replies = ("$100000\r\n" + "x".repeat(100_000) + "\r\n").repeat(3);
+        assertThat(socket.getInputStream().readNBytes(replies.length()))
+                .asString()
+                .isEqualTo(replies);
         await().until(() -> inFlight() > 0);
         assertThat(inFlight()).isOne();
     }

@@ -2,7 +2,8 @@ package io.tidetable.gateway.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tidetable.gateway.limits.Budget;
@@ -32,9 +33,15 @@ class PipelineTest {
             new Budget(0),
             new Budget(0),
             new Budget(0));
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Intake intake = new Intake(budgets.pipelined());
     private final EmbeddedChannel channel = new EmbeddedChannel(
-            intake, new Pipeline(intake, new AtOnce(), budgets, new RequestMeters(new SimpleMeterRegistry(), "test")));
+            intake,
+            new Pipeline(
+                    intake,
+                    new AtOnce(),
+                    budgets,
+                    new RequestMeters(registry, RequestMeters.durations(registry), "test")));
     private final List<String> written = new ArrayList<>();
     private int begun;
     private int released;

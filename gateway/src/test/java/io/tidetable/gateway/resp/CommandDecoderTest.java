@@ -3,6 +3,8 @@ package io.tidetable.gateway.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tidetable.gateway.limits.Budget;
 import java.io.ByteArrayOutputStream;
@@ -10,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -80,14 +83,24 @@ class CommandDecoderTest {
 
     private static List<String> decode(byte[] stream, int cut) {
         Budget budget = new Budget(1 << 20);
-        EmbeddedChannel channel = new EmbeddedChannel(new CommandDecoder(budget));
+        EmbeddedChannel channel = new EmbeddedChannel();
+        channel.pipeline().addLast(new CommandDecoder(channel, budget), new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object message) {
+                context.fireChannelRead(message instanceof Command command ? command.copy() : message);
+            }
+        });
         for (int at = 0; at < stream.length; at += cut)
             channel.writeInbound(Unpooled.copiedBuffer(stream, at, Math.min(cut, stream.length - at)));
         channel.finish();
         List<String> decoded = new ArrayList<>();
         for (Object message : channel.inboundMessages()) {
             if (message instanceof Command command) {
-                decoded.add(describe(command.name(), command.arguments()));
+                decoded.add(describe(
+                        command.name(),
+                        IntStream.range(0, command.count())
+                                .mapToObj(command::argument)
+                                .toList()));
                 command.upload().release();
             } else {
                 decoded.add(((CommandDecoder.Refused) message).failure().message());

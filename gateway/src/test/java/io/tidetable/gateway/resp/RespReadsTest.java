@@ -88,7 +88,7 @@ class RespReadsTest {
         assertThat(talk("MULTI\r\nHGET viewers:a\r\nHLEN viewers:a\r\nEXEC\r\nMULTI\r\nEXEC\r\n"))
                 .contains("-EXECABORT ")
                 .endsWith("+OK\r\n*0\r\n");
-        assertThat(talk("MULTI\r\n" + "HLEN viewers:a\r\n".repeat(1001) + "EXEC\r\n"))
+        assertThat(talk("MULTI\r\n" + "HLEN viewers:a\r\n".repeat(10_001) + "EXEC\r\n"))
                 .contains("-EXECABORT ");
         assertThat(gateway.node.received(Request.Read.class)).isEmpty();
     }

@@ -52,7 +52,11 @@ class RespWriterTest {
         StringBuilder expected = new StringBuilder("*8\r\n");
         values.put("a_rather.long_name", Arrays.toString(floats).replace(" ", ""));
         values.forEach((name, value) -> expected.append(bulk(name)).append(bulk(value.toString())));
-        assertThat(new String(new RespWriter(false).row(row).toBytes(), StandardCharsets.UTF_8))
+        assertThat(new String(
+                        new RespWriter(false)
+                                .row(row.schema(), row.packed(), 0, row.packed().length)
+                                .toBytes(),
+                        StandardCharsets.UTF_8))
                 .isEqualTo(expected.toString());
     }
 

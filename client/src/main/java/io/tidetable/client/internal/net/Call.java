@@ -354,7 +354,7 @@ public abstract class Call<T> implements Exchange {
 
     private void end() {
         ended = true;
-        dispatcher.onCallEnded();
+        dispatcher.onCallsEnded(1);
         onEnd();
     }
 }

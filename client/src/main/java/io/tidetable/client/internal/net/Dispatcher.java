@@ -3,6 +3,7 @@ package io.tidetable.client.internal.net;
 import io.netty.channel.EventLoop;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Futures;
+import io.tidetable.client.HomeNode;
 import io.tidetable.client.RefusedException;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -14,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a client's calls on its one event loop, so that none of their state needs a lock. One timer, which runs only
@@ -55,9 +57,8 @@ public final class Dispatcher {
     public <T> CompletableFuture<T> submit(Call<T> call, Duration timeout, boolean patient) {
         long now = System.nanoTime();
         call.begin(now, now + timeout.toNanos());
-        if (callsUnderWay.incrementAndGet() > MAX_CALLS)
-            call.fail(new RefusedException(Refusal.BUSY, "this client has " + MAX_CALLS + " calls under way"));
-        else if (closed) call.fail(closedRefusal());
+        RefusedException refusal = admit(1);
+        if (refusal != null) call.fail(refusal);
         else outbox.add(call, patient, now);
         return call.result();
     }
@@ -74,8 +75,32 @@ public final class Dispatcher {
         return Futures.await(call.get());
     }
 
-    void onCallEnded() {
-        callsUnderWay.decrementAndGet();
+    /** Counts so many calls as under way until {@link #onCallsEnded}, and gives their refusal if they may not run. Any thread. */
+    public @Nullable RefusedException admit(int calls) {
+        if (callsUnderWay.addAndGet(calls) > MAX_CALLS)
+            return new RefusedException(Refusal.BUSY, "this client has " + MAX_CALLS + " calls under way");
+        return closed ? closedRefusal() : null;
+    }
+
+    public void onCallsEnded(int calls) {
+        callsUnderWay.addAndGet(-calls);
+    }
+
+    /** Whether the client runs in that node's process. */
+    public boolean isHome(String node) {
+        HomeNode home = options.home();
+        return home != null && home.address().equals(node);
+    }
+
+    /** Whether that node is late, or has failed a call and answered none since. */
+    public boolean doubts(String node) {
+        return readHedges.suspects(node) || retryBudget.doubts(node);
+    }
+
+    /** A node has given rows of that epoch. An owner that is cut off goes on giving stale ones after its partitions have moved. */
+    public void onRowsAt(long epoch, boolean stale, long now) {
+        if (stale) doubtMap(now);
+        else view.sawEpoch(epoch, now);
     }
 
     public void send(String address, Links.TrafficClass trafficClass, Exchange exchange, long now) {

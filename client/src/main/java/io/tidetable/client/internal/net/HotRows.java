@@ -1,6 +1,5 @@
 package io.tidetable.client.internal.net;
 
-import io.tidetable.client.RowKey;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
@@ -24,14 +23,14 @@ public final class HotRows {
     private int readsInWindow;
 
     /** Counts a read, and says whether its row is hot. */
-    public boolean count(RowKey row, int nodes, long now) {
+    public boolean count(long rowHash, int nodes, long now) {
         long overdue = Math.abs(now - windowStartNanos) / MAX_WINDOW_NANOS;
         if (++readsInWindow > HOT_COUNT * nodes || overdue > 0) {
             window += Math.max(1, overdue);
             windowStartNanos = now;
             readsInWindow = 1;
         }
-        int hash = row.hashCode();
+        int hash = Long.hashCode(rowHash);
         int slot = (hash * 0x9E3779B9) >>> (Integer.SIZE - SLOT_BITS);
         int count = counts[slot] >> Math.min(window - countedInWindow[slot], Integer.SIZE - 1);
         countedInWindow[slot] = window;

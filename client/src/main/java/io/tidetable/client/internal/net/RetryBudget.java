@@ -45,6 +45,10 @@ final class RetryBudget {
         outagesOfAll.clear();
     }
 
+    boolean doubts(String node) {
+        return outages.containsKey(node);
+    }
+
     boolean admitsRetry(String node, long now) {
         outagesOfAll.computeIfAbsent(node, unused -> new Outage(now));
         return outages.computeIfAbsent(node, unused -> new Outage(now)).admits(now);

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** One cluster map, arranged for look-ups. Immutable. */
@@ -21,6 +22,7 @@ public final class Topology {
     private final List<String> addresses;
     private final int[] owners;
     private final List<String> owning;
+    private final Set<String> owningSet;
     private final Map<String, Schema> tables = new LinkedHashMap<>();
     private final Map<String, Schema> sources = new LinkedHashMap<>();
 
@@ -33,6 +35,7 @@ public final class Topology {
                 .distinct()
                 .mapToObj(addresses::get)
                 .toList();
+        owningSet = Set.copyOf(owning);
         for (Catalog.Table table : map.catalog().tables())
             tables.put(table.name(), new Schema(table.name(), tables.size(), table.fields()));
         for (Catalog.Source source : map.catalog().sources())
@@ -66,6 +69,10 @@ public final class Topology {
         return owning;
     }
 
+    public boolean ownsAny(String address) {
+        return owningSet.contains(address);
+    }
+
     public int partitions() {
         return owners.length;
     }
@@ -79,6 +86,11 @@ public final class Topology {
         if (!hasOwner(partition))
             throw new RefusedException(Refusal.UNAVAILABLE, "partition " + partition + " has no owner");
         return addresses.get(owners[partition]);
+    }
+
+    /** The owner's place among the {@link #addresses}, or -1 while the partition has none. */
+    public int ownersPlace(int partition) {
+        return owners[partition];
     }
 
     boolean hasOwner(int partition) {

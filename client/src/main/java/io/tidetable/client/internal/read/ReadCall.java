@@ -5,6 +5,7 @@ import io.tidetable.client.ReadResult;
 import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Schema;
+import io.tidetable.client.Selection;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.net.Links;
 import io.tidetable.client.internal.net.ReadHedges;
@@ -16,6 +17,8 @@ import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +28,23 @@ public class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue 
     /** A node that is behind for longer may be cut off, and is better left for a look at the map. */
     private static final int WAIT_INTERVALS = 3;
 
+    /** Where the first try goes. */
+    enum FirstTry {
+        /** To a borrowed copy if the row is hot, and else to its owner. */
+        BY_HEAT,
+        OWNER,
+        COPY,
+        /** The owner has been asked already, and is late. */
+        STANDBY
+    }
+
+    private final @Nullable List<String> fields;
     private final long epoch;
     private final boolean exact;
     private final @Nullable Writer writer;
     private @Nullable Topology lookedUpIn;
     private @Nullable Schema lookedUp;
+    private FirstTry first = FirstTry.BY_HEAT;
     private int table;
     private long waitNanos;
     private boolean expectsWait;
@@ -43,11 +58,34 @@ public class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue 
 
     private boolean awaitsStandby;
 
-    public ReadCall(Dispatcher dispatcher, RowKey row, long epoch, boolean exact, @Nullable Writer writer) {
+    /** @param fields null for all of them */
+    public ReadCall(
+            Dispatcher dispatcher,
+            RowKey row,
+            @Nullable List<String> fields,
+            long epoch,
+            boolean exact,
+            @Nullable Writer writer) {
         super(dispatcher, row);
+        this.fields = fields;
         this.writer = writer;
         this.epoch = epoch;
         this.exact = exact;
+    }
+
+    final ReadCall startingAt(FirstTry where) {
+        first = where;
+        return this;
+    }
+
+    /** Only the owner knows of updates that have not committed. */
+    static boolean mayBorrow(boolean exact, @Nullable Writer writer) {
+        return !exact && writer == null;
+    }
+
+    /** Of the row that was read, or would have been. */
+    final Schema schema() {
+        return Objects.requireNonNull(lookedUp);
     }
 
     /** What the caller gets for a node's answer. */
@@ -69,31 +107,36 @@ public class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue 
         owner = "";
         owner = ownerOf(partition, topology);
         // A retry goes to the owner, so hot rows depend on no more nodes than others.
-        // Only the owner knows of updates that have not committed.
-        ofCopy = !exact
-                && writer == null
-                && failures() == 0
-                && dispatcher.hotRows().count(row, topology.addresses().size(), now)
-                && !isHome(owner);
-        return ofCopy ? ownerOf(dispatcher.hotRows().borrowersPartition(topology.partitions()), topology) : owner;
+        ofCopy = mayBorrow(exact, writer) && failures() == 0 && isHot(topology, now) && !dispatcher.isHome(owner);
+        return ofCopy ? borrower(topology) : owner;
+    }
+
+    private boolean isHot(Topology topology, long now) {
+        if (first != FirstTry.BY_HEAT) return first == FirstTry.COPY;
+        return dispatcher
+                .hotRows()
+                .count(RowUpdate.rowHash(table, row.key()), topology.addresses().size(), now);
+    }
+
+    /** A client inside a node borrows through that node, which takes no packet. A node that owns nothing may be behind. */
+    private String borrower(Topology topology) {
+        HomeNode home = dispatcher.options().home();
+        if (home != null && topology.ownsAny(home.address())) return home.address();
+        return ownerOf(dispatcher.hotRows().borrowersPartition(topology.partitions()), topology);
     }
 
     /** The map seldom changes between a read and its answer. */
     private Schema schemaIn(Topology topology) {
-        if (lookedUp == null || !topology.equals(lookedUpIn)) lookedUp = topology.table(row.table());
+        if (lookedUp == null || !topology.equals(lookedUpIn))
+            lookedUp = new Selection(row.table(), fields).in(topology.table(row.table()));
         lookedUpIn = topology;
         return lookedUp;
-    }
-
-    private boolean isHome(String node) {
-        HomeNode home = dispatcher.options().home();
-        return home != null && home.address().equals(node);
     }
 
     @Override
     public final @Nullable Reply askHome(String node) {
         HomeNode home = dispatcher.options().home();
-        if (home == null || expectsWait || ofCopy || !isHome(node)) return null;
+        if (home == null || expectsWait || !dispatcher.isHome(node)) return null;
         return home.reads().answer(request(0)) instanceof Reply.Row found ? found : null;
     }
 
@@ -106,7 +149,15 @@ public class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue 
     private Request.Read read(long id) {
         long cluster = dispatcher.view().topology().cluster();
         return new Request.Read(
-                id, cluster, table, row.key(), epoch, exact, (int) TimeUnit.NANOSECONDS.toMillis(waitNanos));
+                id,
+                cluster,
+                table,
+                row.key(),
+                epoch,
+                exact,
+                (int) TimeUnit.NANOSECONDS.toMillis(waitNanos),
+                ReadOptions.PLAIN,
+                schema().projection());
     }
 
     @Override
@@ -115,9 +166,7 @@ public class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue 
         Topology topology = dispatcher.view().topology();
         long now = System.nanoTime();
         if (!expectsWait) dispatcher.readHedges().answered(now - routedNanos);
-        // An owner that is cut off goes on giving stale answers after its partitions have moved.
-        if (answer.stale()) dispatcher.doubtMap(now);
-        else dispatcher.view().sawEpoch(answer.epoch(), now);
+        dispatcher.onRowsAt(answer.epoch(), answer.stale(), now);
         if (!fitsCatalog(answer, table)) retryWithFreshMap();
         else {
             Row found = answer.found() ? new Row(schemaIn(topology), answer.row()) : null;
@@ -142,7 +191,10 @@ public class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue 
 
     @Override
     public final long holdBackNanos(long now) {
-        if (!dispatcher.readHedges().suspects(owner) || !canHedge()) return 0;
+        boolean ownerIsLate =
+                first == FirstTry.STANDBY || dispatcher.readHedges().suspects(owner);
+        if (first == FirstTry.STANDBY) first = FirstTry.OWNER;
+        if (!ownerIsLate || !canHedge()) return 0;
         hedge(now);
         return dispatcher.readHedges().patienceNanos();
     }
@@ -166,7 +218,7 @@ public class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue 
         // A node's Redis port waits only for the owners to have an epoch, so a standby that owns nothing may be behind
         // it.
         return dispatcher.options().home() == null
-                || dispatcher.view().topology().owning().contains(standby);
+                || dispatcher.view().topology().ownsAny(standby);
     }
 
     @Override

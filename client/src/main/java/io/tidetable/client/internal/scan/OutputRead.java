@@ -9,6 +9,7 @@ import io.tidetable.client.RowKey;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.net.Topology;
+import io.tidetable.client.internal.read.ReadLists;
 import io.tidetable.client.internal.update.ClientSession;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Reply;
@@ -57,7 +58,7 @@ public final class OutputRead {
     private static CompletableFuture<OutputPage> withGapOfRestore(
             Dispatcher dispatcher, String output, OutputCursor start, OutputPage first) {
         if (first.missed().isPresent()) return CompletableFuture.completedFuture(first);
-        return new ClientSession(dispatcher)
+        return new ClientSession(new ReadLists(dispatcher))
                 .getAsync(RowKey.of(Outputs.PREFIX + output, Outputs.GAP_KEY))
                 .thenApply(read -> {
                     Optional<OutputPage.Missed> gap = Optional.ofNullable(read.row())

@@ -2,10 +2,14 @@ package io.tidetable.client.internal.update;
 
 import io.tidetable.client.MultiReadResult;
 import io.tidetable.client.ReadResult;
+import io.tidetable.client.ReadSet;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
+import io.tidetable.client.RowSet;
 import io.tidetable.client.Saved;
+import io.tidetable.client.Schema;
+import io.tidetable.client.Selection;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
@@ -14,16 +18,20 @@ import io.tidetable.client.internal.read.AcknowledgedEpoch;
 import io.tidetable.client.internal.read.MultiRead;
 import io.tidetable.client.internal.read.NewestEpoch;
 import io.tidetable.client.internal.read.ReadCall;
+import io.tidetable.client.internal.read.ReadLists;
 import io.tidetable.client.internal.read.Writer;
+import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.RowUpdate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ObjIntConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +40,7 @@ public final class ClientSession implements Session {
     /** How far behind the newest known epoch every working node can be taken to be. */
     private static final int SETTLED_EPOCHS = 2;
 
+    private final ReadLists lists;
     private final Dispatcher dispatcher;
     private final SessionState state;
     private final AtomicInteger callsUnderWay;
@@ -42,18 +51,19 @@ public final class ClientSession implements Session {
     private final boolean overlay;
     private final @Nullable Writer writer;
 
-    public ClientSession(Dispatcher dispatcher) {
-        this(dispatcher, new SessionState(), new AtomicInteger(), null, false, null);
+    public ClientSession(ReadLists lists) {
+        this(lists, new SessionState(), new AtomicInteger(), null, false, null);
     }
 
     private ClientSession(
-            Dispatcher dispatcher,
+            ReadLists lists,
             SessionState state,
             AtomicInteger callsUnderWay,
             @Nullable Duration ownTimeout,
             boolean overlay,
             @Nullable Writer writer) {
-        this.dispatcher = dispatcher;
+        this.lists = lists;
+        dispatcher = lists.dispatcher();
         this.state = state;
         this.callsUnderWay = callsUnderWay;
         this.ownTimeout = ownTimeout;
@@ -64,27 +74,65 @@ public final class ClientSession implements Session {
 
     @Override
     public CompletableFuture<ReadResult> getAsync(RowKey key) {
-        return read(key, true);
+        return readOne(key, null, true);
+    }
+
+    @Override
+    public CompletableFuture<ReadResult> getAsync(RowKey key, List<String> fields) {
+        return readOne(key, List.copyOf(fields), true);
     }
 
     @Override
     public ReadResult get(RowKey key) {
-        return dispatcher.await(() -> read(key, false));
+        return dispatcher.await(() -> readOne(key, null, false));
+    }
+
+    @Override
+    public ReadResult get(RowKey key, List<String> fields) {
+        return dispatcher.await(() -> readOne(key, List.copyOf(fields), false));
     }
 
     @Override
     public CompletableFuture<MultiReadResult> getAllAsync(List<RowKey> keys) {
-        return readAll(List.copyOf(keys), true, null);
+        return readAll(List.copyOf(keys), null, null);
+    }
+
+    @Override
+    public CompletableFuture<MultiReadResult> getAllAsync(List<RowKey> keys, List<String> fields) {
+        return readAll(List.copyOf(keys), List.copyOf(fields), null);
     }
 
     @Override
     public CompletableFuture<MultiReadResult> getAllAsync(List<RowKey> keys, ObjIntConsumer<Row> arrived) {
-        return readAll(List.copyOf(keys), true, arrived);
+        return readAll(
+                List.copyOf(keys),
+                null,
+                (rows, place) -> arrived.accept(Objects.requireNonNull(rows.row(place)), place));
     }
 
     @Override
     public MultiReadResult getAll(List<RowKey> keys) {
-        return dispatcher.await(() -> readAll(List.copyOf(keys), false, null));
+        return dispatcher.await(() -> getAllAsync(keys));
+    }
+
+    @Override
+    public MultiReadResult getAll(List<RowKey> keys, List<String> fields) {
+        return dispatcher.await(() -> getAllAsync(keys, fields));
+    }
+
+    @Override
+    public CompletableFuture<RowSet> readAsync(ReadSet reads, @Nullable ObjIntConsumer<RowSet> arrived) {
+        return start(reads, state.leastEpoch(reads), read -> read.watchedBy(arrived));
+    }
+
+    @Override
+    public CompletableFuture<RowSet> readEachAsync(ReadSet reads) {
+        return start(reads, state.leastEpoch(reads), MultiRead::failingApart);
+    }
+
+    @Override
+    public RowSet read(ReadSet reads) {
+        return dispatcher.await(() -> readAsync(reads));
     }
 
     @Override
@@ -142,27 +190,27 @@ public final class ClientSession implements Session {
 
     @Override
     public Session withTimeout(Duration limit) {
-        return new ClientSession(dispatcher, state, callsUnderWay, limit, overlay, writer);
+        return new ClientSession(lists, state, callsUnderWay, limit, overlay, writer);
     }
 
     @Override
     public Session withOverlay() {
-        return new ClientSession(dispatcher, state, callsUnderWay, ownTimeout, true, writer);
+        return new ClientSession(lists, state, callsUnderWay, ownTimeout, true, writer);
     }
 
     @Override
     public Session seeingUpdatesOf(String account) {
-        return new ClientSession(dispatcher, state, callsUnderWay, ownTimeout, overlay, new Writer(account, false));
+        return new ClientSession(lists, state, callsUnderWay, ownTimeout, overlay, new Writer(account, false));
     }
 
     @Override
     public Session seeingUpdatesOrStale(String account) {
-        return new ClientSession(dispatcher, state, callsUnderWay, ownTimeout, overlay, new Writer(account, true));
+        return new ClientSession(lists, state, callsUnderWay, ownTimeout, overlay, new Writer(account, true));
     }
 
     @Override
     public Session through(Tidetable client) {
-        Dispatcher other = ((ClientSession) client.session()).dispatcher;
+        ReadLists other = ((ClientSession) client.session()).lists;
         if (client.map().cluster() != dispatcher.view().topology().cluster())
             throw new RefusedException(Refusal.OTHER_CLUSTER, "the session belongs to another cluster");
         return new ClientSession(other, state, callsUnderWay, ownTimeout, overlay, writer);
@@ -173,12 +221,13 @@ public final class ClientSession implements Session {
         return callsUnderWay.getAndIncrement() > 0 && async;
     }
 
-    private CompletableFuture<ReadResult> read(RowKey key, boolean async) {
+    private CompletableFuture<ReadResult> readOne(RowKey key, @Nullable List<String> fields, boolean async) {
         SessionState.Need need = state.need(key, overlay);
-        var call = new ReadCall(dispatcher, key, need.epoch(), false, writer) {
+        var call = new ReadCall(dispatcher, key, fetched(fields, need), need.epoch(), false, writer) {
             @Override
             public ReadResult present(ReadResult pure) {
-                return observe(key, need, pure);
+                state.onRead(pure.epoch());
+                return overlaid(key, fields, need, pure);
             }
 
             @Override
@@ -189,20 +238,42 @@ public final class ClientSession implements Session {
         return dispatcher.submit(call, timeout, begin(async));
     }
 
-    private CompletableFuture<MultiReadResult> readAll(
-            List<RowKey> keys, boolean async, @Nullable ObjIntConsumer<Row> arrived) {
-        if (keys.isEmpty() || keys.size() > MultiRead.MAX_KEYS)
+    private CompletableFuture<RowSet> start(ReadSet reads, long leastEpoch, UnaryOperator<MultiRead> options) {
+        if (reads.size() == 0 || reads.size() > Limits.READ_KEYS)
             return CompletableFuture.failedFuture(
-                    RefusedException.invalid("a read takes 1 to " + MultiRead.MAX_KEYS + " keys, not " + keys.size()));
-        List<SessionState.Need> needs =
-                keys.stream().map(key -> state.need(key, overlay)).toList();
-        long least = needs.stream().mapToLong(SessionState.Need::epoch).max().orElseThrow();
-        return new MultiRead(dispatcher, keys, least, timeout, begin(async), writer, arrived)
-                .start()
-                .whenComplete((results, failure) -> callsUnderWay.decrementAndGet())
-                .thenApply(pure -> join(IntStream.range(0, keys.size())
-                        .mapToObj(i -> observe(keys.get(i), needs.get(i), pure.get(i)))
+                    RefusedException.invalid("a read takes 1 to " + Limits.READ_KEYS + " keys, not " + reads.size()));
+        return options.apply(new MultiRead(lists, reads, writer))
+                .start(leastEpoch, timeout)
+                .thenApply(rows -> {
+                    state.onRead(rows.epoch());
+                    return rows;
+                });
+    }
+
+    private CompletableFuture<MultiReadResult> readAll(
+            List<RowKey> keys, @Nullable List<String> fields, @Nullable ObjIntConsumer<RowSet> arrived) {
+        List<SessionState.Need> needs = new ArrayList<>(keys.size());
+        var reads = new ReadSet();
+        long least = 0;
+        for (RowKey key : keys) {
+            SessionState.Need need = state.need(key, overlay);
+            needs.add(need);
+            reads.add(new Selection(key.table(), fetched(fields, need)), key.key());
+            least = Math.max(least, need.epoch());
+        }
+        return start(reads, least, read -> read.watchedBy(arrived))
+                .thenApply(rows -> join(IntStream.range(0, keys.size())
+                        .mapToObj(i -> overlaid(
+                                keys.get(i),
+                                fields,
+                                needs.get(i),
+                                new ReadResult(rows.epoch(), rows.stale(i), false, rows.row(i))))
                         .toList()));
+    }
+
+    /** Whether an update applies can depend on any field, so updates are laid over the whole row. */
+    private static @Nullable List<String> fetched(@Nullable List<String> fields, SessionState.Need need) {
+        return need.overlay().isEmpty() ? fields : null;
     }
 
     private static MultiReadResult join(List<ReadResult> results) {
@@ -215,10 +286,17 @@ public final class ClientSession implements Session {
                 rows);
     }
 
-    private ReadResult observe(RowKey key, SessionState.Need need, ReadResult pure) {
-        state.onRead(pure.epoch());
+    private ReadResult overlaid(RowKey key, @Nullable List<String> fields, SessionState.Need need, ReadResult pure) {
         if (need.overlay().isEmpty()) return pure;
-        return Overlay.apply(pure, dispatcher.view().topology().table(key.table()), need.overlay());
+        Schema table = dispatcher.view().topology().table(key.table());
+        Schema chosen = new Selection(key.table(), fields).in(table);
+        ReadResult whole = Overlay.apply(pure, table, need.overlay());
+        Row row = whole.row() == null
+                ? null
+                : new Row(
+                        chosen,
+                        chosen.projection().apply(table.fields(), whole.row().packed()));
+        return new ReadResult(whole.epoch(), whole.stale(), whole.overlaid(), row);
     }
 
     private CompletableFuture<Saved> write(Update update, boolean async) {

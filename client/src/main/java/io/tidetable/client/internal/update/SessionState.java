@@ -1,5 +1,6 @@
 package io.tidetable.client.internal.update;
 
+import io.tidetable.client.ReadSet;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Saved;
 import io.tidetable.wire.RowUpdate;
@@ -30,6 +31,15 @@ final class SessionState {
         if (!overlay) return new Need(Math.max(least, stamp), List.of());
         return new Need(
                 least, own.stream().filter(update -> update.row.equals(row)).toList());
+    }
+
+    /** The least epoch at which all these rows may be read. */
+    synchronized long leastEpoch(ReadSet reads) {
+        long least = known.read();
+        if (ownStamps.isEmpty() && known.stamp() <= least) return least;
+        for (int place = 0; place < reads.size(); place++)
+            least = Math.max(least, need(reads.row(place), false).epoch());
+        return least;
     }
 
     synchronized void onRead(long epoch) {

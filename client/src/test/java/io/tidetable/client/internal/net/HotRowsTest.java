@@ -18,7 +18,7 @@ class HotRowsTest {
         assertThat(hotShare(90, 30)).isGreaterThan(0.9);
 
         now += TimeUnit.SECONDS.toNanos(2);
-        assertThat(rows.count(HOT, 90, now)).isFalse();
+        assertThat(rows.count(HOT.hashCode(), 90, now)).isFalse();
     }
 
     @Test
@@ -29,7 +29,7 @@ class HotRowsTest {
     @Test
     void aRowThatIsReadSeldomIsNotHotThoughNoOtherIsRead() {
         for (int i = 0; i < 100; i++)
-            assertThat(rows.count(HOT, 90, TimeUnit.MILLISECONDS.toNanos(100L * i)))
+            assertThat(rows.count(HOT.hashCode(), 90, TimeUnit.MILLISECONDS.toNanos(100L * i)))
                     .isFalse();
     }
 
@@ -40,8 +40,9 @@ class HotRowsTest {
         for (int i = 0; i < rounds * oneIn; i++) {
             now += GAP_NANOS;
             if (i % oneIn != 0)
-                assertThat(rows.count(RowKey.of("t", "k" + i), nodes, now)).isFalse();
-            else if (rows.count(HOT, nodes, now)) called++;
+                assertThat(rows.count(RowKey.of("t", "k" + i).hashCode(), nodes, now))
+                        .isFalse();
+            else if (rows.count(HOT.hashCode(), nodes, now)) called++;
         }
         return (double) called / rounds;
     }

@@ -1,0 +1,190 @@
+package io.tidetable.gateway.resp;
+
+import io.tidetable.client.ReadSet;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.RowSet;
+import io.tidetable.client.Session;
+import io.tidetable.client.Tidetable;
+import io.tidetable.gateway.limits.GatewayLimits;
+import io.tidetable.gateway.limits.HeavyWork;
+import io.tidetable.gateway.limits.HeldRows;
+import io.tidetable.gateway.limits.ReadLoad;
+import io.tidetable.gateway.limits.Upload;
+import io.tidetable.gateway.request.Answer;
+import io.tidetable.gateway.request.Call;
+import io.tidetable.gateway.request.Failure;
+import io.tidetable.gateway.request.Footprint;
+import io.tidetable.gateway.request.Operation;
+import io.tidetable.gateway.request.Stages;
+import io.tidetable.net.auth.Account;
+import io.tidetable.net.auth.Right;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commands whose rows are read together, at one epoch, and whose replies are written as one. That is one command, or
+ * those of a transaction, or the reads of single narrow rows that follow each other in a pipeline. Only in that last case
+ * can one command fail without the others.
+ */
+final class ReadRun implements Call {
+    /** Several runs of a long pipeline are then under way at once. */
+    private static final int MAX_WEIGHT = GatewayLimits.IN_FLIGHT_PER_CONNECTION / 4;
+
+    private final Connection connection;
+    private final HeavyWork work;
+    private final boolean isTransaction;
+    private final Upload upload;
+    private final ReadSet reads = new ReadSet();
+    private final ReadLoad load;
+    private RowQuery[] queries = new RowQuery[1];
+
+    /** For each command, the place after its last row. */
+    private int[] ends = new int[1];
+
+    private int commands;
+    private boolean statesAge;
+
+    ReadRun(Connection connection, HeavyWork work, boolean isTransaction, Upload upload) {
+        this.connection = connection;
+        this.work = work;
+        this.isTransaction = isTransaction;
+        this.upload = upload;
+        load = new ReadLoad(connection.client(), reads);
+    }
+
+    /** Whether a read of one row may join the pipelined reads so far. */
+    boolean takes(RowQuery query) {
+        return query.statesAge() == statesAge
+                && load.weight() < MAX_WEIGHT
+                && !load.mayBeWide()
+                && load.isNarrow(query.selection());
+    }
+
+    /** Where the next command's rows go. */
+    ReadSet reads() {
+        return reads;
+    }
+
+    /** Adds the command whose rows have just been added. */
+    void add(RowQuery query) {
+        if (commands == queries.length) {
+            queries = Arrays.copyOf(queries, Math.max(32, 4 * commands));
+            ends = Arrays.copyOf(ends, queries.length);
+        }
+        queries[commands] = query;
+        ends[commands++] = reads.size();
+        statesAge |= query.statesAge();
+        load.countNewReads();
+    }
+
+    boolean isEmpty() {
+        return commands == 0;
+    }
+
+    @Override
+    public int requests() {
+        return isTransaction ? 1 : commands;
+    }
+
+    @Override
+    public Footprint footprint() {
+        return Footprint.ofReads(reads, load.weight());
+    }
+
+    @Override
+    public Operation operation() {
+        return Operation.READ;
+    }
+
+    @Override
+    public boolean mayReadWideRows() {
+        return load.mayBeWide();
+    }
+
+    @Override
+    public CompletableFuture<Answer> start() {
+        SharedSessions.Seat seat = connection.seat(Right.READ);
+        boolean takesStale = statesAge || connection.isReadOnly();
+        RespWriter out = connection.reply();
+        CompletableFuture<SharedSessions.Open> caughtUp =
+                connection.isReadOnly() ? seat.forAnyEpoch() : takesStale ? seat.forStaleReads() : seat.forReads();
+        return Stages.then(
+                caughtUp,
+                open -> work.holding(
+                        0,
+                        held -> fetch(open.session(), seat.login().account(), takesStale, held)
+                                .thenCompose(rows -> answer(open.client(), rows, takesStale, held, out))));
+    }
+
+    /**
+     * Gets the rows from current owners only. An owner that is cut off may be far behind what the pool has read or updated through
+     * other nodes. It cannot tell that from a lost quorum, so without a quorum Redis clients get no rows. Such an owner refuses the
+     * reads of an account's own updates, so an account that has none repeats a stale read in that way.
+     */
+    private CompletableFuture<RowSet> fetch(Session session, Account account, boolean takesStale, HeldRows held) {
+        CompletableFuture<RowSet> fetched = fetch(session, held);
+        if (!takesStale || account.may(Right.UPDATE)) return fetched;
+        return fetched.thenCompose(
+                rows -> rows.anyStale(0, rows.size()) ? fetch(session.seeingUpdatesOf(account.name()), held) : fetched);
+    }
+
+    private CompletableFuture<RowSet> fetch(Session session, HeldRows held) {
+        return requests() > 1 ? session.readEachAsync(reads) : session.readAsync(reads, held);
+    }
+
+    private CompletableFuture<Answer> answer(
+            Tidetable client, RowSet rows, boolean takesStale, HeldRows held, RespWriter out) {
+        if (requests() == 1 && !takesStale && rows.anyStale(0, rows.size()))
+            throw tooOld(rows).wrapped();
+        boolean showsRows = false;
+        for (int place = 0; !showsRows && place < rows.size(); place++)
+            showsRows = refusal(rows, place, takesStale) == null;
+        if (!showsRows) return CompletableFuture.completedFuture(write(rows, takesStale, out));
+        // The caller's next read may come through another node, which knows nothing of this one.
+        return Stages.then(
+                client.whenEverywhere(rows.epoch()),
+                _ -> work.format(
+                        held, () -> new Answer.AtEpoch(rows.epoch(), rows.sizeBytes(), write(rows, takesStale, out))));
+    }
+
+    private RespWriter write(RowSet rows, boolean takesStale, RespWriter out) {
+        out.reserve(3 * (int) rows.sizeBytes() / 2 + 8 * rows.size());
+        if (isTransaction) out.array(commands);
+        for (int command = 0, from = 0; command < commands; from = ends[command++]) {
+            Failure refusal = refusal(rows, from, takesStale);
+            try {
+                if (refusal == null) queries[command].write(rows, from, ends[command], out);
+                else out.failPart(refusal);
+            } catch (Failure failure) {
+                if (isTransaction) throw failure;
+                out.failPart(failure);
+            }
+        }
+        return out;
+    }
+
+    private static @Nullable Failure refusal(RowSet rows, int place, boolean takesStale) {
+        RefusedException failure = rows.failure(place);
+        if (failure != null) return Failure.of(failure, Operation.READ);
+        return rows.stale(place) && !takesStale ? tooOld(rows) : null;
+    }
+
+    private static Failure tooOld(RowSet rows) {
+        return Failure.Kind.STALE.because(
+                "epoch " + rows.epoch()
+                        + " may be more than two intervals old; try again, or take it with TT.GET, the field _epoch or READONLY");
+    }
+
+    @Override
+    public Answer failed(Failure failure) {
+        var out = new RespWriter(false);
+        for (int i = 0; i < requests(); i++) out.error(failure);
+        return out;
+    }
+
+    @Override
+    public void release() {
+        upload.release();
+    }
+}
