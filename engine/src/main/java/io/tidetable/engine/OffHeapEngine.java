@@ -117,6 +117,11 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     }
 
     @Override
+    public long largeIntegerFields(int table) {
+        return store.largeIntegers.fieldsOf(table);
+    }
+
+    @Override
     public long memoryBytes() {
         return store.memoryBytes();
     }

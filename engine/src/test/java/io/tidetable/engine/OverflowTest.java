@@ -1,5 +1,7 @@
 package io.tidetable.engine;
 
+import io.tidetable.wire.Catalog;
+import io.tidetable.core.spi.engine.Engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.api.Flow;
@@ -82,6 +84,40 @@ class OverflowTest {
                                     earlier.program, lineage.outcome().inputs())))
                     .isEqualTo(lineage.outcome().digests());
             assertThat(today.read("sums", "a", 1)).containsExactly(0L, Long.MIN_VALUE);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aFoldMarksTheFieldThatItMakesLarge(Adding adding) {
+        try (Rig rig = new Rig(summing(adding), 1, 1)) {
+            rig.send("events", Packing.pack("a", Engine.LARGE_INTEGER - 1), Packing.pack("b", -Engine.LARGE_INTEGER))
+                    .commit();
+            assertThat(rig.engine.largeIntegerFields(1)).isZero();
+            rig.send("events", Packing.pack("a", 1L)).commit();
+            assertThat(rig.engine.largeIntegerFields(1)).isEqualTo(0b10);
+        }
+    }
+
+    @Test
+    void updatesImportsReplaysAndCheckpointsMarkLargeFields() {
+        try (Rig rig = new Rig(summing(Adding.TO_THE_ROW), 1, 1);
+                Rig replayed = new Rig(summing(Adding.TO_THE_ROW), 1, 1);
+                Rig loaded = new Rig(summing(Adding.TO_THE_ROW), 1, 1)) {
+            rig.update("sums", "a", add(0, Long.MIN_VALUE)).commit();
+            assertThat(rig.engine.largeIntegerFields(1)).isEqualTo(0b01);
+            rig.send(Catalog.IMPORT_PREFIX + "sums", Packing.pack("b", 0L, Long.MAX_VALUE)).commit();
+            assertThat(rig.engine.largeIntegerFields(1)).isEqualTo(0b11);
+
+            for (Rig.Lineage lineage : rig.lineage) {
+                var task = new Program.Task(replayed.rows[0], lineage.updates());
+                var _ = replayed.program.replay(lineage.epoch(), Rig.time(lineage.epoch()), task, lineage.outcome().inputs());
+            }
+            assertThat(replayed.engine.largeIntegerFields(1)).isEqualTo(0b11);
+
+            for (byte[] chunk : Rig.drain(rig.rows[0].checkpoint(0, rig.committed), 1000))
+                loaded.rows[0].restore(rig.catalog, rig.committed, chunk);
+            assertThat(loaded.engine.largeIntegerFields(1)).isEqualTo(0b11);
         }
     }
 

@@ -144,9 +144,12 @@ final class Backlog {
     /** The next attempt to route: one that can grow no more, or any if {@code all}. */
     @Nullable
     Attempt seal(boolean all) {
-        return unrouted.isEmpty() || (!all && unrouted.getFirst().bytes < rangeBytes && !hasShare())
-                ? null
-                : unrouted.removeFirst();
+        return canSeal(all) ? unrouted.removeFirst() : null;
+    }
+
+    /** Whether {@link #seal} would give an attempt. */
+    boolean canSeal(boolean all) {
+        return !unrouted.isEmpty() && (all || unrouted.getFirst().bytes >= rangeBytes || hasShare());
     }
 
     /** @param rewind R2: whether the routing version has changed */

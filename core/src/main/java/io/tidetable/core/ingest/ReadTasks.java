@@ -55,7 +55,9 @@ final class ReadTasks {
     void start(Backlog stream, boolean all) {
         stream.follow(quota);
         if (!state.layout().routable() || !programs.ready() || !stream.hasUnrouted()) return;
-        stream.abandon(this::isOfOtherFormat, "these records were packed for another version of the job");
+        // This passes over the whole backlog, so it is left until something is about to be routed.
+        if (stream.storesNext() || stream.canSeal(all || stream.turn.overdue))
+            stream.abandon(this::isOfOtherFormat, "these records were packed for another version of the job");
         if (!stream.hasUnrouted()) return;
         RoutingBudget room = rooms.computeIfAbsent(
                 stream.id().freesMemory(state.job().catalog()),

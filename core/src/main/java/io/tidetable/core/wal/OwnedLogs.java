@@ -43,7 +43,7 @@ public final class OwnedLogs {
         logs = new OwnedLog[state.partitions()];
         pending = new PendingUpdates(state.partitions());
         rows = new PendingRows(state.partitions());
-        sums = new SumRisks(state);
+        sums = new SumRisks(state, context.ports().engine());
         toldTakeover = state.takeovers();
     }
 

@@ -1,5 +1,6 @@
 package io.tidetable.core.wal;
 
+import io.tidetable.core.spi.engine.Engine;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.spi.engine.Rows;
@@ -19,7 +20,7 @@ import java.util.TreeMap;
  * Foresees which updates may add past 64 bits. Such an update changes nothing, so its caller must wait for its epoch's
  * verdict, and cannot be told at once that it is saved.
  *
- * <p>It adds up the sizes of the committed value and of all that uncommitted updates set or add. It cannot see the events
+ * <p>It takes a bound on the size of the committed value, and raises the bound by all that uncommitted updates set or add. It cannot see the events
  * of the epoch that is running, so that epoch must give way if it turns out to endanger an add that was answered meanwhile.
  * Work that is applied in pieces cannot give way, so no add can be checked until that work has ended.
  */
@@ -33,6 +34,7 @@ final class SumRisks {
     private record Cell(long rowHash, int field) {}
 
     private final ClusterState state;
+    private final Engine engine;
 
     /** By stamp, the sum of the sizes of the large amounts that each cell has been given. */
     private final NavigableMap<Long, Map<Cell, Double>> large = new TreeMap<>();
@@ -48,15 +50,23 @@ final class SumRisks {
     /** The last epoch that was cut here and had only a part of the work. */
     private long lastPiece = -1;
 
-    SumRisks(ClusterState state) {
+    SumRisks(ClusterState state, Engine engine) {
+        this.engine = engine;
         this.state = state;
     }
 
     void logged(RowUpdate update, long stamp) {
         for (RowUpdate.Edit edit : update.edits()) {
-            if (changesInteger(update, edit) && size(edit) >= LARGE)
-                large.computeIfAbsent(stamp, _ -> new HashMap<>()).merge(cell(update, edit), size(edit), Double::sum);
+            double growth = changesInteger(update, edit) ? growth(edit.add(), size(edit)) : 0;
+            if (growth > 0)
+                large.computeIfAbsent(stamp, _ -> new HashMap<>()).merge(cell(update, edit), growth, Double::sum);
         }
+    }
+
+    /** By how much an edit with an amount of that size may raise its cell's bound, or 0 if that need not be tracked. */
+    static double growth(boolean add, double size) {
+        if (add) return size >= LARGE ? size : 0;
+        return Math.max(0, size - Engine.LARGE_INTEGER);
     }
 
     /** Call when the updates up to that stamp can be read. */
@@ -86,6 +96,13 @@ final class SumRisks {
         waryAfter = state.committed();
     }
 
+    /** If not, no epoch has brought any field near its limit. */
+    boolean anyFieldIsLarge() {
+        for (int table = 0; table < state.job().catalog().tables().size(); table++)
+            if (engine.largeIntegerFields(table) != 0) return true;
+        return false;
+    }
+
     /** For an update that has been {@link #logged}, and has not committed. */
     boolean mayOverflow(RowUpdate update, Rows rows) {
         for (RowUpdate.Edit edit : update.edits()) {
@@ -100,19 +117,21 @@ final class SumRisks {
         return false;
     }
 
+    /** At least the size of the field's value. The row is read only if some row has had a large value in that field. */
     private double sizeAt(CommittedEpoch epoch, RowUpdate update, int field, Rows rows) {
+        if ((engine.largeIntegerFields(update.table()) & 1L << field) == 0) return Engine.LARGE_INTEGER;
         byte[] row;
         try {
             row = rows.read(update.table(), update.key(), epoch.epoch(), epoch.timeMillis());
         } catch (Rows.GoneException unreadable) {
             return SAFE;
         }
-        if (row == null) return 0;
+        if (row == null) return Engine.LARGE_INTEGER;
         List<Catalog.Field> fields = fields(update);
         PackedReader in = new PackedReader(row, 0, row.length);
         for (int before = 0; before < field && in.hasMore(); before++)
             in.skipValue(fields.get(before).type());
-        return in.hasMore() ? size(in) : 0;
+        return Math.max(Engine.LARGE_INTEGER, in.hasMore() ? size(in) : 0);
     }
 
     private boolean changesInteger(RowUpdate update, RowUpdate.Edit edit) {

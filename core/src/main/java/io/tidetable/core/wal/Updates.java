@@ -336,6 +336,7 @@ public final class Updates {
     public boolean mustGoBefore(CommittedEpoch epoch) {
         SumRisks sums = logs.sums();
         sums.ran(epoch);
+        if (!sums.anyFieldIsLarge()) return false;
         for (PendingUpdate update : logs.pending().promisedAfter(epoch.epoch())) {
             Replica replica = replicas.serving(update.partition);
             if (replica != null && sums.mayOverflow(RowUpdate.CODEC.decode(update.entry.body()), replica.rows())) {

@@ -97,13 +97,13 @@ final class ChunkLoader {
         });
         VersionedTable table = partition.table(number);
         for (int i = 0; i < count; i++) {
-            if (versions[i] != 0) write(i, table.heap, at(fields, slots, i, filling), filling);
+            if (versions[i] != 0) write(i, number, table.heap, at(fields, slots, i, filling), filling);
         }
         partition.overwriteInTurn(epoch, () -> publish(table));
         count = 0;
     }
 
-    private void write(int index, RowHeap heap, Slots fields, RowFilling filling) {
+    private void write(int index, int table, RowHeap heap, Slots fields, RowFilling filling) {
         heap.touch(versions[index]);
         long row = heap.address(versions[index]);
         int form = forms[index];
@@ -111,6 +111,7 @@ final class ChunkLoader {
         Memory.copy(keys[index], row + Version.HEADER_BYTES, Version.keyLength(form));
         if (deadlines[index] != Long.MAX_VALUE) Memory.putLong(row + Version.markOffset(form), deadlines[index]);
         filling.fill(fields, row + Version.fieldsOffset(form));
+        partition.store.largeIntegers.markRow(table, filling.layout, row + Version.fieldsOffset(form));
     }
 
     private void publish(VersionedTable table) {

@@ -1,5 +1,6 @@
 package io.tidetable.engine.store;
 
+import io.tidetable.core.spi.engine.Engine;
 import io.tidetable.api.BinaryField;
 import io.tidetable.api.BooleanField;
 import io.tidetable.api.BytesField;
@@ -39,6 +40,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     private final Shape shape;
     private final long expiryMillis;
     private final Sums sums;
+    private final LargeIntegers largeIntegers;
     private final int[] offsetOfId;
     private final int[] sizeOfId;
     private final Transfer transfer = new Transfer();
@@ -52,6 +54,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     /** @param shape the table's fields as the job knows them */
     public RowEditor(Store store, int table, Shape shape, long expiryMillis, Sums sums) {
         this.sums = sums;
+        largeIntegers = store.largeIntegers;
         this.table = table;
         this.shape = shape;
         this.expiryMillis = expiryMillis;
@@ -97,6 +100,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
             filled = record.shape();
         }
         fill(record, filling);
+        largeIntegers.markRow(table, layout, fields);
         table().timers.replaced((int) keyHash, fields);
         note(DELETION, 0);
         for (int i = first; i < record.shape().width(); i++) {
@@ -223,7 +227,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
 
     @Override
     public void set(IntegerField field, long value) {
-        putLong(offset(field.id(), field), value);
+        putInteger(offset(field.id(), field), value);
     }
 
     @Override
@@ -231,6 +235,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
         int offset = offset(field.id(), field);
         long at = writable(offset, Long.BYTES);
         long sum = sums.add(field, Memory.getLong(at), amount);
+        if (Engine.isLarge(sum)) largeIntegers.mark(table, layout.positionAt(offset));
         Memory.putLong(at, sum);
         note(offset, sum);
     }
@@ -366,10 +371,15 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
         note(offset, value);
     }
 
+    private void putInteger(int offset, long value) {
+        if (Engine.isLarge(value)) largeIntegers.mark(table, layout.positionAt(offset));
+        putLong(offset, value);
+    }
+
     /** Writes an integer that is or may be a timer. */
     private void putTimer(int offset, long value) {
         table().timers.changed(offset, (int) keyHash, longAt(offset), value);
-        putLong(offset, value);
+        putInteger(offset, value);
     }
 
     private void putInt(int offset, int value) {

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 public final class Store {
     private record JobTimers(long deployedMillis, List<UnfiredTimers> byTable) {}
 
+    public final LargeIntegers largeIntegers = new LargeIntegers();
     final BlockPool pool = new BlockPool();
 
     private final Set<Partition> open = new HashSet<>();

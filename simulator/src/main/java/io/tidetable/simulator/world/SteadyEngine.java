@@ -77,6 +77,11 @@ final class SteadyEngine implements Engine {
     }
 
     @Override
+    public long largeIntegerFields(int table) {
+        return real.largeIntegerFields(table);
+    }
+
+    @Override
     public long memoryBytes() {
         return real.memoryBytes();
     }

@@ -8,6 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows and user code. One engine serves one incarnation. */
 public interface Engine {
+    /** A quarter of the way from zero to the limits of 64 bits. */
+    long LARGE_INTEGER = 1L << 61;
+
+    /** Whether an integer is {@link #LARGE_INTEGER} or more, or below the negative of that. */
+    static boolean isLarge(long integer) {
+        return (integer + LARGE_INTEGER) >>> 62 != 0;
+    }
+
     /**
      * Loads a job and gives the catalog with its additions, as the next version. Any thread.
      *
@@ -43,6 +51,12 @@ public interface Engine {
      * those whose epoch has gone, or whose row does not fit. Any thread.
      */
     void read(Lookups batch, long epoch, long timeMillis);
+
+    /**
+     * The fields of a table that may hold a {@linkplain #isLarge large} integer in some version of some row on this node. Field
+     * {@code n} has bit {@code n % 64}. Any thread.
+     */
+    long largeIntegerFields(int table);
 
     /** Off-heap bytes in use. Any thread. */
     long memoryBytes();

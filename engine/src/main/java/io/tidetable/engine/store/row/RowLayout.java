@@ -31,6 +31,7 @@ public final class RowLayout {
 
     private final int[] offsets;
     private final int[] lengthOffsets;
+    private final int[] integerOffsets;
     private final @Nullable FieldLoop[] packings;
 
     public RowLayout(Catalog.Table table) {
@@ -39,6 +40,10 @@ public final class RowLayout {
         offsets = new int[count + 1];
         for (int i = 0; i < count; i++) offsets[i + 1] = offsets[i] + width(shape.field(i));
         fixedBytes = offsets[count];
+        integerOffsets = IntStream.range(0, count)
+                .filter(position -> shape.type(position) == FieldType.INTEGER)
+                .map(this::offset)
+                .toArray();
         packings = new FieldLoop[count + 1];
         int[] inTail = IntStream.range(0, count).filter(this::isInTail).toArray();
         lengthOffsets = IntStream.concat(Arrays.stream(inTail).map(this::offset), IntStream.of(Integer.MAX_VALUE))
@@ -52,6 +57,16 @@ public final class RowLayout {
     /** Also the size of the fixed part of a row with that many fields. */
     public int offset(int position) {
         return offsets[position];
+    }
+
+    /** The position of the field that starts at that offset. */
+    public int positionAt(int offset) {
+        return Arrays.binarySearch(offsets, offset);
+    }
+
+    /** The caller must not change the array. */
+    public int[] integerOffsets() {
+        return integerOffsets;
     }
 
     boolean isInTail(int position) {
