@@ -1,5 +1,6 @@
 package io.tidetable.core;
 
+import io.netty.buffer.ByteBuf;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.controller.Leadership;
 import io.tidetable.core.member.Context;
@@ -134,6 +135,13 @@ public final class Node {
     public void read(Lookups batch) {
         Roles member = roles;
         if (member != null) member.router().read(batch);
+    }
+
+    /** As {@link io.tidetable.core.spi.UpdateIntake#offer}. */
+    public boolean offerUpdate(ByteBuf in, int at, int length, Caller caller) {
+        Roles member = roles;
+        if (member != null) member.router().update(in, at, length, caller);
+        return member != null;
     }
 
     private String notJoined() {

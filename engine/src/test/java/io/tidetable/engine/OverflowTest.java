@@ -1,7 +1,5 @@
 package io.tidetable.engine;
 
-import io.tidetable.wire.Catalog;
-import io.tidetable.core.spi.engine.Engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.api.Flow;
@@ -11,9 +9,11 @@ import io.tidetable.api.KeyedFlow;
 import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
+import io.tidetable.core.spi.engine.Engine;
 import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.engine.input.ReleasedLineage;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.RowUpdate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -106,12 +106,17 @@ class OverflowTest {
                 Rig loaded = new Rig(summing(Adding.TO_THE_ROW), 1, 1)) {
             rig.update("sums", "a", add(0, Long.MIN_VALUE)).commit();
             assertThat(rig.engine.largeIntegerFields(1)).isEqualTo(0b01);
-            rig.send(Catalog.IMPORT_PREFIX + "sums", Packing.pack("b", 0L, Long.MAX_VALUE)).commit();
+            rig.send(Catalog.IMPORT_PREFIX + "sums", Packing.pack("b", 0L, Long.MAX_VALUE))
+                    .commit();
             assertThat(rig.engine.largeIntegerFields(1)).isEqualTo(0b11);
 
             for (Rig.Lineage lineage : rig.lineage) {
                 var task = new Program.Task(replayed.rows[0], lineage.updates());
-                var _ = replayed.program.replay(lineage.epoch(), Rig.time(lineage.epoch()), task, lineage.outcome().inputs());
+                var _ = replayed.program.replay(
+                        lineage.epoch(),
+                        Rig.time(lineage.epoch()),
+                        task,
+                        lineage.outcome().inputs());
             }
             assertThat(replayed.engine.largeIntegerFields(1)).isEqualTo(0b11);
 

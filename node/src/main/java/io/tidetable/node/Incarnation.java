@@ -1,6 +1,7 @@
 package io.tidetable.node;
 
 import io.micrometer.core.instrument.Timer;
+import io.netty.buffer.ByteBuf;
 import io.tidetable.client.HomeNode;
 import io.tidetable.core.Node;
 import io.tidetable.core.replica.Replicas;
@@ -81,7 +82,7 @@ final class Incarnation implements AutoCloseable {
                 around.trust,
                 new TcpLinks.Threads(host, host.loop(), threads.network()),
                 (from, envelope) -> node.join().receive(from, envelope));
-        clients = new ClientPort(around.policy, host.loop(), around.gathering, this::handle, this::read);
+        clients = new ClientPort(around.policy, host.loop(), around.gathering, this::handle, this::read, this::offerUpdate);
         Ports ports = new Ports(
                 host,
                 workers,
@@ -178,6 +179,10 @@ final class Incarnation implements AutoCloseable {
         } catch (IOException e) {
             return new Reply.Refused(id, Refusal.INVALID, "this system does not tell what a process uses: " + e);
         }
+    }
+
+    private boolean offerUpdate(ByteBuf in, int at, int length, Caller caller) {
+        return !host.ending().isDone() && node.join().offerUpdate(in, at, length, caller);
     }
 
     private void read(Lookups batch) {

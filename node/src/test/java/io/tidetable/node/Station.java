@@ -93,7 +93,8 @@ public final class Station implements AutoCloseable {
                 host.loop(),
                 gathering,
                 setup.node,
-                setup.reads);
+                setup.reads,
+                (_, _, _, _) -> false);
         acceptor.leadTo(Optional.of(new Acceptor.Rooms(clients, links)));
     }
 

@@ -136,6 +136,10 @@ public sealed interface Request {
 
         /** The epoch in which the request id was made, unless it is a caller's key. */
         public long birth() {
+            return birth(born);
+        }
+
+        public static long birth(long born) {
             return born < CALLER_KEY ? CALLER_KEY - 1 - born : born;
         }
     }

@@ -35,9 +35,4 @@ public record LogEntry(
     public LogEntry unapplied() {
         return new LogEntry(partition, ~position, stamp, requestHigh, requestLow, expires, account, body, idKind);
     }
-
-    /** About what it takes in memory. */
-    public int weight() {
-        return 160 + body.length;
-    }
 }

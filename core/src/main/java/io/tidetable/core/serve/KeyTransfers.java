@@ -14,7 +14,6 @@ import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.UsedKeys;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.frame.FingerprintPage;
@@ -46,8 +45,7 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
     void restore(Request.RestoreKeys request, Caller caller) {
         var state = context.state();
         Request.Update carrier = RestoredKeys.carrier(request.id(), request.used(), state.committed(), beatMillis());
-        updates.submit(
-                new Updates.Checked(carrier, RowUpdate.CODEC.decode(carrier.body()), state.partitions(), caller));
+        updates.submit(carrier, caller, Updates.Check.NONE);
     }
 
     void erased(Request.GetErasedIds request, Caller caller) {

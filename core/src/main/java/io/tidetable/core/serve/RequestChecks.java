@@ -1,6 +1,5 @@
 package io.tidetable.core.serve;
 
-import io.tidetable.core.idempotency.RestoredKeys;
 import io.tidetable.core.metadata.decision.Span;
 import io.tidetable.core.read.View;
 import io.tidetable.wire.BatchKind;
@@ -8,7 +7,6 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.codec.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -16,20 +14,6 @@ import java.util.List;
 /** Holds a client's request to the limits and the catalog. Each check throws a {@link MalformedException} that names the fault. */
 final class RequestChecks {
     private RequestChecks() {}
-
-    /** Returns the update's body. */
-    static RowUpdate update(Request.Update update, Catalog catalog) {
-        require(
-                update.body().length <= Limits.UPDATE_BYTES,
-                "an update takes at most " + Limits.UPDATE_BYTES + " bytes");
-        require(
-                update.born() > Long.MIN_VALUE / 2 && update.born() < Long.MAX_VALUE / 2,
-                "a request id names an impossible epoch");
-        require(update.requestHigh() != RestoredKeys.CARRIER, "this request id is kept for restores");
-        RowUpdate change = RowUpdate.CODEC.decode(update.body());
-        change.check(catalog);
-        return change;
-    }
 
     static void batch(Request.Produce batch, Catalog catalog) {
         stream(batch.source(), batch.stream(), catalog);

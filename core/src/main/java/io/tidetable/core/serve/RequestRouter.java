@@ -1,5 +1,6 @@
 package io.tidetable.core.serve;
 
+import io.netty.buffer.ByteBuf;
 import io.tidetable.core.ingest.IngestService;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.metadata.decision.Span;
@@ -35,6 +36,7 @@ public final class RequestRouter {
     private final Scans scans;
     private final OutputReads outputs;
     private final Updates updates;
+    private final UpdateCheck updateCheck;
     private final IngestService ingest;
     private final StandbyMap standbys;
     private final EpochWaits epochWaits;
@@ -57,6 +59,7 @@ public final class RequestRouter {
         this.scans = scans;
         outputs = new OutputReads(context, reads);
         this.updates = updates;
+        updateCheck = new UpdateCheck(reads);
         this.ingest = ingest;
         keys = new KeyTransfers(context, reads, updates);
         maps = new ClusterMaps(context.state(), reads);
@@ -66,6 +69,11 @@ public final class RequestRouter {
 
     public void read(Lookups batch) {
         plainReads.answer(batch);
+    }
+
+    /** As {@link io.tidetable.core.spi.UpdateIntake#offer}. */
+    public void update(ByteBuf in, int at, int length, Caller caller) {
+        updates.submit(in, at, length, caller, updateCheck);
     }
 
     public void handle(Request request, Caller caller) {
@@ -97,7 +105,7 @@ public final class RequestRouter {
                 OutputReads.check(read, view.catalog());
                 outputs.read(read, caller);
             } else if (request instanceof Request.Update update) {
-                submit(check(update, view, caller));
+                updates.submit(update, caller, updateCheck);
             } else if (request instanceof Request.Produce || request instanceof Request.ProgressReport) {
                 // Producers send hundreds of these a second, and each only waits for the next tick.
                 context.host().executeSoon(checked(request, view, caller));
@@ -107,12 +115,15 @@ public final class RequestRouter {
         } catch (RestoreGate.Closed closed) {
             caller.reply(closed.refusal(request.id()));
         } catch (MalformedException e) {
-            // A node that is cut off may have missed the deploy that makes the request valid.
-            caller.reply(
-                    holdsReadLease
-                            ? new Reply.Refused(request.id(), Refusal.INVALID, String.valueOf(e.getMessage()))
-                            : Reads.cutOff(request.id()));
+            caller.reply(invalid(request.id(), e, holdsReadLease));
         }
+    }
+
+    /** A node that is cut off may have missed the deploy that makes the request valid. */
+    static Reply invalid(long id, MalformedException cause, boolean holdsReadLease) {
+        return holdsReadLease
+                ? new Reply.Refused(id, Refusal.INVALID, String.valueOf(cause.getMessage()))
+                : Reads.cutOff(id);
     }
 
     private void read(Request.Read read, Caller caller) {
@@ -205,26 +216,6 @@ public final class RequestRouter {
                     Request.ForController _ ->
                 throw new MalformedException("unexpected " + request.getClass().getSimpleName());
         };
-    }
-
-    private void submit(Updates.Checked update) {
-        if (!update.conditional() || update.caller().mayRead()) updates.submit(update);
-        else
-            update.caller()
-                    .reply(new Reply.Refused(
-                            update.request().id(),
-                            Refusal.FORBIDDEN,
-                            "a condition tells what the row holds, so it needs the read right too"));
-    }
-
-    private Updates.Checked check(Request.Update update, View view, Caller caller) {
-        RowUpdate change = RequestChecks.update(update, view.catalog());
-        RestoreGate.passUpdate(change.table(), view);
-        return new Updates.Checked(
-                update,
-                change,
-                view.served().length,
-                LifetimeInIntervals.of(caller, context.tuning().commitsPerInterval()));
     }
 
     /** A batch that covers offsets but holds no events moves its stream on. */

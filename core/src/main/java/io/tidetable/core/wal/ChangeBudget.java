@@ -8,6 +8,7 @@ import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.RowUpdateReader;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -41,15 +42,15 @@ final class ChangeBudget {
     }
 
     /** Counts the update in, and returns false if it must be refused. */
-    boolean take(RowUpdate update, Rows rows) {
+    boolean take(RowUpdateReader update, Rows rows) {
         // Without its job a node runs no epoch, and what it takes meanwhile is applied in pieces if need be.
-        if (!programs.ready() || !programs.current().watches(update)) return true;
+        if (!programs.ready() || !programs.current().watches(update.table())) return true;
         // Otherwise new updates would keep the arrears from ever ending, or make every epoch with input overflow.
         if ((state.arrears().any() && state.arrears().batch().isEmpty()) || catchingUpIn == state.routingVersion())
             return false;
-        long row = RowUpdate.rowHash(update.table(), update.key());
+        long row = RowUpdate.rowHash(update.table(), update.keyHash());
         Long known = large.get(row);
-        long bytes = known != null ? known : sizeOfChange(update, rows);
+        long bytes = known != null ? known : sizeOfChange(update.decode(), rows);
         if (bytes < SMALL_BYTES) return true;
         large.put(row, bytes);
         if (usedBytes >= context.tuning().shuffleBytes() / SHARE_DIVISOR) return false;

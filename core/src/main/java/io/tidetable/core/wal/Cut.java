@@ -1,47 +1,70 @@
 package io.tidetable.core.wal;
 
+import io.tidetable.core.message.FlatEntry;
 import io.tidetable.core.message.LogEntry;
 import java.util.AbstractList;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** The updates that a node's logs held at one moment, by partition and in order. It never changes, so any thread may read it. */
 public final class Cut {
-    private final LogEntry[] entries;
-    /** Where each partition's entries start, and after the last partition where they end. */
+    interface Filter {
+        boolean wants(EpochUpdates updates, int number);
+    }
+
+    private final byte[][] blocks;
+
+    /** Of each entry, as in {@link EntryBlocks}. */
+    private final long[] locations;
+
+    /** Where each partition's locations start, and after the last partition where they end. */
     private final int[] starts;
 
-    private Cut(LogEntry[] entries, int[] starts) {
-        this.entries = entries;
+    private Cut(byte[][] blocks, long[] locations, int[] starts) {
+        this.blocks = blocks;
+        this.locations = locations;
         this.starts = starts;
     }
 
     /** A counting sort, which keeps the order within a partition. */
-    static Cut of(List<EpochUpdates> stamps, Predicate<PendingUpdate> wanted, int partitions) {
+    static Cut of(List<EpochUpdates> stamps, Filter filter, int partitions) {
         int[] starts = new int[partitions + 1];
-        stamps.forEach(stamped -> stamped.forEach(update -> {
-            if (wanted.test(update)) starts[update.partition + 1]++;
-        }));
+        for (EpochUpdates stamped : stamps)
+            for (int number = 0; number < stamped.count(); number++)
+                if (takes(stamped, number, filter)) starts[stamped.partition(number) + 1]++;
         for (int partition = 0; partition < partitions; partition++) starts[partition + 1] += starts[partition];
-        LogEntry[] entries = new LogEntry[starts[partitions]];
+        long[] locations = new long[starts[partitions]];
         int[] next = starts.clone();
-        stamps.forEach(stamped -> stamped.forEach(update -> {
-            if (wanted.test(update)) entries[next[update.partition]++] = update.entry;
-        }));
-        return new Cut(entries, starts);
+        List<byte[]> blocks = new ArrayList<>();
+        for (EpochUpdates stamped : stamps) {
+            long firstBlock = EntryBlocks.location(blocks.size(), 0);
+            Collections.addAll(blocks, stamped.entries.all());
+            for (int number = 0; number < stamped.count(); number++)
+                if (takes(stamped, number, filter))
+                    locations[next[stamped.partition(number)]++] = firstBlock + stamped.location(number);
+        }
+        return new Cut(blocks.toArray(byte[][]::new), locations, starts);
+    }
+
+    private static boolean takes(EpochUpdates stamped, int number, Filter filter) {
+        return stamped.partition(number) != EpochUpdates.ABANDONED && filter.wants(stamped, number);
     }
 
     public static Cut none(int partitions) {
-        return of(List.of(), _ -> false, partitions);
+        return of(List.of(), (_, _) -> false, partitions);
     }
 
     public int size() {
-        return entries.length;
+        return locations.length;
     }
 
     public List<LogEntry> entries(int partition) {
-        return Arrays.asList(entries).subList(starts[partition], starts[partition + 1]);
+        List<LogEntry> entries = new ArrayList<>(starts[partition + 1] - starts[partition]);
+        var entry = new FlatEntry();
+        for (int at = starts[partition]; at < starts[partition + 1]; at++)
+            entries.add(open(at, entry).decode());
+        return entries;
     }
 
     /** A view, so that the worker which applies them is the first to fetch them from memory. */
@@ -51,7 +74,7 @@ public final class Cut {
         return new AbstractList<>() {
             @Override
             public byte[] get(int index) {
-                return entries[from + index].body();
+                return open(from + index, new FlatEntry()).copyOfBody();
             }
 
             @Override
@@ -59,5 +82,9 @@ public final class Cut {
                 return count;
             }
         };
+    }
+
+    private FlatEntry open(int at, FlatEntry entry) {
+        return entry.open(blocks[EntryBlocks.block(locations[at])], EntryBlocks.offset(locations[at]));
     }
 }

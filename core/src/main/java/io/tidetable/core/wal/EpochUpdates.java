@@ -1,39 +1,66 @@
 package io.tidetable.core.wal;
 
-import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.message.FlatEntry;
+import io.tidetable.core.metadata.ReplicaSet;
+import io.tidetable.core.spi.Caller;
+import io.tidetable.wire.Reply;
 import java.util.Arrays;
-import java.util.function.Consumer;
-import java.util.function.IntPredicate;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's uncommitted updates that have one stamp, in the order in which they were logged. They lie in arrays, so
- * that adding one costs a single cache miss, and a commit forgets them whole.
+ * This node's uncommitted updates that have one stamp, numbered in the order in which they were logged. An update is its encoded
+ * entry and a place in each of a few arrays, so adding one writes only next to the one before, and a commit forgets them whole.
  */
 final class EpochUpdates {
     private static final int MIN_ROOM = 16;
 
+    /** About what an update takes in memory beside its body, on this node and in the copies of its log. */
+    private static final int WEIGHT = 160;
+
+    private static final byte SAVED = 1;
+    /** A caller is told that it is saved without waiting for its verdict. */
+    private static final byte PROMISED = 2;
+
+    /** In place of the partition of an update that this node has given up. */
+    static final int ABANDONED = -1;
+
+    private record Waiter(
+            Caller caller, Reply.Saved answer, @Nullable Waiter next) {}
+
     final long stamp;
-    /** Null where one has been removed. */
-    private @Nullable PendingUpdate[] updates;
-    /** For each, {@link PendingRows#key}. */
-    private long[] rowKeys;
-    /** By request id, with open addressing, at most half full: | hash: 32 | place in {@link #updates} + 1: 32 |. */
-    private long[] index;
+    final EntryBlocks entries = new EntryBlocks();
+
+    private final Acknowledgements acknowledgements;
+    private final FlatEntry entry = new FlatEntry();
+    private final IdIndex index = new IdIndex();
+    /** By number, the terms of those that were appended in a term that was not active yet. */
+    private final Map<Integer, Long> earlyTerms = new HashMap<>();
+
+    // By number.
+    private long[] locations = {};
+    /** Its {@link PendingRows#key}. */
+    private long[] rowKeys = {};
+
+    private int[] partitions = {};
+    private int[] idHashes = {};
+    /** The members of its replica set that have synced its append, less one while its segment is not active. */
+    private byte[] copies = {};
+
+    private byte[] flags = {};
+    private @Nullable Waiter[] waiters = {};
 
     private int count;
     private long weight;
 
-    EpochUpdates(long stamp, int likelyCount) {
+    EpochUpdates(long stamp, int likelyCount, Acknowledgements acknowledgements) {
         this.stamp = stamp;
-        int room = Integer.highestOneBit(Math.max(likelyCount, MIN_ROOM / 2)) * 2;
-        updates = new PendingUpdate[room];
-        rowKeys = new long[room];
-        index = new long[2 * room];
-    }
-
-    static int hash(long high, long low) {
-        return (int) (((high * 31 + low) * 0x9e3779b97f4a7c15L) >>> 32);
+        this.acknowledgements = acknowledgements;
+        resize(Integer.highestOneBit(Math.max(likelyCount, MIN_ROOM / 2)) * 2);
     }
 
     int count() {
@@ -45,65 +72,128 @@ final class EpochUpdates {
         return weight;
     }
 
-    void add(PendingUpdate update, long rowKey) {
-        if (count == updates.length) grow();
-        updates[count] = update;
+    /** Or {@link #ABANDONED}. */
+    int partition(int number) {
+        return partitions[number];
+    }
+
+    long location(int number) {
+        return locations[number];
+    }
+
+    /** The same reader each time. */
+    FlatEntry entry(int number) {
+        return entries.open(locations[number], entry);
+    }
+
+    /** Starts the next update's entry, which the caller completes before it calls {@link #add}. */
+    FlatEntry create(byte[] account, byte[] source, int bodyFrom, int bodyLength) {
+        if (count == locations.length) resize(2 * count);
+        long location = entries.reserve(FlatEntry.size(account.length, bodyLength));
+        locations[count] = location;
+        entry.create(entries.blockAt(location), EntryBlocks.offset(location), account, source, bodyFrom, bodyLength);
+        return entry;
+    }
+
+    /** Returns the number of the update that has just been created. */
+    int add(long rowKey) {
         rowKeys[count] = rowKey;
-        weight += update.entry.weight();
-        link((long) hash(update.entry.requestHigh(), update.entry.requestLow()) << 32 | ++count);
+        partitions[count] = entry.partition();
+        idHashes[count] = RequestId.hash(entry.requestHigh(), entry.requestLow());
+        weight += WEIGHT + entry.bodyLength();
+        return count++;
     }
 
-    @Nullable
-    PendingUpdate find(int partition, RequestId id) {
-        int hash = hash(id.high(), id.low());
-        for (int slot = hash; ; slot++) {
-            long linked = index[slot & (index.length - 1)];
-            if (linked == 0) return null;
-            PendingUpdate update = (int) (linked >>> 32) == hash ? updates[(int) linked - 1] : null;
-            if (update == null || update.partition != partition) continue;
-            LogEntry entry = update.entry;
-            if (entry.requestHigh() == id.high() && entry.requestLow() == id.low()) return update;
-        }
+    /** The update's number, or -1. */
+    int find(int partition, long high, long low) {
+        return index.find(
+                idHashes,
+                count,
+                RequestId.hash(high, low),
+                number -> partitions[number] == partition
+                        && entry(number).requestHigh() == high
+                        && entry.requestLow() == low);
     }
 
-    /** Brings what {@link #find} looks at first into the cache. The caller must make some use of the result. */
-    long load(RequestId id) {
-        return index[hash(id.high(), id.low()) & (index.length - 1)];
+    /** As {@link IdIndex#load}. */
+    long load(int idHash) {
+        return index.load(idHash);
     }
 
-    boolean hasRow(long rowKey) {
-        for (int i = count - 1; i >= 0; i--) if (rowKeys[i] == rowKey && updates[i] != null) return true;
+    /** Whether an update passes the test that has been, or will be, answered before its verdict. */
+    boolean anyPromised(Predicate<FlatEntry> test) {
+        for (int number = 0; number < count; number++)
+            if (partitions[number] != ABANDONED && (flags[number] & PROMISED) != 0 && test.test(entry(number)))
+                return true;
         return false;
     }
 
-    void forEach(Consumer<PendingUpdate> action) {
-        for (int i = 0; i < count; i++) {
-            PendingUpdate update = updates[i];
-            if (update != null) action.accept(update);
+    boolean hasRow(long rowKey) {
+        for (int number = count - 1; number >= 0; number--)
+            if (rowKeys[number] == rowKey && partitions[number] != ABANDONED) return true;
+        return false;
+    }
+
+    /** R8: a segment that never becomes active is lost to the next owner, so three syncs are not enough. */
+    void appendEarly(int number, long term) {
+        earlyTerms.put(number, term);
+        copies[number]--;
+    }
+
+    /** Call when those partitions' segments have become active. Their tails are on all three disks by now. An update that came after a tail may still be on its way. */
+    void activated(BitSet active, IntToLongFunction termOf) {
+        for (int number = 0; number < count; number++) {
+            if (partitions[number] == ABANDONED || !active.get(partitions[number])) continue;
+            if (earlyTerms.getOrDefault(number, 0L) == termOf.applyAsLong(partitions[number])) copied(number);
+            else save(number);
         }
     }
 
-    void abandon(IntPredicate partitions) {
-        for (int i = 0; i < count; i++) {
-            PendingUpdate update = updates[i];
-            if (update == null || !partitions.test(update.partition)) continue;
-            updates[i] = null;
-            weight -= update.entry.weight();
-            update.abandon();
+    /** Sends the answer once the update is on three disks. */
+    void await(int number, Caller caller, Reply.Saved answer) {
+        flags[number] |= PROMISED;
+        if ((flags[number] & SAVED) != 0) acknowledgements.send(partitions[number], caller, answer);
+        else waiters[number] = new Waiter(caller, answer, waiters[number]);
+    }
+
+    /** Call when one more member of its replica set has synced the update. */
+    void copied(int number) {
+        if (++copies[number] == ReplicaSet.SIZE) save(number);
+    }
+
+    /** An update that its epoch's lineage holds is on three disks, whatever became of its append. */
+    void committed() {
+        for (int number = 0; number < count; number++) save(number);
+    }
+
+    /** R7: once logged, an update is never refused. */
+    void abandon(BitSet lost) {
+        for (int number = 0; number < count; number++) {
+            if (partitions[number] == ABANDONED || !lost.get(partitions[number])) continue;
+            partitions[number] = ABANDONED;
+            weight -= WEIGHT + entry(number).bodyLength();
+            for (Waiter waiter = waiters[number]; waiter != null; waiter = waiter.next)
+                waiter.caller.reply(
+                        new Reply.Unknown(waiter.answer.id(), "the partition moved before the update was saved"));
+            waiters[number] = null;
         }
     }
 
-    private void grow() {
-        updates = Arrays.copyOf(updates, 2 * count);
-        rowKeys = Arrays.copyOf(rowKeys, 2 * count);
-        long[] old = index;
-        index = new long[2 * old.length];
-        for (long linked : old) if (linked != 0) link(linked);
+    private void save(int number) {
+        if ((flags[number] & SAVED) != 0) return;
+        flags[number] |= SAVED;
+        for (Waiter waiter = waiters[number]; waiter != null; waiter = waiter.next)
+            acknowledgements.send(partitions[number], waiter.caller, waiter.answer);
+        waiters[number] = null;
     }
 
-    private void link(long linked) {
-        int slot = (int) (linked >>> 32);
-        while (index[slot & (index.length - 1)] != 0) slot++;
-        index[slot & (index.length - 1)] = linked;
+    private void resize(int room) {
+        locations = Arrays.copyOf(locations, room);
+        rowKeys = Arrays.copyOf(rowKeys, room);
+        partitions = Arrays.copyOf(partitions, room);
+        idHashes = Arrays.copyOf(idHashes, room);
+        copies = Arrays.copyOf(copies, room);
+        flags = Arrays.copyOf(flags, room);
+        waiters = Arrays.copyOf(waiters, room);
     }
 }

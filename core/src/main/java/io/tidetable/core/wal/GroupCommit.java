@@ -1,33 +1,39 @@
 package io.tidetable.core.wal;
 
 import io.tidetable.core.member.Context;
+import io.tidetable.core.message.FlatEntry;
 import io.tidetable.core.message.ToLog;
 import io.tidetable.core.metadata.ReplicaSet;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.cluster.TrafficClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends new log entries to their replica sets, and counts the syncs. An entry is encoded once, and each node gets one journal
  * record for each commit group, with the entries of all the replica sets that it is in.
  */
 public final class GroupCommit {
+    /** The updates of one append. */
+    private record Sent(EpochUpdates updates, int[] numbers) {}
+
     /** Where the entries for one node gather. This node has one for itself too. */
     static final class Outlet {
         private final Peer peer;
         private final EncodedEntries entries = new EncodedEntries();
         /** A node answers its appends in order. */
-        private final Deque<List<PendingUpdate>> unsynced = new ArrayDeque<>();
+        private final Deque<Sent> unsynced = new ArrayDeque<>();
 
-        private List<PendingUpdate> updates = new ArrayList<>();
-        private long newestStamp;
+        private int[] numbers = new int[16];
+        private int count;
 
         private Outlet(Peer peer) {
             this.peer = peer;
@@ -40,20 +46,25 @@ public final class GroupCommit {
     private final Map<Set<Peer>, Outlet[]> replicaSets = new HashMap<>();
 
     private final List<Outlet> gathering = new ArrayList<>();
-    private final EncodedEntries entry = new EncodedEntries();
+
+    /** The updates that are gathering are among these. */
+    private @Nullable EpochUpdates stamped;
 
     public GroupCommit(Context context) {
         this.context = context;
     }
 
-    void add(OwnedLog log, PendingUpdate update) {
+    void add(OwnedLog log, EpochUpdates updates, int number, FlatEntry entry) {
+        if (!updates.equals(stamped)) {
+            flush(0);
+            stamped = updates;
+        }
         if (log.outlets == null) log.outlets = outletsOf(log.replicaSet);
-        entry.clear().add(new ToLog.Appended(log.term, update.entry));
         for (Outlet outlet : log.outlets) {
-            if (outlet.updates.isEmpty()) gathering.add(outlet);
-            outlet.entries.addAll(entry);
-            outlet.updates.add(update);
-            outlet.newestStamp = Math.max(outlet.newestStamp, update.entry.stamp());
+            if (outlet.count == 0) gathering.add(outlet);
+            if (outlet.count == outlet.numbers.length) outlet.numbers = Arrays.copyOf(outlet.numbers, 2 * outlet.count);
+            outlet.numbers[outlet.count++] = number;
+            outlet.entries.add(log.term, entry);
         }
     }
 
@@ -67,14 +78,17 @@ public final class GroupCommit {
 
     /** @param commitGroupNanos as in {@link ToLog.Append} */
     void flush(long commitGroupNanos) {
+        EpochUpdates updates = stamped;
+        if (updates == null) return;
+        stamped = null;
         for (Outlet outlet : gathering) {
             context.send(
                     outlet.peer,
                     TrafficClass.PROMPT,
-                    new ToLog.Append(outlet.newestStamp, commitGroupNanos, outlet.entries.toRecord()));
+                    new ToLog.Append(updates.stamp, commitGroupNanos, outlet.entries.toRecord()));
             outlet.entries.clear();
-            outlet.unsynced.add(outlet.updates);
-            outlet.updates = new ArrayList<>(2 * outlet.updates.size());
+            outlet.unsynced.add(new Sent(updates, Arrays.copyOf(outlet.numbers, outlet.count)));
+            outlet.count = 0;
         }
         gathering.clear();
     }
@@ -89,8 +103,9 @@ public final class GroupCommit {
         Outlet outlet = outlets.get(from);
         if (outlet == null || !context.state().isMember(from)) return;
         Set<Integer> fenced = answer.fenced().isEmpty() ? Set.of() : new HashSet<>(answer.fenced());
-        for (PendingUpdate update : outlet.unsynced.removeFirst())
-            if (!fenced.contains(update.partition) && ++update.copies == ReplicaSet.SIZE) update.save();
+        Sent sent = outlet.unsynced.removeFirst();
+        for (int number : sent.numbers)
+            if (fenced.isEmpty() || !fenced.contains(sent.updates.partition(number))) sent.updates.copied(number);
     }
 
     public void reconcile() {

@@ -4,7 +4,6 @@ import io.tidetable.core.idempotency.Fingerprints;
 import io.tidetable.core.idempotency.IdempotencyTable;
 import io.tidetable.core.idempotency.RowTag;
 import io.tidetable.core.member.Context;
-import io.tidetable.wire.Request;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
@@ -14,24 +13,28 @@ record KnownKeys(Context context) {
     private static final String ADVICE = "; read the row to see whether an earlier try was applied";
 
     /** How far back the keys of the update's row are known, or 0 if none has been forgotten. */
-    long sinceMillis(Updates.Checked update, IdempotencyTable idempotency) {
-        return update.request().born() == Request.Update.CALLER_KEY
-                ? idempotency.knownSinceMillis(update.change().key(), context)
+    long sinceMillis(IncomingUpdate update, IdempotencyTable idempotency) {
+        return update.request.hasCallersKey()
+                ? idempotency.knownSinceMillis(update.body.key(), context)
                 : idempotency.knownSinceMillis(context);
     }
 
     /** Empty if the update may be logged. */
-    Optional<String> whyExpired(Updates.Checked update, IdempotencyTable idempotency) {
+    Optional<String> whyExpired(IncomingUpdate update, IdempotencyTable idempotency) {
         Fingerprints fingerprints = idempotency.fingerprints();
-        if (fingerprints.contains(update.id().fingerprint()))
+        if (fingerprints.contains(fingerprint(update)))
             return Optional.of("this key was used for this row before, and its answer has expired" + ADVICE);
-        long madeMillis = update.request().keyMillis();
+        long madeMillis = update.request.keyMillis();
         if (madeMillis == 0 || madeMillis > IdempotencyTable.answersSinceMillis(context)) return Optional.empty();
-        long since = fingerprints.knownSinceMillis(RowTag.of(update.change().key()));
+        long since = fingerprints.knownSinceMillis(RowTag.of(update.body.key()));
         if (madeMillis > since) return Optional.empty();
         return Optional.of("this key was made at %s, and keys are known only since %s%s"
                 .formatted(
                         time(madeMillis), time(Math.min(since, IdempotencyTable.answersSinceMillis(context))), ADVICE));
+    }
+
+    static long fingerprint(IncomingUpdate update) {
+        return Fingerprints.of(update.idHigh(), update.idLow);
     }
 
     private static Instant time(long millis) {

@@ -7,6 +7,7 @@ import io.tidetable.core.metadata.Placement;
 import io.tidetable.core.metadata.ReplicaSet;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.wire.Limits;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -38,6 +39,10 @@ final class OwnedLog {
     private static final int POSITION_BITS = 36;
 
     final int partition;
+
+    /** No earlier owner has logged an id with a later birth, since an owner refuses a birth that is so far ahead of its stamp. */
+    final long inheritedBirths;
+
     final Set<Peer> asked = new HashSet<>();
     private final Set<String> answered = new HashSet<>();
     private final List<String> whole = new ArrayList<>();
@@ -56,12 +61,14 @@ final class OwnedLog {
 
     long nextPosition;
 
-    OwnedLog(int partition, Placement placement) {
+    /** @param nextEpoch no earlier owner has given a later stamp than the one after this */
+    OwnedLog(int partition, Placement placement, long nextEpoch) {
         this.partition = partition;
         replicaSet = placement.assigned();
         term = replicaSet.term();
         source = placement.active();
         phase = source.term() == 0 ? Phase.LOADING : Phase.FENCING;
+        inheritedBirths = source.term() == 0 ? -1 : nextEpoch + 1 + Limits.REQUEST_ID_EPOCHS;
     }
 
     /** Goes on under a new term of the same owner. Its own entries hold all that any member has. */

@@ -1,6 +1,7 @@
 package io.tidetable.core.wal;
 
 import io.tidetable.core.member.Context;
+import io.tidetable.core.message.FlatEntry;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.message.Tail;
 import io.tidetable.core.message.ToController;
@@ -8,12 +9,12 @@ import io.tidetable.core.message.ToLog;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.Layout;
 import io.tidetable.core.metadata.Placement;
-import io.tidetable.core.metadata.ReplicaSet;
 import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.replica.Replicas;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.wire.RowUpdate;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -30,6 +31,7 @@ public final class OwnedLogs {
     private final Replicas replicas;
     private final @Nullable OwnedLog[] logs;
     private final Set<OwnedLog> inactive = new LinkedHashSet<>();
+    private final Acknowledgements acknowledgements;
     private final PendingUpdates pending;
     private final PendingRows rows;
     private final SumRisks sums;
@@ -41,7 +43,8 @@ public final class OwnedLogs {
         this.state = context.state();
         this.replicas = replicas;
         logs = new OwnedLog[state.partitions()];
-        pending = new PendingUpdates(state.partitions());
+        acknowledgements = new Acknowledgements(context.tuning().commitsPerInterval());
+        pending = new PendingUpdates(state.partitions(), acknowledgements);
         rows = new PendingRows(state.partitions());
         sums = new SumRisks(state, context.ports().engine());
         toldTakeover = state.takeovers();
@@ -58,7 +61,8 @@ public final class OwnedLogs {
                 if (activates(logs[partition], placement)) activated.set(partition);
                 if (loses(partition, placement)) lost.set(partition);
             }
-            pending.forEach(activated, this::activated);
+            pending.activated(
+                    activated, partition -> state.placement(partition).active().term());
             pending.abandon(lost);
         }
         pending.commit(state.wholeEpoch());
@@ -84,12 +88,6 @@ public final class OwnedLogs {
         return true;
     }
 
-    /** The tail is on all three disks by now. An update that came after it may still be on its way. */
-    private void activated(PendingUpdate update) {
-        if (!update.awaitsActivation(state.placement(update.partition).active().term())) update.save();
-        else if (++update.copies == ReplicaSet.SIZE) update.save();
-    }
-
     /** Follows a new term, and says whether the updates that this node holds for the partition are void in it. */
     private boolean loses(int partition, Placement placement) {
         OwnedLog log = logs[partition];
@@ -104,7 +102,7 @@ public final class OwnedLogs {
             return false;
         }
         inactive.remove(log);
-        OwnedLog next = owned ? new OwnedLog(partition, placement) : null;
+        OwnedLog next = owned ? new OwnedLog(partition, placement, state.nextEpoch()) : null;
         logs[partition] = next;
         rows.setComplete(partition, next != null && next.phase != OwnedLog.Phase.FENCING);
         if (next != null) inactive.add(next);
@@ -147,14 +145,20 @@ public final class OwnedLogs {
     private void adopt(OwnedLog log, Tail tail) {
         log.phase = OwnedLog.Phase.LOADING;
         log.nextPosition = tail.end();
-        for (LogEntry entry : tail.entries()) {
-            if (entry.stamp() > state.wholeEpoch())
-                add(
-                        new PendingUpdate(entry),
-                        RowUpdate.CODEC.decode(entry.body()),
-                        PendingRows.key(entry.account(), RowUpdate.rowHash(entry.body())));
-        }
+        for (LogEntry entry : tail.entries()) if (entry.stamp() > state.wholeEpoch()) adopt(entry);
         rows.setComplete(log.partition, true);
+    }
+
+    private void adopt(LogEntry logged) {
+        EpochUpdates stamped = pending.stamped(logged.stamp());
+        byte[] account = logged.account().getBytes(StandardCharsets.UTF_8);
+        FlatEntry entry = stamped.create(account, logged.body(), 0, logged.body().length);
+        entry.setPlace(logged.partition(), logged.position(), logged.stamp());
+        entry.setId(logged.requestHigh(), logged.requestLow(), logged.expires(), logged.idKind());
+        long rowKey = PendingRows.key(logged.account(), RowUpdate.rowHash(logged.body()));
+        var _ = stamped.add(rowKey);
+        sums.logged(entry.body(), logged.stamp());
+        rows.add(rowKey, logged.stamp());
     }
 
     public void fenced(Peer from, ToLog.Fenced answer) {
@@ -190,14 +194,12 @@ public final class OwnedLogs {
         return logs[partition];
     }
 
-    /**
-     * @param change its body
-     * @param rowKey its {@link PendingRows#key}
-     */
-    void add(PendingUpdate update, RowUpdate change, long rowKey) {
-        sums.logged(change, update.entry.stamp());
-        pending.add(update, rowKey);
-        rows.add(rowKey, update.entry.stamp());
+    PendingRows rows() {
+        return rows;
+    }
+
+    Acknowledgements acknowledgements() {
+        return acknowledgements;
     }
 
     SumRisks sums() {

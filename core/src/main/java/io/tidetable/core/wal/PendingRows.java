@@ -29,6 +29,11 @@ final class PendingRows {
         raise(second(hash), (int) stamp);
     }
 
+    /** Brings what {@link #add} writes into the cache. The caller must make some use of the result. */
+    int load(long hash) {
+        return stamps.getPlain(first(hash));
+    }
+
     void setComplete(int partition, boolean whole) {
         complete.set(partition, whole ? 1 : 0);
     }

@@ -1,11 +1,11 @@
 package io.tidetable.core.wal;
 
+import io.tidetable.core.message.FlatEntry;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The uncommitted updates of all the partitions that this node owns. Nothing is kept for each partition, since updates
@@ -16,33 +16,32 @@ final class PendingUpdates {
     private final List<EpochUpdates> stamps = new ArrayList<>();
 
     private final int partitions;
+    private final Acknowledgements acknowledgements;
     private int lastCount;
 
-    PendingUpdates(int partitions) {
+    PendingUpdates(int partitions, Acknowledgements acknowledgements) {
         this.partitions = partitions;
+        this.acknowledgements = acknowledgements;
     }
 
-    void add(PendingUpdate update, long rowKey) {
-        long stamp = update.entry.stamp();
+    /** Where the updates with that stamp are added. */
+    EpochUpdates stamped(long stamp) {
         int place = stamps.size();
         while (place > 0 && stamps.get(place - 1).stamp > stamp) place--;
-        if (place == 0 || stamps.get(place - 1).stamp < stamp) stamps.add(place++, new EpochUpdates(stamp, lastCount));
-        stamps.get(place - 1).add(update, rowKey);
+        if (place == 0 || stamps.get(place - 1).stamp < stamp)
+            stamps.add(place++, new EpochUpdates(stamp, lastCount, acknowledgements));
+        return stamps.get(place - 1);
     }
 
-    @Nullable
-    PendingUpdate find(int partition, RequestId id) {
-        for (int i = 0; i < stamps.size(); i++) {
-            PendingUpdate update = stamps.get(i).find(partition, id);
-            if (update != null) return update;
-        }
-        return null;
+    /** Oldest first. */
+    List<EpochUpdates> stamps() {
+        return stamps;
     }
 
-    /** As {@link EpochUpdates#load}. */
-    long load(RequestId id) {
+    /** As {@link IdIndex#load}. */
+    long load(int idHash) {
         long sum = 0;
-        for (int i = 0; i < stamps.size(); i++) sum += stamps.get(i).load(id);
+        for (int i = 0; i < stamps.size(); i++) sum += stamps.get(i).load(idHash);
         return sum;
     }
 
@@ -60,43 +59,32 @@ final class PendingUpdates {
 
     /** R6: those with a stamp up to that epoch. */
     Cut upTo(long epoch) {
-        return upTo(epoch, _ -> true);
+        return upTo(epoch, (_, _) -> true);
     }
 
-    /** Those of them that pass the test. */
-    Cut upTo(long epoch, Predicate<PendingUpdate> wanted) {
-        return Cut.of(stamps.stream().filter(stamped -> stamped.stamp <= epoch).toList(), wanted, partitions);
+    /** Those of them that pass the filter. */
+    Cut upTo(long epoch, Cut.Filter filter) {
+        return Cut.of(stamps.stream().filter(stamped -> stamped.stamp <= epoch).toList(), filter, partitions);
     }
 
-    /** The {@linkplain PendingUpdate#promised promised} ones with a stamp above that epoch. */
-    List<PendingUpdate> promisedAfter(long epoch) {
-        List<PendingUpdate> promised = new ArrayList<>();
-        for (EpochUpdates stamped : stamps) {
-            if (stamped.stamp <= epoch) continue;
-            stamped.forEach(update -> {
-                if (update.promised) promised.add(update);
-            });
-        }
-        return promised;
+    /** As {@link EpochUpdates#anyPromised}, among those with a stamp above that epoch. */
+    boolean anyPromisedAfter(long epoch, Predicate<FlatEntry> test) {
+        return stamps.stream().anyMatch(stamped -> stamped.stamp > epoch && stamped.anyPromised(test));
     }
 
-    /** An update that its epoch's lineage holds is on three disks, whatever became of its append. */
     void commit(long epoch) {
         while (!stamps.isEmpty() && stamps.getFirst().stamp <= epoch) {
             lastCount = stamps.getFirst().count();
-            stamps.removeFirst().forEach(PendingUpdate::save);
+            stamps.removeFirst().committed();
         }
     }
 
-    /** Visits the updates of those partitions, oldest stamp first. */
-    void forEach(BitSet partitions, Consumer<PendingUpdate> action) {
-        for (EpochUpdates stamped : stamps)
-            stamped.forEach(update -> {
-                if (partitions.get(update.partition)) action.accept(update);
-            });
+    /** As {@link EpochUpdates#activated}. */
+    void activated(BitSet active, IntToLongFunction termOf) {
+        stamps.forEach(stamped -> stamped.activated(active, termOf));
     }
 
     void abandon(BitSet lost) {
-        stamps.forEach(stamped -> stamped.abandon(lost::get));
+        stamps.forEach(stamped -> stamped.abandon(lost));
     }
 }

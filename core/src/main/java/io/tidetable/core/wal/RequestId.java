@@ -12,17 +12,21 @@ import java.nio.charset.StandardCharsets;
  */
 public record RequestId(long high, long low) {
     public static RequestId of(Request.Update update, String account) {
-        if (update.born() != Request.Update.CALLER_KEY) return asSent(update);
-        byte[] name = account.getBytes(StandardCharsets.UTF_8);
-        return new RequestId(update.requestHigh(), update.requestLow() ^ Partitioning.hash(name, 0, name.length));
+        boolean isKey = update.born() == Request.Update.CALLER_KEY;
+        return new RequestId(
+                update.requestHigh(), isKey ? lowOfKey(update.requestLow(), account) : update.requestLow());
     }
 
     public long fingerprint() {
         return Fingerprints.of(high, low);
     }
 
-    /** Earlier releases logged callers' keys in this form too, and a retry may cross the upgrade. */
-    static RequestId asSent(Request.Update update) {
-        return new RequestId(update.requestHigh(), update.requestLow());
+    static long lowOfKey(long sentLow, String account) {
+        byte[] name = account.getBytes(StandardCharsets.UTF_8);
+        return sentLow ^ Partitioning.hash(name, 0, name.length);
+    }
+
+    static int hash(long high, long low) {
+        return (int) (((high * 31 + low) * 0x9e3779b97f4a7c15L) >>> 32);
     }
 }

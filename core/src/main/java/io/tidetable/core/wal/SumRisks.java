@@ -1,8 +1,8 @@
 package io.tidetable.core.wal;
 
-import io.tidetable.core.spi.engine.Engine;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
+import io.tidetable.core.spi.engine.Engine;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.wire.Catalog;
@@ -10,6 +10,7 @@ import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.RowUpdateReader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,17 +56,18 @@ final class SumRisks {
         this.state = state;
     }
 
-    void logged(RowUpdate update, long stamp) {
-        for (RowUpdate.Edit edit : update.edits()) {
-            double growth = changesInteger(update, edit) ? growth(edit.add(), size(edit)) : 0;
-            if (growth > 0)
-                large.computeIfAbsent(stamp, _ -> new HashMap<>()).merge(cell(update, edit), growth, Double::sum);
+    /** It may be left out for an update without a large amount. */
+    void logged(RowUpdateReader update, long stamp) {
+        for (update.rewind(); update.nextEdit(); ) {
+            if (changesInteger(update) && growth(update) > 0)
+                large.computeIfAbsent(stamp, _ -> new HashMap<>()).merge(cell(update), growth(update), Double::sum);
         }
     }
 
-    /** By how much an edit with an amount of that size may raise its cell's bound, or 0 if that need not be tracked. */
-    static double growth(boolean add, double size) {
-        if (add) return size >= LARGE ? size : 0;
+    /** By how much an edit of an integer may raise its cell's bound, or 0 if that need not be tracked. */
+    static double growth(RowUpdateReader edit) {
+        double size = Math.abs((double) edit.integer());
+        if (edit.add()) return size >= LARGE ? size : 0;
         return Math.max(0, size - Engine.LARGE_INTEGER);
     }
 
@@ -80,9 +82,8 @@ final class SumRisks {
     }
 
     /** Whether the update adds to an integer that pieces may yet move by any amount. */
-    boolean cannotCheck(RowUpdate update) {
-        return (state.arrears().any() || lastPiece >= state.nextEpoch())
-                && update.edits().stream().anyMatch(edit -> edit.add() && changesInteger(update, edit));
+    boolean cannotCheck(IncomingUpdate update) {
+        return update.addedFields != 0 && (state.arrears().any() || lastPiece >= state.nextEpoch());
     }
 
     /** Call when all rounds of the open epoch have run here. Its rows then count too. */
@@ -104,53 +105,57 @@ final class SumRisks {
     }
 
     /** For an update that has been {@link #logged}, and has not committed. */
-    boolean mayOverflow(RowUpdate update, Rows rows) {
-        for (RowUpdate.Edit edit : update.edits()) {
-            if (!edit.add() || !changesInteger(update, edit)) continue;
+    boolean mayOverflow(IncomingUpdate update, Rows rows) {
+        if (update.addedFields == 0) return false;
+        boolean nearNoLimit = large.isEmpty()
+                && waryAfter != state.committed()
+                && (engine.largeIntegerFields(update.body.table()) & update.addedFields) == 0;
+        return !nearNoLimit && mayOverflow(update.body, rows);
+    }
+
+    boolean mayOverflow(RowUpdateReader update, Rows rows) {
+        for (update.rewind(); update.nextEdit(); ) {
+            if (!update.add() || !changesInteger(update)) continue;
             if (waryAfter == state.committed()) return true;
-            double reach = sizeAt(state.readable(1).getLast(), update, edit.field(), rows);
-            if (ran.epoch() > state.committed() && ranInRoutingVersion == state.routingVersion())
-                reach = Math.max(reach, sizeAt(ran, update, edit.field(), rows));
-            for (Map<Cell, Double> cells : large.values()) reach += cells.getOrDefault(cell(update, edit), 0.0);
+            double reach = Math.max(Engine.LARGE_INTEGER, largeSizeInRow(update, rows));
+            for (Map<Cell, Double> cells : large.values()) reach += cells.getOrDefault(cell(update), 0.0);
             if (reach >= SAFE) return true;
         }
         return false;
     }
 
-    /** At least the size of the field's value. The row is read only if some row has had a large value in that field. */
-    private double sizeAt(CommittedEpoch epoch, RowUpdate update, int field, Rows rows) {
-        if ((engine.largeIntegerFields(update.table()) & 1L << field) == 0) return Engine.LARGE_INTEGER;
+    /** The row is read only if some row has had a large value in the edit's field. */
+    private double largeSizeInRow(RowUpdateReader edit, Rows rows) {
+        if ((engine.largeIntegerFields(edit.table()) & 1L << edit.subject()) == 0) return 0;
+        double size = sizeAt(state.readable(1).getLast(), edit, rows);
+        boolean ranOpenEpoch = ran.epoch() > state.committed() && ranInRoutingVersion == state.routingVersion();
+        return ranOpenEpoch ? Math.max(size, sizeAt(ran, edit, rows)) : size;
+    }
+
+    private double sizeAt(CommittedEpoch epoch, RowUpdateReader edit, Rows rows) {
         byte[] row;
         try {
-            row = rows.read(update.table(), update.key(), epoch.epoch(), epoch.timeMillis());
+            row = rows.read(edit.table(), edit.key(), epoch.epoch(), epoch.timeMillis());
         } catch (Rows.GoneException unreadable) {
             return SAFE;
         }
-        if (row == null) return Engine.LARGE_INTEGER;
-        List<Catalog.Field> fields = fields(update);
+        if (row == null) return 0;
+        List<Catalog.Field> fields = fields(edit);
         PackedReader in = new PackedReader(row, 0, row.length);
-        for (int before = 0; before < field && in.hasMore(); before++)
+        for (int before = 0; before < edit.subject() && in.hasMore(); before++)
             in.skipValue(fields.get(before).type());
-        return Math.max(Engine.LARGE_INTEGER, in.hasMore() ? size(in) : 0);
+        return in.hasMore() ? Math.abs((double) Packed.unzigzag(in.varint())) : 0;
     }
 
-    private boolean changesInteger(RowUpdate update, RowUpdate.Edit edit) {
-        return !edit.isCondition() && fields(update).get(edit.field()).type() == FieldType.INTEGER;
+    private boolean changesInteger(RowUpdateReader edit) {
+        return !edit.isCondition() && fields(edit).get(edit.subject()).type() == FieldType.INTEGER;
     }
 
-    private List<Catalog.Field> fields(RowUpdate update) {
+    private List<Catalog.Field> fields(RowUpdateReader update) {
         return state.job().catalog().tables().get(update.table()).fields();
     }
 
-    private static Cell cell(RowUpdate update, RowUpdate.Edit edit) {
-        return new Cell(RowUpdate.rowHash(update.table(), update.key()), edit.field());
-    }
-
-    private static double size(RowUpdate.Edit edit) {
-        return size(new PackedReader(edit.value(), 0, edit.value().length));
-    }
-
-    private static double size(PackedReader integer) {
-        return Math.abs((double) Packed.unzigzag(integer.varint()));
+    private static Cell cell(RowUpdateReader edit) {
+        return new Cell(RowUpdate.rowHash(edit.table(), edit.keyHash()), edit.subject());
     }
 }

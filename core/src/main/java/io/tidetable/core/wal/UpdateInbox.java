@@ -1,12 +1,12 @@
 package io.tidetable.core.wal;
 
+import io.netty.buffer.ByteBuf;
 import io.tidetable.core.member.Context;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
+import io.tidetable.core.spi.Caller;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries updates from the network threads to the protocol thread. A lone update goes at once. A stream of them is taken
@@ -16,14 +16,19 @@ final class UpdateInbox {
     /** A flood must not keep the protocol thread from its other work. */
     private static final int MAX_PER_COMMIT_GROUP = 2048;
 
+    private static final int SPARE_BATCHES = 4;
+
     private final Context context;
     private final GroupCommit groupCommit;
     private final CommitGroupPace pace;
-    private final Consumer<List<Updates.Checked>> taker;
-    private final Queue<Updates.Checked> queue = new ConcurrentLinkedQueue<>();
-    private final AtomicBoolean commitGroupDue = new AtomicBoolean();
+    private final Consumer<UpdateBatch> taker;
 
-    UpdateInbox(Context context, GroupCommit groupCommit, Consumer<List<Updates.Checked>> taker) {
+    // Guarded by this.
+    private final Deque<UpdateBatch> batches = new ArrayDeque<>();
+    private final Deque<UpdateBatch> spares = new ArrayDeque<>();
+    private boolean commitGroupDue;
+
+    UpdateInbox(Context context, GroupCommit groupCommit, Consumer<UpdateBatch> taker) {
         this.context = context;
         this.groupCommit = groupCommit;
         this.taker = taker;
@@ -31,14 +36,15 @@ final class UpdateInbox {
     }
 
     /** Any thread. */
-    void add(Updates.Checked update) {
-        queue.add(update);
-        wake();
-    }
-
-    private void wake() {
-        if (!commitGroupDue.get() && commitGroupDue.compareAndSet(false, true))
-            context.host().execute(this::commitGroup);
+    void add(ByteBuf in, int at, int length, Caller caller, Updates.Check check) {
+        synchronized (this) {
+            if (batches.isEmpty() || !batches.getLast().hasRoomFor(length))
+                batches.add(spares.isEmpty() ? new UpdateBatch() : spares.removeLast());
+            batches.getLast().add(in, at, length, caller, check);
+            if (commitGroupDue) return;
+            commitGroupDue = true;
+        }
+        context.host().execute(this::commitGroup);
     }
 
     private void commitGroup() {
@@ -49,8 +55,13 @@ final class UpdateInbox {
             context.host().after(untilNextCommitGroup(commitGroupNanos), this::commitGroup);
             return;
         }
-        commitGroupDue.set(false);
-        if (!queue.isEmpty()) wake();
+        if (!rest()) context.host().execute(this::commitGroup);
+    }
+
+    /** Leaves the next commit group to the next update, unless one has come already. */
+    private synchronized boolean rest() {
+        commitGroupDue = !batches.isEmpty();
+        return !commitGroupDue;
     }
 
     /** Commit groups keep to the wall clock, so that where clocks agree a follower syncs its owners' commit groups together. */
@@ -59,17 +70,30 @@ final class UpdateInbox {
     }
 
     private int drain() {
-        List<Updates.Checked> commitGroup = new ArrayList<>();
-        for (Updates.Checked update; commitGroup.size() < MAX_PER_COMMIT_GROUP && (update = queue.poll()) != null; )
-            commitGroup.add(update);
-        taker.accept(commitGroup);
-        return commitGroup.size();
+        int taken = 0;
+        for (UpdateBatch batch; taken < MAX_PER_COMMIT_GROUP && (batch = nextBatch()) != null; ) {
+            taker.accept(batch);
+            taken += batch.size();
+            batch.clear();
+            keep(batch);
+        }
+        return taken;
+    }
+
+    private synchronized @Nullable UpdateBatch nextBatch() {
+        return batches.poll();
+    }
+
+    private synchronized void keep(UpdateBatch emptied) {
+        if (spares.size() < SPARE_BATCHES) spares.add(emptied);
     }
 
     /** Takes what has arrived, and says whether more is left. */
     boolean takeNow() {
         drain();
         groupCommit.flush(0);
-        return !queue.isEmpty();
+        synchronized (this) {
+            return !batches.isEmpty();
+        }
     }
 }

@@ -1,10 +1,12 @@
 package io.tidetable.core.wal;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tidetable.core.idempotency.IdempotencyTable;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
-import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.message.FlatEntry;
 import io.tidetable.core.metadata.Arrears;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
@@ -15,16 +17,15 @@ import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
-import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.frame.UpdateFrame;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,29 +36,19 @@ public final class Updates {
 
     private static final int MAX_PARKED = 20_000;
 
-    /** An update that has been checked against the schema. */
-    public record Checked(
-            Request.Update request,
-            RequestId id,
-            int partition,
-            RowUpdate change,
-            boolean conditional,
-            Caller caller,
-            long rowKey) {
-        /** @param change the request's body */
-        public Checked(Request.Update request, RowUpdate change, int partitions, Caller caller) {
-            this(
-                    request,
-                    RequestId.of(request, caller.account()),
-                    Partitioning.of(change.table(), change.key(), partitions),
-                    change,
-                    change.isConditional(),
-                    caller,
-                    PendingRows.key(caller.account(), RowUpdate.rowHash(request.body())));
-        }
+    /** So many updates have their cache misses overlap. */
+    private static final int STRIDE = 32;
+
+    /** Decides, on the protocol thread, whether an update is valid. */
+    public interface Check {
+        /** For an update that this node has made itself. */
+        Check NONE = _ -> true;
+
+        /** It has answered the update if it returns false. */
+        boolean passes(IncomingUpdate update);
     }
 
-    private record Parked(Checked update, long deadlineNanos) {}
+    private record Parked(IncomingUpdate update, long deadlineNanos) {}
 
     private static final Duration MEMORY_PERIOD = Duration.ofMillis(100);
 
@@ -70,11 +61,18 @@ public final class Updates {
     private final GroupCommit groupCommit;
     private final UpdateInbox inbox;
     private final Verdicts verdicts;
-    private final KnownKeys keys;
+    private final Retries retries;
+    private final IncomingUpdate[] stride = new IncomingUpdate[STRIDE];
     private final ChangeBudget changes;
     private List<Parked> parked = new ArrayList<>();
     private long parkedBytes;
     private long lastCut;
+    private String lastAccount = "";
+    private byte[] lastAccountBytes = {};
+
+    // As of the start of the updates that are being taken.
+    private long now;
+    private boolean leaseHeld;
 
     @SuppressWarnings("UnusedVariable") // Keeps the loads from being optimised away.
     private long sink;
@@ -94,49 +92,68 @@ public final class Updates {
         this.logs = logs;
         this.groupCommit = groupCommit;
         context.every(MEMORY_PERIOD, this::followMemory);
-        keys = new KnownKeys(context);
-        verdicts = new Verdicts(replicas, keys);
-        inbox = new UpdateInbox(context, groupCommit, this::takeCommitGroup);
+        var keys = new KnownKeys(context);
+        verdicts = new Verdicts(replicas, keys, logs.sums(), logs.acknowledgements());
+        retries = new Retries(context, logs.pending(), keys, verdicts);
+        inbox = new UpdateInbox(context, groupCommit, this::takeBatch);
+        Arrays.setAll(stride, _ -> new IncomingUpdate());
+    }
+
+    /** Takes a request that has passed {@link UpdateFrame#isOne}. Any thread. */
+    public void submit(ByteBuf in, int at, int length, Caller caller, Check check) {
+        inbox.add(in, at, length, caller, check);
     }
 
     /** Any thread. */
-    public void submit(Checked update) {
-        inbox.add(update);
+    public void submit(Request.Update request, Caller caller, Check check) {
+        byte[] frame = Request.CODEC.encode(request);
+        submit(Unpooled.wrappedBuffer(frame), 0, frame.length, caller, check);
     }
 
-    private void takeCommitGroup(List<Checked> round) {
-        prefetch(round);
-        round.forEach(this::take);
+    private void takeBatch(UpdateBatch batch) {
+        Catalog catalog = state.job().catalog();
+        for (int next = 0; next < batch.size(); ) {
+            int count = 0;
+            while (next < batch.size() && count < STRIDE)
+                if (batch.open(next++, stride[count])) stride[count++].describe(catalog, state.partitions());
+            prefetch(count);
+            readClock();
+            for (int i = 0; i < count; i++) take(stride[i]);
+        }
     }
 
-    /** An update follows a dozen references that miss the cache. In short loops, those of different updates overlap. */
-    private void prefetch(List<Checked> round) {
+    private void readClock() {
+        now = context.now();
+        leaseHeld = lease.held();
+    }
+
+    /** An update follows several references that miss the cache. In short loops, those of different updates overlap. */
+    private void prefetch(int count) {
         long sum = 0;
-        for (Checked update : round)
-            sum += update.request.body().length + logs.pending().load(update.id);
-        for (Checked update : round) {
-            OwnedLog log = logs.log(update.partition);
+        for (int i = 0; i < count; i++) {
+            OwnedLog log = logs.log(stride[i].partition);
             if (log != null) sum += log.term;
         }
-        for (Checked update : round) {
-            Replica replica = replicas.serving(update.partition);
+        for (int i = 0; i < count; i++) sum += replicas.serving(stride[i].partition) == null ? 0 : 1;
+        for (int i = 0; i < count; i++) sum += logs.rows().load(stride[i].rowKey);
+        for (int i = 0; i < count; i++) {
+            Replica replica = replicas.serving(stride[i].partition);
             if (replica == null) continue;
             IdempotencyTable idempotency = replica.idempotency();
-            sum += idempotency.load(update.id.high(), update.id.low());
-            if (update.request.born() == Request.Update.CALLER_KEY)
-                sum += idempotency.fingerprints().load(update.id.fingerprint());
+            sum += retries.load(stride[i], idempotency)
+                    + idempotency.fingerprints().knownSinceMillis();
         }
         sink += sum;
     }
 
-    private void take(Checked update) {
+    private void take(IncomingUpdate update) {
         if (tryNow(update)) return;
         if (parked.size() >= MAX_PARKED || parkedBytes >= context.tuning().pendingUpdateBytes()) {
-            refuse(update, Refusal.UNAVAILABLE, recovering(update));
+            update.refuse(Refusal.UNAVAILABLE, recovering(update));
             return;
         }
-        parked.add(new Parked(update, context.now() + PATIENCE.toNanos()));
-        parkedBytes += update.request.body().length;
+        parked.add(new Parked(update.copy(), now + PATIENCE.toNanos()));
+        parkedBytes += update.request.bodyLength();
     }
 
     /** Answers what a commit has judged, tries the parked updates again, and refuses those that have waited too long. */
@@ -145,92 +162,32 @@ public final class Updates {
         if (parked.isEmpty()) return;
         List<Parked> waiting = parked;
         parked = new ArrayList<>();
+        readClock();
         for (Parked one : waiting) {
             boolean answered = tryNow(one.update);
-            if (!answered && context.now() < one.deadlineNanos) {
+            if (!answered && now < one.deadlineNanos) {
                 parked.add(one);
                 continue;
             }
-            if (!answered) refuse(one.update, Refusal.UNAVAILABLE, recovering(one.update));
-            parkedBytes -= one.update.request.body().length;
+            if (!answered) one.update.refuse(Refusal.UNAVAILABLE, recovering(one.update));
+            parkedBytes -= one.update.request.bodyLength();
         }
         groupCommit.flush(0);
     }
 
-    private static String recovering(Checked update) {
+    private static String recovering(IncomingUpdate update) {
         return "partition " + update.partition + " is recovering";
     }
 
     /** Returns false if the update has to wait for its partition. */
-    private boolean tryNow(Checked update) {
+    private boolean tryNow(IncomingUpdate update) {
         OwnedLog log = logs.log(update.partition);
         Replica replica = replicas.serving(update.partition);
-        if (!lease.held()) refuse(update, Refusal.UNAVAILABLE, "this node is cut off from the control majority");
-        else if (log == null) refuse(update, Refusal.NOT_OWNER, "another node owns partition " + update.partition);
+        if (!leaseHeld) update.refuse(Refusal.UNAVAILABLE, "this node is cut off from the control majority");
+        else if (log == null) update.refuse(Refusal.NOT_OWNER, "another node owns partition " + update.partition);
         else if (!log.takesUpdates() || replica == null) return false;
-        else if (!answerRetry(update, replica)) append(update, log, replica);
+        else if (!retries.answer(update, log, replica)) append(update, log, replica);
         return true;
-    }
-
-    private boolean answerRetry(Checked update, Replica replica) {
-        Request.Update request = update.request;
-        if (request.born() == Request.Update.CALLER_KEY)
-            return answerAsBefore(update, update.id, 0, replica)
-                    || answerAsBefore(update, RequestId.asSent(request), 0, replica)
-                    || refuseLateRetry(update, replica);
-        long leastExpiry = request.birth() + lifetime(request);
-        if (answerAsBefore(update, update.id, leastExpiry, replica)) return true;
-        if (!lapsed(request.birth(), leastExpiry)) return false;
-        String age = "is more than " + lifetime(request) + " epochs old";
-        if (request.born() >= 0) update.caller.reply(new Reply.Unknown(request.id(), "the request id " + age));
-        else
-            refuse(
-                    update,
-                    Refusal.KEY_EXPIRED,
-                    "this key " + age + "; read the row to see whether an earlier try was applied");
-        return true;
-    }
-
-    private boolean refuseLateRetry(Checked update, Replica replica) {
-        Optional<String> why = keys.whyExpired(update, replica.idempotency());
-        why.ifPresent(message -> refuse(update, Refusal.KEY_EXPIRED, message));
-        return why.isPresent();
-    }
-
-    private boolean answerAsBefore(Checked update, RequestId id, long leastExpiry, Replica replica) {
-        Request.Update request = update.request;
-        PendingUpdate pending = logs.pending().find(update.partition, id);
-        if (pending != null) {
-            if (Arrays.equals(pending.entry.body(), request.body())) await(update, pending, replica);
-            else refuseReuse(update);
-            return true;
-        }
-        IdempotencyTable.Answer first = replica.idempotency().find(id.high(), id.low(), leastExpiry);
-        if (first == null) return false;
-        // A made-up key ends with its epochs, however long the idempotency table keeps it.
-        if (request.born() < Request.Update.CALLER_KEY && lapsed(first.stamp(), first.expires())) return false;
-        if (!first.isFor(request.body(), state.job().catalog().tables().size())) refuseReuse(update);
-        // Only a partial epoch's lineage has it, so no read would know to wait for it.
-        else if (first.stamp() > state.wholeEpoch()) verdicts.await(update, first.stamp());
-        else verdicts.tell(update, first, replica.idempotency(), state.wholeEpoch());
-        return true;
-    }
-
-    private boolean lapsed(long from, long expires) {
-        return state.uncounted().lapsed(from, expires, state.wholeEpoch());
-    }
-
-    private void await(Checked update, PendingUpdate pending, Replica replica) {
-        if (update.conditional || logs.sums().mayOverflow(update.change, replica.rows()))
-            verdicts.await(update, pending.entry.stamp());
-        else pending.await(update.caller, update.request.id(), keys.sinceMillis(update, replica.idempotency()));
-    }
-
-    /** For how many epochs the request id is remembered. */
-    private long lifetime(Request.Update request) {
-        if (request.born() >= 0) return Limits.REQUEST_ID_EPOCHS;
-        if (request.born() != Request.Update.CALLER_KEY) return Limits.DATED_KEY_EPOCHS;
-        return context.tuning().keyEpochs(state.intervalNanos());
     }
 
     private void followMemory() {
@@ -250,57 +207,64 @@ public final class Updates {
         return room.takesSlowStreams() && !context.host().heapExhausted();
     }
 
-    private void append(Checked update, OwnedLog log, Replica replica) {
+    private void append(IncomingUpdate update, OwnedLog log, Replica replica) {
         Rows rows = replica.rows();
-        Request.Update request = update.request;
+        UpdateFrame request = update.request;
         long stamp = Math.max(lastCut + 1, state.nextEpoch());
-        if (request.timed() && context.now() >= request.beforeNanos()) {
+        if (request.timed() && now >= request.beforeNanos()) {
             update.caller.reply(new Reply.Clock(request.id(), context.now()));
         } else if (request.birth() > stamp + Limits.REQUEST_ID_EPOCHS) {
-            refuse(
-                    update,
+            update.refuse(
                     Refusal.UNAVAILABLE,
                     "the request id names epoch " + request.birth() + ", which this node has not reached");
         } else if (logs.pending().weight() >= context.tuning().pendingUpdateBytes()) {
-            refuse(update, Refusal.BUSY, "too many updates are waiting for an epoch");
+            update.refuse(Refusal.BUSY, "too many updates are waiting for an epoch");
         } else if (context.host().heapExhausted()) {
             // A delete frees no heap, and its request id takes some.
-            refuse(
-                    update,
-                    Refusal.BUSY,
-                    "this node's heap is full, so no update is taken until request ids have expired");
-        } else if (!update.change.delete() && !room.takesUpdates()) {
-            refuse(
-                    update,
+            update.refuse(
+                    Refusal.BUSY, "this node's heap is full, so no update is taken until request ids have expired");
+        } else if (!update.body.delete() && !room.takesUpdates()) {
+            update.refuse(
                     Refusal.BUSY,
                     "memory is at its limit, and the room for updates is used up, so only deletes are taken");
-        } else if (!update.conditional && logs.sums().cannotCheck(update.change)) {
-            refuse(
-                    update,
+        } else if (!update.conditional && logs.sums().cannotCheck(update)) {
+            update.refuse(
                     Refusal.BUSY,
                     "large work is being applied in pieces, and until it ends nobody can tell whether this add's sum fits");
-        } else if (!changes.take(update.change, rows)) {
-            refuse(update, Refusal.BUSY, "the changes of earlier updates fill the next epoch");
+        } else if (!changes.take(update.body, rows)) {
+            update.refuse(Refusal.BUSY, "the changes of earlier updates fill the next epoch");
         } else {
-            long expires = Math.max(stamp, request.birth()) + lifetime(request);
-            var entry = new LogEntry(
-                    log.partition,
-                    log.nextPosition++,
-                    stamp,
-                    update.id.high(),
-                    update.id.low(),
-                    expires,
-                    update.caller.account(),
-                    request.body(),
-                    request.born() == Request.Update.CALLER_KEY
-                            ? LogEntry.IdKind.CALLERS_KEY
-                            : request.erases() ? LogEntry.IdKind.ERASURE : LogEntry.IdKind.MADE_UP);
-            var pending = new PendingUpdate(entry);
-            if (log.phase != OwnedLog.Phase.ACTIVE) pending.appendEarly(log.term);
-            logs.add(pending, update.change, update.rowKey);
-            await(update, pending, replica);
-            groupCommit.add(log, pending);
+            log(update, stamp, log, replica);
         }
+    }
+
+    private void log(IncomingUpdate update, long stamp, OwnedLog log, Replica replica) {
+        UpdateFrame request = update.request;
+        EpochUpdates stamped = logs.pending().stamped(stamp);
+        FlatEntry entry = stamped.create(
+                bytesOf(update.caller.account()), request.bytes(), request.bodyStart(), request.bodyLength());
+        entry.setPlace(log.partition, log.nextPosition++, stamp);
+        entry.setId(
+                update.idHigh(),
+                update.idLow,
+                Math.max(stamp, request.birth()) + retries.lifetime(request),
+                update.idKind());
+        int number = stamped.add(update.rowKey);
+        if (log.phase != OwnedLog.Phase.ACTIVE) stamped.appendEarly(number, log.term);
+        groupCommit.add(log, stamped, number, entry);
+        retries.logged(update);
+        logs.rows().add(update.rowKey, stamp);
+        if (update.hasLargeAmount) logs.sums().logged(update.body, stamp);
+        verdicts.answerWhenSure(update, stamped, number, replica);
+    }
+
+    /** Most updates come from the same account as the one before. */
+    private byte[] bytesOf(String account) {
+        if (!account.equals(lastAccount)) {
+            lastAccount = account;
+            lastAccountBytes = account.getBytes(StandardCharsets.UTF_8);
+        }
+        return lastAccountBytes;
     }
 
     /** Null unless this node serves the partition. */
@@ -326,7 +290,11 @@ public final class Updates {
         logs.sums().cut(epoch, work);
         Arrears arrears = state.arrears();
         if (!arrears.any()) return logs.pending().upTo(epoch);
-        return logs.pending().upTo(epoch, update -> !arrears.hasApplied(update.partition, update.entry.position()));
+        return logs.pending()
+                .upTo(
+                        epoch,
+                        (stamped, number) -> !arrears.hasApplied(
+                                stamped.partition(number), stamped.entry(number).position()));
     }
 
     /**
@@ -336,22 +304,12 @@ public final class Updates {
     public boolean mustGoBefore(CommittedEpoch epoch) {
         SumRisks sums = logs.sums();
         sums.ran(epoch);
-        if (!sums.anyFieldIsLarge()) return false;
-        for (PendingUpdate update : logs.pending().promisedAfter(epoch.epoch())) {
-            Replica replica = replicas.serving(update.partition);
-            if (replica != null && sums.mayOverflow(RowUpdate.CODEC.decode(update.entry.body()), replica.rows())) {
-                sums.gaveWay();
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private static void refuseReuse(Checked update) {
-        refuse(update, Refusal.ID_REUSED, "this request id was used for another update");
-    }
-
-    private static void refuse(Checked update, Refusal reason, String message) {
-        update.caller.reply(new Reply.Refused(update.request.id(), reason, message));
+        boolean endangered = sums.anyFieldIsLarge()
+                && logs.pending().anyPromisedAfter(epoch.epoch(), entry -> {
+                    Replica replica = replicas.serving(entry.partition());
+                    return replica != null && sums.mayOverflow(entry.body(), replica.rows());
+                });
+        if (endangered) sums.gaveWay();
+        return endangered;
     }
 }

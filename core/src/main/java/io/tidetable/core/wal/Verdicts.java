@@ -1,65 +1,86 @@
 package io.tidetable.core.wal;
 
 import io.tidetable.core.idempotency.IdempotencyTable;
+import io.tidetable.core.message.FlatEntry;
 import io.tidetable.core.replica.Replica;
 import io.tidetable.core.replica.Replicas;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Answers conditional updates, and those whose sums may not fit. Whether one applies is known only once its epoch has committed, and is then in its
- * partition's idempotency table, where a retry finds it too.
+ * Answers logged updates. Most are sure to apply, and are answered once they are on three disks. Whether a conditional update applies,
+ * or one whose sum may not fit, is known only once its epoch has committed. That verdict is then in its partition's idempotency
+ * table, where a retry finds it too.
  */
 final class Verdicts {
-    private record Waiter(Updates.Checked update, long stamp) {}
+    private record Waiter(IncomingUpdate update, long stamp, long expires) {}
 
     private final Replicas replicas;
     private final KnownKeys keys;
+    private final SumRisks sums;
+    private final Acknowledgements acknowledgements;
     private final List<Waiter> waiters = new ArrayList<>();
 
-    Verdicts(Replicas replicas, KnownKeys keys) {
+    Verdicts(Replicas replicas, KnownKeys keys, SumRisks sums, Acknowledgements acknowledgements) {
         this.keys = keys;
         this.replicas = replicas;
+        this.sums = sums;
+        this.acknowledgements = acknowledgements;
     }
 
-    /** For an update that has been logged with that stamp, by this request or an earlier try. */
-    void await(Updates.Checked update, long stamp) {
-        waiters.add(new Waiter(update, stamp));
+    /** For an update that has been logged under that number, by this request or an earlier try, and has not committed. */
+    void answerWhenSure(IncomingUpdate update, EpochUpdates stamped, int number, Replica replica) {
+        FlatEntry entry = stamped.entry(number);
+        if (update.conditional || sums.mayOverflow(update, replica.rows())) {
+            await(update, stamped.stamp, entry.expires());
+            return;
+        }
+        var saved = new Reply.Saved(
+                update.request.id(),
+                stamped.stamp,
+                entry.position(),
+                acknowledgements.intervalsOf(entry.expires() - stamped.stamp),
+                keys.sinceMillis(update, replica.idempotency()));
+        stamped.await(number, update.caller, saved);
     }
 
-    /** Call after the ledgers have taken in that epoch. */
+    /** Answers once the epoch of that stamp has committed. */
+    void await(IncomingUpdate update, long stamp, long expires) {
+        waiters.add(new Waiter(update.copy(), stamp, expires));
+    }
+
+    /** Call after the idempotency tables have taken in that epoch. */
     void reconcile(long committed) {
         waiters.removeIf(waiter -> {
-            if (waiter.update.caller().gone()) return true;
-            Replica replica = replicas.serving(waiter.update.partition());
+            IncomingUpdate update = waiter.update;
+            if (update.caller.gone()) return true;
+            Replica replica = replicas.serving(update.partition);
             if (replica != null && waiter.stamp > committed) return false;
-            RequestId id = waiter.update.id();
             IdempotencyTable.Answer answer =
-                    replica == null ? null : replica.idempotency().find(id.high(), id.low(), 0);
-            Request.Update request = waiter.update.request();
+                    replica == null ? null : replica.idempotency().find(update.idHigh(), update.idLow, waiter.expires);
             // R7: once logged, it is never refused. If this node's log lost it, the id may since stand for another
             // update.
-            if (replica != null && answer != null && answer.bodyHash() == IdempotencyTable.bodyHash(request.body()))
-                tell(waiter.update, answer, replica.idempotency(), committed);
+            if (replica != null && answer != null && answer.bodyHash() == update.body.changeHash())
+                tell(update, answer, replica.idempotency(), committed);
             else
-                waiter.update
-                        .caller()
-                        .reply(new Reply.Unknown(request.id(), "the partition moved before the update was judged"));
+                update.caller.reply(
+                        new Reply.Unknown(update.request.id(), "the partition moved before the update was judged"));
             return true;
         });
     }
 
     /** Answers an update whose epoch has committed. */
-    void tell(Updates.Checked update, IdempotencyTable.Answer answer, IdempotencyTable idempotency, long committed) {
+    void tell(IncomingUpdate update, IdempotencyTable.Answer answer, IdempotencyTable idempotency, long committed) {
         long since = keys.sinceMillis(update, idempotency);
-        long id = update.request().id();
-        long remembered = answer.expires() - answer.stamp();
-        if (update.conditional() || !answer.applied())
-            update.caller()
-                    .reply(new Reply.Judged(
-                            id, answer.applied(), committed, answer.stamp(), answer.position(), remembered, since));
-        else update.caller().reply(new Reply.Saved(id, answer.stamp(), answer.position(), remembered, since));
+        long id = update.request.id();
+        long remembered = acknowledgements.intervalsOf(answer.expires() - answer.stamp());
+        acknowledgements.send(
+                update.partition,
+                update.caller,
+                update.conditional || !answer.applied()
+                        ? new Reply.Judged(
+                                id, answer.applied(), committed, answer.stamp(), answer.position(), remembered, since)
+                        : new Reply.Saved(id, answer.stamp(), answer.position(), remembered, since));
     }
 }

@@ -160,8 +160,8 @@ public final class CompiledProgram implements Program {
     }
 
     @Override
-    public boolean watches(RowUpdate update) {
-        return plan.isWatched(update.table());
+    public boolean watches(int table) {
+        return plan.isWatched(table);
     }
 
     @Override

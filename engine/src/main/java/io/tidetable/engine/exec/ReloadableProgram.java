@@ -126,8 +126,8 @@ public final class ReloadableProgram implements Program {
     }
 
     @Override
-    public boolean watches(RowUpdate update) {
-        return live().watches(update);
+    public boolean watches(int table) {
+        return live().watches(table);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.tidetable.engine.store;
 
-import io.tidetable.core.spi.engine.Engine;
 import io.tidetable.api.BinaryField;
 import io.tidetable.api.BooleanField;
 import io.tidetable.api.BytesField;
@@ -11,6 +10,7 @@ import io.tidetable.api.FloatsField;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Row;
 import io.tidetable.api.Timer;
+import io.tidetable.core.spi.engine.Engine;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.engine.memory.Memory;

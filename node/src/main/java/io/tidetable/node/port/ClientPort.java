@@ -8,6 +8,7 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.tidetable.core.spi.Caller;
+import io.tidetable.core.spi.UpdateIntake;
 import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.SparseLog;
@@ -34,6 +35,7 @@ public final class ClientPort implements AutoCloseable {
     private final Map<EventLoop, Mailbox> mailboxes = new ConcurrentHashMap<>();
     private final Map<EventLoop, ReadBatch> readBatches = new ConcurrentHashMap<>();
     private final Consumer<Lookups> reads;
+    private final UpdateIntake updates;
     private final Budget requestBudget;
     private final ReplyBudget replyBudget;
 
@@ -46,12 +48,14 @@ public final class ClientPort implements AutoCloseable {
             EventLoop protocol,
             Gathering gathering,
             BiConsumer<Request, Caller> node,
-            Consumer<Lookups> reads) {
+            Consumer<Lookups> reads,
+            UpdateIntake updates) {
         this.policy = policy;
         this.protocol = protocol;
         this.gathering = gathering;
         this.node = node;
         this.reads = reads;
+        this.updates = updates;
         requestBudget = new Budget(policy.limits().bufferBytes());
         replyBudget = new ReplyBudget(policy.limits().bufferBytes());
     }
@@ -91,6 +95,10 @@ public final class ClientPort implements AutoCloseable {
 
     void handle(Request request, Caller caller) {
         node.accept(request, caller);
+    }
+
+    UpdateIntake updates() {
+        return updates;
     }
 
     Mailbox mailbox(EventLoop loop) {

@@ -17,6 +17,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.frame.UpdateFrame;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -54,6 +55,8 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     private volatile long cluster;
     private boolean turnedAway;
     private boolean mayRead;
+    private boolean mayUpdate;
+    private @Nullable ArrivedUpdates arriving;
     private Dialect dialect = Dialect.CURRENT;
     private int inFlight;
     private boolean resuming;
@@ -149,7 +152,25 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         packetRequests++;
         // Reads left over from a pause go first, or a client that reads slowly would add to them after each reply.
         answerReads();
-        return dialect.equals(Dialect.CURRENT) && mayRead && readBatch.add(this, in, at, length);
+        if (!dialect.equals(Dialect.CURRENT)) return false;
+        return (mayRead && readBatch.add(this, in, at, length)) || takeUpdate(in, at, length);
+    }
+
+    /** An update that must be refused here is left to be decoded. */
+    private boolean takeUpdate(ByteBuf in, int at, int length) {
+        if (!mayUpdate || inFlight >= port.limits().inFlight() || !UpdateFrame.isOne(in, at, length)) return false;
+        if (readBatch.endsWith(this)) readBatch.answer();
+        if (arriving == null) arriving = new ArrivedUpdates(this, mailbox, account(), mayRead, System.nanoTime());
+        if (!port.updates().offer(in, at, length, arriving)) return false;
+        inFlight++;
+        return true;
+    }
+
+    /** On the connection's loop, for an update that was taken undecoded. */
+    void answerUpdate(Reply reply, long waitedNanos) {
+        port.meters().update(waitedNanos);
+        write(reply);
+        inFlight--;
     }
 
     /** An earlier release's read is written anew, so that it is answered in a batch too. */
@@ -184,6 +205,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         port.gathering().countPacket(packetRequests);
         packetRequests = 0;
         tellWhetherToGather();
+        arriving = null;
         if (!readBatch.endsWith(this)) flush();
     }
 
@@ -265,6 +287,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
             case Greeting.Welcomed(Account known) -> {
                 account = known;
                 mayRead = known.may(Right.READ);
+                mayUpdate = known.may(Right.UPDATE);
                 dialect = Dialect.of(((Request.Hello) request).wireVersion());
                 write(new Reply.Clock(request.id(), System.nanoTime()));
             }

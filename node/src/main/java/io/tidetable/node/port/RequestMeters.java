@@ -57,6 +57,10 @@ public final class RequestMeters {
         for (int i = 0; i < count; i++) reads.record(nanos, TimeUnit.NANOSECONDS);
     }
 
+    void update(long nanos) {
+        updates.record(nanos, TimeUnit.NANOSECONDS);
+    }
+
     void count(Reply reply) {
         if (reply instanceof Reply.Refused refused)
             refusals.get(refused.reason().ordinal()).increment();

@@ -157,8 +157,8 @@ final class SteadyEngine implements Engine {
         }
 
         @Override
-        public boolean watches(RowUpdate update) {
-            return real.watches(update);
+        public boolean watches(int table) {
+            return real.watches(table);
         }
 
         @Override

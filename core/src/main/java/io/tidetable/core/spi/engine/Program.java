@@ -113,7 +113,7 @@ public interface Program {
     void noteExpired(Rows rows, long epoch, long timeMillis);
 
     /** Whether the update may give the job a change. No other update makes an epoch send anything. */
-    boolean watches(RowUpdate update);
+    boolean watches(int table);
 
     /**
      * About how large the change is that such an update makes of its row at that committed epoch. It is 0 if the job's

@@ -5,6 +5,7 @@ import io.tidetable.wire.Release;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.frame.UpdateFrame;
 
 /** How the clients of one release write requests and read replies. */
 public interface Dialect {
@@ -16,7 +17,8 @@ public interface Dialect {
 
         @Override
         public void write(ByteBuf out, Reply reply) {
-            Reply.CODEC.write(out, reply);
+            if (reply instanceof Reply.Saved saved) UpdateFrame.write(out, saved);
+            else Reply.CODEC.write(out, reply);
         }
     };
 

@@ -1,0 +1,55 @@
+package io.tidetable.core.serve;
+
+import io.tidetable.core.idempotency.RestoredKeys;
+import io.tidetable.core.read.Reads;
+import io.tidetable.core.read.View;
+import io.tidetable.core.wal.IncomingUpdate;
+import io.tidetable.core.wal.Updates;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.RowUpdateReader;
+import io.tidetable.wire.codec.MalformedException;
+import io.tidetable.wire.frame.UpdateFrame;
+
+/** Holds a client's update to the limits, the catalog and the client's rights. */
+record UpdateCheck(Reads reads) implements Updates.Check {
+    @Override
+    public boolean passes(IncomingUpdate update) {
+        View view = reads.view();
+        UpdateFrame request = update.request();
+        if (request.cluster() != 0 && request.cluster() != view.cluster()) {
+            update.caller().reply(RequestRouter.otherCluster(request.id(), view.cluster(), request.cluster()));
+            return false;
+        }
+        try {
+            RowUpdateReader body = checkedBody(update, view);
+            if (update.caller().mayRead() || !isConditional(body)) return true;
+            update.refuse(Refusal.FORBIDDEN, "a condition tells what the row holds, so it needs the read right too");
+        } catch (RestoreGate.Closed closed) {
+            update.caller().reply(closed.refusal(request.id()));
+        } catch (MalformedException e) {
+            update.caller().reply(RequestRouter.invalid(request.id(), e, reads.holdsReadLease()));
+        }
+        return false;
+    }
+
+    private static RowUpdateReader checkedBody(IncomingUpdate update, View view) {
+        UpdateFrame request = update.request();
+        RequestChecks.require(
+                request.bodyLength() <= Limits.UPDATE_BYTES,
+                "an update takes at most " + Limits.UPDATE_BYTES + " bytes");
+        RequestChecks.require(
+                request.born() > Long.MIN_VALUE / 2 && request.born() < Long.MAX_VALUE / 2,
+                "a request id names an impossible epoch");
+        RequestChecks.require(request.requestHigh() != RestoredKeys.CARRIER, "this request id is kept for restores");
+        RowUpdateReader body = update.openBody();
+        body.check(view.catalog());
+        RestoreGate.passUpdate(body.table(), view);
+        return body;
+    }
+
+    private static boolean isConditional(RowUpdateReader body) {
+        for (body.rewind(); body.nextEdit(); ) if (body.isCondition()) return true;
+        return false;
+    }
+}
