@@ -26,7 +26,6 @@ public final class FlatEntry {
     private static final int EXPIRES = LOW + Long.BYTES;
     private static final int ACCOUNT = EXPIRES + Long.BYTES;
 
-    private final RowUpdateReader body = new RowUpdateReader();
     private byte[] bytes = {};
     private int start;
     private int accountStart;
@@ -74,12 +73,14 @@ public final class FlatEntry {
         bytes[bodyEnd] = (byte) kind.ordinal();
     }
 
-    public byte[] bytes() {
-        return bytes;
+    public int length() {
+        return end() - start;
     }
 
-    public int start() {
-        return start;
+    /** Returns the offset after the copy. */
+    public int copyTo(byte[] target, int offset) {
+        System.arraycopy(bytes, start, target, offset, length());
+        return offset + length();
     }
 
     public int end() {
@@ -114,13 +115,9 @@ public final class FlatEntry {
         return KINDS.get(bytes[bodyEnd]);
     }
 
-    /** The same reader each time, moved to this entry's update. */
-    public RowUpdateReader body() {
-        return body.open(bytes, bodyStart, bodyEnd);
-    }
-
-    public int bodyStart() {
-        return bodyStart;
+    /** Moves the reader to this entry's update. */
+    public RowUpdateReader body(RowUpdateReader reader) {
+        return reader.open(bytes, bodyStart, bodyEnd);
     }
 
     public int bodyLength() {

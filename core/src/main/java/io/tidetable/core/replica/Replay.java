@@ -1,5 +1,6 @@
 package io.tidetable.core.replica;
 
+import io.tidetable.core.message.FlatEntries;
 import io.tidetable.core.idempotency.IdempotencyTable;
 import io.tidetable.core.lineage.Lineage;
 import io.tidetable.core.message.LogEntry;
@@ -45,9 +46,7 @@ record Replay(Catalog catalog, Map<Integer, Program> programs, long wholeEpoch, 
         Lineage lineage = Lineage.of(parts.getLast());
         replica.idempotency()
                 .expire(Math.min(parts.getLast().id().from(), wholeEpoch), lineage.timeMillis(), uncounted);
-        List<byte[]> updates = new ArrayList<>(lineage.updates().size());
-        for (LogEntry entry : lineage.updates()) updates.add(entry.body());
-        var task = new Program.Task(replica.rows, updates);
+        var task = new Program.Task(replica.rows, FlatEntries.of(lineage.updates()).bodies());
         Program program = Objects.requireNonNull(programs.get(lineage.jobVersion()));
         List<Long> digests = keepVersions
                 ? program.follow(epoch, lineage.timeMillis(), task, inputs)

@@ -1,5 +1,6 @@
 package io.tidetable.core.wal;
 
+import io.tidetable.core.message.FlatEntries;
 import io.tidetable.core.message.FlatEntry;
 import io.tidetable.core.message.LogEntry;
 import java.util.AbstractList;
@@ -13,17 +14,13 @@ public final class Cut {
         boolean wants(EpochUpdates updates, int number);
     }
 
-    private final byte[][] blocks;
-
-    /** Of each entry, as in {@link EntryBlocks}. */
-    private final long[] locations;
+    private final FlatEntries entries;
 
     /** Where each partition's locations start, and after the last partition where they end. */
     private final int[] starts;
 
-    private Cut(byte[][] blocks, long[] locations, int[] starts) {
-        this.blocks = blocks;
-        this.locations = locations;
+    private Cut(FlatEntries entries, int[] starts) {
+        this.entries = entries;
         this.starts = starts;
     }
 
@@ -38,13 +35,13 @@ public final class Cut {
         int[] next = starts.clone();
         List<byte[]> blocks = new ArrayList<>();
         for (EpochUpdates stamped : stamps) {
-            long firstBlock = EntryBlocks.location(blocks.size(), 0);
+            long firstBlock = FlatEntries.location(blocks.size(), 0);
             Collections.addAll(blocks, stamped.entries.all());
             for (int number = 0; number < stamped.count(); number++)
                 if (takes(stamped, number, filter))
                     locations[next[stamped.partition(number)]++] = firstBlock + stamped.location(number);
         }
-        return new Cut(blocks.toArray(byte[][]::new), locations, starts);
+        return new Cut(new FlatEntries(blocks.toArray(byte[][]::new), locations, 0, locations.length), starts);
     }
 
     private static boolean takes(EpochUpdates stamped, int number, Filter filter) {
@@ -56,35 +53,15 @@ public final class Cut {
     }
 
     public int size() {
-        return locations.length;
+        return entries.size();
     }
 
-    public List<LogEntry> entries(int partition) {
-        List<LogEntry> entries = new ArrayList<>(starts[partition + 1] - starts[partition]);
-        var entry = new FlatEntry();
-        for (int at = starts[partition]; at < starts[partition + 1]; at++)
-            entries.add(open(at, entry).decode());
-        return entries;
+    public FlatEntries entries(int partition) {
+        return entries.subList(starts[partition], starts[partition + 1]);
     }
 
     /** A view, so that the worker which applies them is the first to fetch them from memory. */
     public List<byte[]> bodies(int partition) {
-        int from = starts[partition];
-        int count = starts[partition + 1] - from;
-        return new AbstractList<>() {
-            @Override
-            public byte[] get(int index) {
-                return open(from + index, new FlatEntry()).copyOfBody();
-            }
-
-            @Override
-            public int size() {
-                return count;
-            }
-        };
-    }
-
-    private FlatEntry open(int at, FlatEntry entry) {
-        return entry.open(blocks[EntryBlocks.block(locations[at])], EntryBlocks.offset(locations[at]));
+        return entries(partition).bodies();
     }
 }

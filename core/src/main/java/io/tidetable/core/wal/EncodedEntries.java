@@ -26,12 +26,10 @@ final class EncodedEntries {
     }
 
     void add(long term, FlatEntry entry) {
-        int length = entry.end() - entry.start();
-        int end = used + Long.BYTES + length;
+        int end = used + Long.BYTES + entry.length();
         if (end > bytes.length) bytes = Arrays.copyOf(bytes, Math.max(end, 2 * bytes.length));
         BigEndian.LONGS.set(bytes, used, term);
-        System.arraycopy(entry.bytes(), entry.start(), bytes, used + Long.BYTES, length);
-        used = end;
+        used = entry.copyTo(bytes, used + Long.BYTES);
         count++;
     }
 

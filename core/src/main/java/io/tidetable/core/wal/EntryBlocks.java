@@ -1,5 +1,6 @@
 package io.tidetable.core.wal;
 
+import io.tidetable.core.message.FlatEntries;
 import io.tidetable.core.message.FlatEntry;
 import java.util.Arrays;
 
@@ -13,7 +14,7 @@ final class EntryBlocks {
     private byte[] open = {};
     private int used;
 
-    /** Makes room for an entry, and returns its location: | block: 32 | offset: 32 |. */
+    /** Makes room for an entry, and returns its {@link FlatEntries#location}. */
     long reserve(int bytes) {
         if (bytes > open.length - used) {
             if (blockCount == blocks.length) blocks = Arrays.copyOf(blocks, 2 * blockCount);
@@ -22,31 +23,19 @@ final class EntryBlocks {
             used = 0;
         }
         used += bytes;
-        return location(blockCount - 1, used - bytes);
+        return FlatEntries.location(blockCount - 1, used - bytes);
     }
 
     byte[] blockAt(long location) {
-        return blocks[block(location)];
+        return blocks[FlatEntries.block(location)];
     }
 
     FlatEntry open(long location, FlatEntry entry) {
-        return entry.open(blockAt(location), offset(location));
+        return entry.open(blockAt(location), FlatEntries.offset(location));
     }
 
     /** The blocks so far, by number. */
     byte[][] all() {
         return Arrays.copyOf(blocks, blockCount);
-    }
-
-    static long location(int block, int offset) {
-        return (long) block << Integer.SIZE | offset;
-    }
-
-    static int block(long location) {
-        return (int) (location >>> Integer.SIZE);
-    }
-
-    static int offset(long location) {
-        return (int) location;
     }
 }

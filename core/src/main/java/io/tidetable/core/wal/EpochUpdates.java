@@ -1,5 +1,6 @@
 package io.tidetable.core.wal;
 
+import io.tidetable.core.message.FlatEntries;
 import io.tidetable.core.message.FlatEntry;
 import io.tidetable.core.metadata.ReplicaSet;
 import io.tidetable.core.spi.Caller;
@@ -91,7 +92,7 @@ final class EpochUpdates {
         if (count == locations.length) resize(2 * count);
         long location = entries.reserve(FlatEntry.size(account.length, bodyLength));
         locations[count] = location;
-        entry.create(entries.blockAt(location), EntryBlocks.offset(location), account, source, bodyFrom, bodyLength);
+        entry.create(entries.blockAt(location), FlatEntries.offset(location), account, source, bodyFrom, bodyLength);
         return entry;
     }
 

@@ -1,5 +1,6 @@
 package io.tidetable.core.wal;
 
+import io.tidetable.wire.RowUpdateReader;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.message.FlatEntry;
 import io.tidetable.core.message.LogEntry;
@@ -157,7 +158,7 @@ public final class OwnedLogs {
         entry.setId(logged.requestHigh(), logged.requestLow(), logged.expires(), logged.idKind());
         long rowKey = PendingRows.key(logged.account(), RowUpdate.rowHash(logged.body()));
         var _ = stamped.add(rowKey);
-        sums.logged(entry.body(), logged.stamp());
+        sums.logged(new RowUpdateReader().open(logged.body()), logged.stamp());
         rows.add(rowKey, logged.stamp());
     }
 

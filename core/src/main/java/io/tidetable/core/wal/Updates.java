@@ -1,5 +1,6 @@
 package io.tidetable.core.wal;
 
+import io.tidetable.wire.RowUpdateReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidetable.core.idempotency.IdempotencyTable;
@@ -307,7 +308,7 @@ public final class Updates {
         boolean endangered = sums.anyFieldIsLarge()
                 && logs.pending().anyPromisedAfter(epoch.epoch(), entry -> {
                     Replica replica = replicas.serving(entry.partition());
-                    return replica != null && sums.mayOverflow(entry.body(), replica.rows());
+                    return replica != null && sums.mayOverflow(entry.body(new RowUpdateReader()), replica.rows());
                 });
         if (endangered) sums.gaveWay();
         return endangered;
