@@ -1,5 +1,10 @@
 package io.tidetable.core.idempotency;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import io.tidetable.wire.RowUpdateReader;
+import io.tidetable.core.message.FlatEntry;
+import io.tidetable.core.message.FlatEntries;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.metadata.UncountedEpochs;
@@ -24,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An id's life is a number of epochs, without the {@link UncountedEpochs}. Only the latest of those are known, so an id
  * also stays until batch time has gone on by as many beats.
+ *
+ * <p>Ids that clients made for themselves are many, and are hardly ever looked for. So an epoch's ids of that kind stay in the array in
+ * which a worker has put them, as a run.
  *
  * <p>An id that stands for a caller's key also goes into the {@link Fingerprints}, where it outlasts its answer.
  */
@@ -118,9 +126,17 @@ public final class IdempotencyTable {
     /** No id that a client made lives longer. */
     private static final int SHORT_LIFE_EPOCHS = 2 * Limits.REQUEST_ID_EPOCHS;
 
+    /** Runs stay so much longer, so that most commits need not look at them. */
+    private static final int RUN_SLACK_EPOCHS = 8;
+
     private final double beatMillis;
     private final Fingerprints fingerprints;
     private final List<Page> pages = new ArrayList<>(0);
+
+    /** Oldest first. None expires before the one before it. */
+    private final Deque<Page> runs = new ArrayDeque<>(0);
+
+    private long runsExpire;
 
     // Long-lived keys have pages of their own, or one of them would keep a page of short-lived ids from expiring.
     private @Nullable Page openForShort;
@@ -181,8 +197,7 @@ public final class IdempotencyTable {
      * would confirm a guess of it. Two rows never share a request id, so nothing is lost.
      */
     public static long bodyHash(byte[] body) {
-        int from = RowUpdate.keyEnd(body);
-        return Partitioning.hash(body, from, body.length - from);
+        return new RowUpdateReader().open(body).changeHash();
     }
 
     /**
@@ -190,32 +205,46 @@ public final class IdempotencyTable {
      *
      * @param restored the {@link FingerprintPage}s that it has brought from a backup
      * @param erased the {@link RowTag}s of the rows that it has erased
+     * @param runExpires the latest expiry if the ids can be kept as one run, or else 0
      */
-    public record Applied(long[] entries, long timeMillis, List<byte[]> restored, List<Long> erased) {
+    public record Applied(long[] entries, long timeMillis, List<byte[]> restored, List<Long> erased, long runExpires) {
         public static Applied of(List<LogEntry> updates, long timeMillis) {
-            int most = updates.size();
-            for (LogEntry entry : updates) most += RestoredKeys.most(entry);
-            LongBuffer out = LongBuffer.allocate(most * WIDTH);
+            FlatEntries flat = FlatEntries.of(updates);
+            var entry = new FlatEntry();
+            var body = new RowUpdateReader();
+            long[] out = new long[flat.size() * WIDTH];
             List<byte[]> restored = new ArrayList<>(0);
             List<Long> erased = new ArrayList<>(0);
-            for (LogEntry entry : updates) {
-                long tag = isCallersKey(entry) ? RowTag.ofUpdate(entry.body()) : RowTag.NONE;
-                out.put(entry.requestHigh()).put(entry.requestLow()).put(bodyHash(entry.body()));
-                out.put(entry.stamp())
-                        .put(entry.position())
-                        .put(entry.expires())
-                        .put(tag);
-                if (entry.requestHigh() == RestoredKeys.CARRIER) RestoredKeys.unpack(entry, out, restored::add);
-                if (entry.idKind() == LogEntry.IdKind.ERASURE) erased.add(RowTag.ofUpdate(entry.body()));
+            boolean isRun = flat.size() <= PAGE_ENTRIES;
+            long expires = 0;
+            for (int i = 0, at = 0; i < flat.size(); i++) {
+                out[at + BODY] = flat.open(i, entry).body(body).changeHash();
+                out[at + HIGH] = entry.requestHigh();
+                out[at + LOW] = entry.requestLow();
+                out[at + STAMP] = entry.stamp();
+                out[at + POSITION] = entry.position();
+                out[at + EXPIRES] = entry.expires();
+                out[at + TAG] = isCallersKey(entry) ? RowTag.ofHash(body.keyHash()) : RowTag.NONE;
+                at += WIDTH;
+                expires = Math.max(expires, entry.expires());
+                isRun &= entry.idKind() == LogEntry.IdKind.MADE_UP && expires - out[STAMP] <= SHORT_LIFE_EPOCHS;
+                if (entry.idKind() == LogEntry.IdKind.ERASURE) erased.add(RowTag.ofHash(body.keyHash()));
+                if (entry.requestHigh() != RestoredKeys.CARRIER) continue;
+                isRun = false;
+                LongBuffer keys = keysOf(entry.decode(), restored);
+                out = Arrays.copyOf(out, out.length + keys.limit());
+                at += keys.get(out, at, keys.limit()).limit();
             }
-            return new Applied(
-                    out.hasRemaining() ? Arrays.copyOf(out.array(), out.position()) : out.array(),
-                    timeMillis,
-                    restored,
-                    erased);
+            return new Applied(out, timeMillis, restored, erased, isRun ? expires : 0);
         }
 
-        private static boolean isCallersKey(LogEntry entry) {
+        private static LongBuffer keysOf(LogEntry carrier, List<byte[]> fingerprints) {
+            LongBuffer keys = LongBuffer.allocate(RestoredKeys.most(carrier) * WIDTH);
+            RestoredKeys.unpack(carrier, keys, fingerprints::add);
+            return keys.flip();
+        }
+
+        private static boolean isCallersKey(FlatEntry entry) {
             return switch (entry.idKind()) {
                 case CALLERS_KEY -> true;
                 case MADE_UP, ERASURE -> false;
@@ -230,6 +259,10 @@ public final class IdempotencyTable {
     }
 
     public void add(Applied applied) {
+        if (applied.runExpires > 0) {
+            addRun(applied);
+            return;
+        }
         for (int at = 0; at < applied.entries.length; at += WIDTH) {
             long life = applied.entries[at + EXPIRES] - applied.entries[at + STAMP];
             add(applied.entries, at, applied.timeMillis + (long) Math.ceil(life * beatMillis));
@@ -240,6 +273,15 @@ public final class IdempotencyTable {
             baseDue = true;
         }
         for (long tag : applied.erased) erase(tag);
+    }
+
+    private void addRun(Applied applied) {
+        var run = new Page(applied.entries);
+        long life = applied.runExpires - run.firstStamp;
+        run.untilMillis = applied.timeMillis + (long) Math.ceil(life * beatMillis);
+        run.expires = runsExpire = Math.max(runsExpire, applied.runExpires);
+        runs.add(run);
+        earliestExpiry = Math.min(earliestExpiry, run.expires + RUN_SLACK_EPOCHS);
     }
 
     private void addFingerprint(long[] source, int at, long timeMillis) {
@@ -307,6 +349,20 @@ public final class IdempotencyTable {
 
     /** @param leastExpiry the id cannot have been logged with an earlier expiry, so older pages are passed over */
     public @Nullable Answer find(long high, long low, long leastExpiry) {
+        for (Page run : runs.reversed()) {
+            if (run.expires < leastExpiry) break;
+            int at = run.find(high, low);
+            if (at >= 0) return answerAt(run.entries, at);
+        }
+        return findInPages(high, low, leastExpiry);
+    }
+
+    /** The same for an id that stands for a caller's key. */
+    public @Nullable Answer findKey(long high, long low) {
+        return findInPages(high, low, 0);
+    }
+
+    private @Nullable Answer findInPages(long high, long low, long leastExpiry) {
         if (newest == null) return null;
         for (Page page : expiresBeforeNewest < leastExpiry ? List.of(newest) : pages) {
             int at = page.expires < leastExpiry ? -1 : page.find(high, low);
@@ -330,7 +386,8 @@ public final class IdempotencyTable {
             straysInBase = RowTag.widen(straysInBase, page.strays);
         }
         pages.removeIf(over);
-        earliestExpiry = Long.MAX_VALUE;
+        while (!runs.isEmpty() && over.test(runs.getFirst())) runs.removeFirst();
+        earliestExpiry = runs.isEmpty() ? Long.MAX_VALUE : runs.getFirst().expires + RUN_SLACK_EPOCHS;
         for (Page page : pages) earliestExpiry = Math.min(earliestExpiry, page.expires);
         if (openForShort != null && over.test(openForShort)) openForShort = null;
         if (openForLong != null && over.test(openForLong)) openForLong = null;
@@ -342,7 +399,7 @@ public final class IdempotencyTable {
     }
 
     public List<Slice> slices() {
-        return pages.stream()
+        return Stream.concat(pages.stream(), runs.stream())
                 .map(page -> new Slice(page.entries, page.count, page.untilMillis))
                 .toList();
     }
@@ -374,9 +431,11 @@ public final class IdempotencyTable {
     }
 
     private static final class Page {
-        long[] entries = new long[4 * WIDTH];
-        /** Open addressing, at most half full: an entry's number plus one. */
-        char[] index = new char[8];
+        private static final char[] NO_INDEX = {};
+
+        long[] entries;
+        /** Open addressing, at most half full: an entry's number plus one. A run has none until it is searched. */
+        char[] index;
 
         int count;
         long expires;
@@ -391,13 +450,22 @@ public final class IdempotencyTable {
 
         Page(long firstStamp) {
             this.firstStamp = firstStamp;
+            entries = new long[4 * WIDTH];
+            index = new char[8];
+        }
+
+        /** A run, to which nothing is added. */
+        Page(long[] entries) {
+            this.entries = entries;
+            firstStamp = entries[STAMP];
+            count = entries.length / WIDTH;
+            index = NO_INDEX;
         }
 
         void add(long[] source, int at) {
             if (count * WIDTH == entries.length) {
                 entries = Arrays.copyOf(entries, 2 * entries.length);
-                index = new char[2 * index.length];
-                for (int number = 0; number < count; number++) link(number);
+                makeIndex(2 * index.length);
             }
             System.arraycopy(source, at, entries, count * WIDTH, WIDTH);
             link(count++);
@@ -415,6 +483,11 @@ public final class IdempotencyTable {
             }
         }
 
+        private void makeIndex(int slots) {
+            index = new char[slots];
+            for (int number = 0; number < count; number++) link(number);
+        }
+
         private void link(int number) {
             int slot = home(entries[number * WIDTH + HIGH], entries[number * WIDTH + LOW]);
             while (index[slot] != 0) slot = (slot + 1) & (index.length - 1);
@@ -422,6 +495,7 @@ public final class IdempotencyTable {
         }
 
         int find(long high, long low) {
+            if (index.length == 0) makeIndex(4 * Integer.highestOneBit(count));
             for (int slot = home(high, low); index[slot] != 0; slot = (slot + 1) & (index.length - 1)) {
                 int at = (index[slot] - 1) * WIDTH;
                 if (entries[at + HIGH] == high && entries[at + LOW] == low) return at;

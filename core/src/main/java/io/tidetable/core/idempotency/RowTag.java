@@ -117,7 +117,7 @@ public final class RowTag {
         return tag < 0 || tag >= LEAST_HASH;
     }
 
-    private static long ofHash(long keyHash) {
+    static long ofHash(long keyHash) {
         return isHash(keyHash) ? keyHash : keyHash | LEAST_HASH;
     }
 }

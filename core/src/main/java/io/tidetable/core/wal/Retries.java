@@ -94,7 +94,7 @@ final class Retries {
             return true;
         }
         IdempotencyTable.Answer first = request.hasCallersKey()
-                ? replica.idempotency().find(update.idHigh(), idLow, 0)
+                ? replica.idempotency().findKey(update.idHigh(), idLow)
                 : replica.idempotency().find(update.idHigh(), idLow, request.birth() + lifetime(request));
         if (first == null) return false;
         // A made-up key ends with its epochs, however long the idempotency table keeps it.
