@@ -1,5 +1,6 @@
 package io.tidetable.core.idempotency;
 
+import java.util.stream.Stream;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import io.tidetable.wire.RowUpdateReader;

@@ -48,6 +48,9 @@ final class Backlog {
     private long heldBytes;
     private long queuedNanos;
 
+    /** Whether each batch is known to {@linkplain #awaitsCommit await its commit}, so that a lease need not look at them. */
+    private boolean allAwaitCommit;
+
     Backlog(StreamPosition position, int rangeBytes, Share share) {
         this.share = share;
         this.rangeBytes = rangeBytes;
@@ -71,6 +74,16 @@ final class Backlog {
         heldBytes += submission.request().events().length;
         furthest = Math.max(furthest, submission.to());
         if (take(submission)) takeAll();
+        allAwaitCommit &= awaitsCommit(submission);
+    }
+
+    /** Whether the batch is new, undisputed and covered by attempts. It gets no answer until the stream moves or they are voided. */
+    private boolean awaitsCommit(Submission batch) {
+        return committed <= batch.from()
+                && batch.from() < batch.to()
+                && batch.to() <= taken
+                && !batch.differs()
+                && !batch.sequence.conflictsBefore(batch.from());
     }
 
     void takeAll() {
@@ -154,6 +167,7 @@ final class Backlog {
 
     /** @param rewind R2: whether the routing version has changed */
     void follow(StreamPosition position, boolean rewind, Resends resends) {
+        allAwaitCommit = false;
         boolean moved = committed != position.next();
         committed = position.next();
         boolean lost = false;
@@ -190,6 +204,7 @@ final class Backlog {
     void cutShort(Attempt attempt, int events) {
         while (!attempts.getLast().equals(attempt)) attempts.removeLast().over = true;
         unrouted.clear();
+        allAwaitCommit = false;
         attempt.endAfter(events);
         taken = events > 0 ? attempt.to : attempt.from;
         if (events == 0) attempts.removeLast().over = true;
@@ -255,11 +270,13 @@ final class Backlog {
         attempts.forEach(attempt -> attempt.over = true);
         attempts.clear();
         unrouted.clear();
+        allAwaitCommit = false;
         taken = committed;
     }
 
     /** @param closedTimestampNanos whatever was committed before this moment is known here */
     void answer(StreamPosition position, long epoch, long closedTimestampNanos) {
+        if (allAwaitCommit && position.next() == committed) return;
         // A batch behind one that is held back leaves no gap.
         boolean continued = waiting.stream().anyMatch(submission -> continuedBy(submission.request()));
         waiting.removeIf(submission -> {
@@ -268,10 +285,12 @@ final class Backlog {
             if (answered) heldBytes -= submission.request().events().length;
             return answered;
         });
+        allAwaitCommit = waiting.stream().allMatch(this::awaitsCommit);
     }
 
     /** Returns whether the batch could be answered. */
     boolean answer(Submission submission, StreamPosition position, long epoch) {
+        allAwaitCommit = false;
         return answer(submission, position, epoch, false, false);
     }
 

@@ -57,6 +57,7 @@ public final class JournalFiles {
     private int damagedTurn;
 
     private int current = 1;
+    private long currentMarker;
     private long fileSequence;
     private int nextIndex;
     private int baseRecords;
@@ -172,6 +173,7 @@ public final class JournalFiles {
     /** Starts a file sequence, whose base is the next {@code base} records. All of the last one must be synced. */
     void switchFile(int base) throws IOException {
         current = 1 - current;
+        currentMarker = marker(current);
         String name = FileNames.JOURNALS.get(current);
         // It is opened anew, since a file that was deleted or replaced meanwhile would take writes that no recovery
         // finds.
@@ -200,7 +202,7 @@ public final class JournalFiles {
 
     /** Returns once the records are synced. */
     void write(List<byte[]> records) throws IOException {
-        try (var writer = new FrameWriter(folder.buffers(), file(current), marker(current), end)) {
+        try (var writer = new FrameWriter(folder.buffers(), file(current), currentMarker, end)) {
             var head = ByteBuffer.allocate(HEAD_BYTES);
             int syncedBefore = nextIndex;
             for (byte[] record : records) {
