@@ -82,7 +82,8 @@ final class Incarnation implements AutoCloseable {
                 around.trust,
                 new TcpLinks.Threads(host, host.loop(), threads.network()),
                 (from, envelope) -> node.join().receive(from, envelope));
-        clients = new ClientPort(around.policy, host.loop(), around.gathering, this::handle, this::read, this::offerUpdate);
+        clients = new ClientPort(
+                around.policy, host.loop(), around.gathering, this::handle, this::read, this::offerUpdate);
         Ports ports = new Ports(
                 host,
                 workers,

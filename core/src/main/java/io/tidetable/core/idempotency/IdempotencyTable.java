@@ -1,12 +1,8 @@
 package io.tidetable.core.idempotency;
 
-import java.util.stream.Stream;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import io.tidetable.wire.RowUpdateReader;
-import io.tidetable.core.message.FlatEntry;
-import io.tidetable.core.message.FlatEntries;
 import io.tidetable.core.member.Context;
+import io.tidetable.core.message.FlatEntries;
+import io.tidetable.core.message.FlatEntry;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.metadata.UncountedEpochs;
 import io.tidetable.core.spi.engine.OffHeap;
@@ -14,14 +10,18 @@ import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Restoring;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.RowUpdateReader;
 import io.tidetable.wire.frame.FingerprintPage;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,18 +1,18 @@
 package io.tidetable.core.lineage;
 
-import io.tidetable.core.message.FlatEntry;
-import java.util.Arrays;
-import io.tidetable.wire.codec.Varint;
-import io.tidetable.wire.codec.BigEndian;
-import io.tidetable.wire.PackedReader;
-import io.tidetable.wire.Packed;
 import io.tidetable.core.message.FlatEntries;
+import io.tidetable.core.message.FlatEntry;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.HistoryChunk;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.codec.BigEndian;
 import io.tidetable.wire.codec.StoredCodec;
+import io.tidetable.wire.codec.Varint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -79,7 +79,12 @@ public record Lineage(int jobVersion, long timeMillis, List<LogEntry> updates, L
         FlatEntries entries = FlatEntries.in(section, in.position(), count);
         if (count > 0) in.skip(entries.open(count - 1, new FlatEntry()).end() - in.position());
         List<Long> digests = new ArrayList<>();
-        for (int left = in.length(); left > 0; left--) digests.add((long) BigEndian.LONGS.get(section, in.skip(Long.BYTES)));
-        return new Lineage((int) BigEndian.INTS.get(section, JOB_VERSION), (long) BigEndian.LONGS.get(section, TIME), entries, digests);
+        for (int left = in.length(); left > 0; left--)
+            digests.add((long) BigEndian.LONGS.get(section, in.skip(Long.BYTES)));
+        return new Lineage(
+                (int) BigEndian.INTS.get(section, JOB_VERSION),
+                (long) BigEndian.LONGS.get(section, TIME),
+                entries,
+                digests);
     }
 }

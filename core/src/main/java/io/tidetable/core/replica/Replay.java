@@ -1,9 +1,8 @@
 package io.tidetable.core.replica;
 
-import io.tidetable.core.message.FlatEntries;
 import io.tidetable.core.idempotency.IdempotencyTable;
 import io.tidetable.core.lineage.Lineage;
-import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.message.FlatEntries;
 import io.tidetable.core.metadata.UncountedEpochs;
 import io.tidetable.core.spi.Host;
 import io.tidetable.core.spi.engine.Program;
@@ -46,7 +45,8 @@ record Replay(Catalog catalog, Map<Integer, Program> programs, long wholeEpoch, 
         Lineage lineage = Lineage.of(parts.getLast());
         replica.idempotency()
                 .expire(Math.min(parts.getLast().id().from(), wholeEpoch), lineage.timeMillis(), uncounted);
-        var task = new Program.Task(replica.rows, FlatEntries.of(lineage.updates()).bodies());
+        var task =
+                new Program.Task(replica.rows, FlatEntries.of(lineage.updates()).bodies());
         Program program = Objects.requireNonNull(programs.get(lineage.jobVersion()));
         List<Long> digests = keepVersions
                 ? program.follow(epoch, lineage.timeMillis(), task, inputs)

@@ -1,9 +1,6 @@
 package io.tidetable.core.wal;
 
 import io.tidetable.core.message.FlatEntries;
-import io.tidetable.core.message.FlatEntry;
-import io.tidetable.core.message.LogEntry;
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

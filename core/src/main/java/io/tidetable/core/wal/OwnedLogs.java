@@ -1,6 +1,5 @@
 package io.tidetable.core.wal;
 
-import io.tidetable.wire.RowUpdateReader;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.message.FlatEntry;
 import io.tidetable.core.message.LogEntry;
@@ -15,6 +14,7 @@ import io.tidetable.core.replica.Replicas;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.RowUpdateReader;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;

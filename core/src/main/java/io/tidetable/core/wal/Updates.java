@@ -1,6 +1,5 @@
 package io.tidetable.core.wal;
 
-import io.tidetable.wire.RowUpdateReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidetable.core.idempotency.IdempotencyTable;
@@ -21,6 +20,7 @@ import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdateReader;
 import io.tidetable.wire.frame.UpdateFrame;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

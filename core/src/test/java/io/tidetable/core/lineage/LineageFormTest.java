@@ -1,0 +1,30 @@
+package io.tidetable.core.lineage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.spi.storage.ChunkId;
+import io.tidetable.core.spi.storage.HistoryChunk;
+import io.tidetable.wire.codec.StoredCodec;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LineageFormTest {
+    private static final StoredCodec<Lineage> CODEC = StoredCodec.of(Lineage.class);
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 127, 300})
+    void itIsWrittenAndReadAsTheCodecWould(int count) {
+        List<LogEntry> updates = IntStream.range(0, count)
+                .mapToObj(i -> new LogEntry(9, ~i, 2, 3, 4, 5, "é".repeat(i), new byte[i], LogEntry.IdKind.ERASURE))
+                .toList();
+        var lineage = new Lineage(7, 1234, updates, List.of(-1L, 0L, 8L));
+
+        HistoryChunk chunk = lineage.toChunk(new ChunkId(9, 1, ChunkId.Kind.LINEAGE, 1, 2, 0, true), List.of());
+
+        assertThat(chunk.sections().getFirst()).isEqualTo(CODEC.encode(lineage));
+        assertThat(CODEC.encode(Lineage.of(chunk))).isEqualTo(CODEC.encode(lineage));
+    }
+}
