@@ -3,19 +3,32 @@ package io.tidetable.engine.memory;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 
-/** Brings places into the cache by loading from them, in loops so tight that many of the misses overlap. */
+/**
+ * Brings places into the cache by loading from them, in loops so tight that many of the misses overlap.
+ *
+ * <p>Each turn of such a loop overwrites what the turn before loaded, and only the last turn's values are used. An instruction that
+ * used each value, even an addition, would wait in the processor's scheduler, which has room for far fewer than can miss at once.
+ * A load across the end of a line fetches both lines.
+ */
 public final class Warmer {
     private static final int LINE = 64;
 
+    /** The most loads for one place, and how many a turn of the loop makes. */
+    private static final int LOADS = 4;
+
     private final MemorySegment addresses;
     private final long first;
+
+    /** The addresses to load from. They are worked out beforehand, since each instruction between two loads keeps them apart. */
+    private final long loads;
 
     @SuppressWarnings("UnusedVariable") // Keeps the loads from being optimised away.
     private long sink;
 
     public Warmer(int places) {
-        addresses = Memory.allocate((long) places * Long.BYTES);
+        addresses = Memory.allocate((1L + LOADS) * places * Long.BYTES);
         first = addresses.address();
+        loads = first + (long) places * Long.BYTES;
     }
 
     /**
@@ -42,26 +55,37 @@ public final class Warmer {
         return Memory.getLong(first + (long) index * Long.BYTES);
     }
 
-    /** Does as {@link #loadLines} for each of the first {@code count} addresses. */
+    /** Loads that many bytes at each of the first {@code count} addresses. Of over seven lines it loads both ends. */
     public void load(int count, int bytes) {
         // The compiler would take the loops for dead code after an import, in which every row is missing.
         if (count == 0) return;
-        long end = first + (long) count * Long.BYTES;
-        // Two methods, so that the compiler does not neglect the loop that happened to be rare while it watched.
-        sink += bytes <= LINE + 1 ? loadEachEnd(end, bytes - 1) : loadEachLine(end, bytes);
+        int last = Math.max(0, bytes - Integer.BYTES);
+        int each = Math.min(LOADS, Math.ceilDiv(bytes + LINE, 2 * LINE));
+        for (int load = 0; load < each; load++) {
+            boolean fromEnd = each == LOADS && load >= LOADS / 2;
+            list(count, load, each, fromEnd ? last - (2 * (LOADS - load) - 1) * LINE : 2 * load * LINE, last);
+        }
+        sink += loadListed(count * each);
     }
 
-    /** As {@link #loadLines}, for a range of an array that is not empty. The processor foresees the middle of a longer one. */
-    public void load(byte[] bytes, int from, int end) {
-        int last = end - 1;
-        int second = Math.min(last - from, LINE);
-        int third = Math.min(last - from, 2 * LINE);
-        sink += bytes[from]
-                + bytes[from + second]
-                + bytes[from + third]
-                + bytes[last - third]
-                + bytes[last - second]
-                + bytes[last];
+    /**
+     * Loads the first five lines of some ranges, none of them empty. The processor foresees the rest of a long one.
+     *
+     * @param ranges from {@code first} up to {@code limit}, three numbers for each: its array, its start and its end
+     */
+    public void load(byte[][] arrays, int[] ranges, int first, int limit) {
+        byte a = 0, b = 0, c = 0, d = 0, e = 0;
+        for (long at = first; at != limit; at += 3) {
+            byte[] bytes = arrays[ranges[(int) at]];
+            int from = ranges[(int) at + 1];
+            int last = ranges[(int) at + 2] - 1;
+            a = bytes[from];
+            b = bytes[Math.min(last, from + LINE)];
+            c = bytes[Math.min(last, from + 2 * LINE)];
+            d = bytes[Math.min(last, from + 3 * LINE)];
+            e = bytes[Math.min(last, from + 4 * LINE)];
+        }
+        sink += a + b + c + d + e;
     }
 
     /** Loads the start of each array. */
@@ -71,18 +95,28 @@ public final class Warmer {
         sink += sum;
     }
 
-    private long loadEachEnd(long end, int last) {
-        long sum = 0;
-        for (long at = first; at != end; at += Long.BYTES) {
+    /** Lists one load for each place: of the line at that offset and the next, but from no offset above {@code last}. */
+    private void list(int count, int load, int each, int offset, int last) {
+        long to = loads + (long) load * Long.BYTES;
+        long step = (long) each * Long.BYTES;
+        for (long at = first, end = at + (long) count * Long.BYTES; at != end; at += Long.BYTES, to += step) {
             long address = Memory.getLong(at);
-            sum += Memory.getByte(address) + Memory.getByte(address + last);
+            long edge = (address + offset) | (LINE - 1);
+            long excess = address + last - edge;
+            Memory.putLong(to, edge + (excess & (excess >> 63)));
         }
-        return sum;
     }
 
-    private long loadEachLine(long end, int bytes) {
-        long sum = 0;
-        for (long at = first; at != end; at += Long.BYTES) sum += loadLines(Memory.getLong(at), bytes);
-        return sum;
+    private int loadListed(int count) {
+        for (int spare = 0; spare < LOADS; spare++) Memory.putLong(loads + (long) (count + spare) * Long.BYTES, loads);
+        long end = loads + (long) Math.ceilDiv(count, LOADS) * LOADS * Long.BYTES;
+        int a = 0, b = 0, c = 0, d = 0;
+        for (long at = loads; at != end; at += LOADS * Long.BYTES) {
+            a = Memory.getInt(Memory.getLong(at));
+            b = Memory.getInt(Memory.getLong(at + Long.BYTES));
+            c = Memory.getInt(Memory.getLong(at + 2 * Long.BYTES));
+            d = Memory.getInt(Memory.getLong(at + 3 * Long.BYTES));
+        }
+        return a + b + c + d;
     }
 }

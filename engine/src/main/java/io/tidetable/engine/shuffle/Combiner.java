@@ -148,7 +148,7 @@ public final class Combiner {
 
     private void warm(int from, int to) {
         for (int i = from; i < to; i++) warmer.set(i - from, slot((int) RecordStore.hash(staged.entry(i))));
-        warmer.load(to - from, 1);
+        warmer.load(to - from, Memory.TWO_WORDS);
         long spare = merged.entry(0);
         for (int i = from; i < to; i++) {
             long guess = Memory.getLong(warmer.get(i - from)) & ADDRESS;

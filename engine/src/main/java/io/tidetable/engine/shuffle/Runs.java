@@ -32,11 +32,9 @@ public final class Runs {
     /** Adds a bucket's records to a buffer. They are a little of each block, so all are fetched before any is copied. */
     public void concatenate(int bucket, Buffer out, Warmer warmer) {
         int limit = first(bucket + 1);
+        warmer.load(blocks, places, INTS * first(bucket), INTS * limit);
         int bytes = 0;
-        for (int run = first(bucket); run < limit; run++) {
-            warmer.load(block(blockOf(run)), from(run), end(run));
-            bytes = Math.addExact(bytes, end(run) - from(run));
-        }
+        for (int run = first(bucket); run < limit; run++) bytes = Math.addExact(bytes, end(run) - from(run));
         long to = out.reserve(bytes);
         for (int run = first(bucket); run < limit; run++) {
             Memory.write(block(blockOf(run)), from(run), to, end(run) - from(run));

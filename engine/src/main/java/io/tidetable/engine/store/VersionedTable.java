@@ -235,13 +235,13 @@ final class VersionedTable {
         Warmer warmer = Scratch.emptied().warmer;
         int count = Math.min(ProbeBatch.SIZE, entries.size() - from);
         for (int i = 0; i < count; i++) warmer.set(i, index.homeSlot(KeyIndex.hash(entries.get(from + i))));
-        warmer.load(count, 1);
+        warmer.load(count, KeyIndex.USUAL_PROBE_BYTES);
         int found = 0;
         for (int i = 0; i < count; i++) {
             int head = index.guess(KeyIndex.hash(entries.get(from + i)));
             if (head != 0) warmer.set(found++, heap.address(head));
         }
-        warmer.load(found, 1);
+        warmer.load(found, Version.HEADER_BYTES);
     }
 
     private Longs takeSaved(Replaced replaced) {
