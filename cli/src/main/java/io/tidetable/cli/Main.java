@@ -24,6 +24,7 @@ import io.tidetable.cli.data.RestoreCommand;
 import io.tidetable.cli.data.UpdateCommand;
 import io.tidetable.cli.node.ClusterCommand;
 import io.tidetable.cli.node.FoundCommand;
+import io.tidetable.cli.node.JobProcessCommand;
 import io.tidetable.cli.node.NodeCommand;
 import io.tidetable.cli.node.SecretsCommand;
 import java.io.UncheckedIOException;
@@ -54,6 +55,7 @@ public final class Main {
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            JobProcessCommand.class,
             FoundCommand.class,
             SecretsCommand.class,
             StatusCommand.class,

@@ -2,9 +2,12 @@ package io.tidetable.client;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
+import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.UsedKeys;
+import io.tidetable.wire.jobs.JobNames;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -68,4 +71,18 @@ public interface Admin {
 
     /** Takes each pending erasure as far as it can go now. The controller's node calls this by itself. */
     void advanceErasures();
+
+    /**
+     * Switches back to the jar and the parameters that ran before the last deploy, as a new version. Rows stay as they are.
+     * A second rollback undoes the first.
+     *
+     * @param dropped the duties for which records wait, and which the earlier job may lack all the same
+     */
+    void rollBack(Collection<Duty> dropped);
+
+    /** A paused job refuses events as busy, reads no Kafka topic and fires no timer. Reads and updates go on. */
+    void setPaused(boolean paused);
+
+    /** Lists those names as a named job's. That job's processes call this by themselves. */
+    void claimNames(long job, JobNames names);
 }

@@ -20,6 +20,11 @@ public record HomeNode(String address, Reads reads, Supplier<Duration> cutOffFor
         this(address, reads, () -> Duration.ZERO, () -> 0);
     }
 
+    /** The same node, all of whose reads go through the socket at that address, where rights are checked. */
+    public HomeNode bySocketAt(String process) {
+        return new HomeNode(process, read -> null, cutOffFor, catalogVersion);
+    }
+
     /** The node checks no rights here, so whoever uses the client must. */
     public interface Reads {
         /** Gives null unless it can answer at once. The client then asks in the usual way. */

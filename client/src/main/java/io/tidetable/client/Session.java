@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One client in the sense of P4: its epochs never go backward, and it sees its own acknowledged updates. A read of a key
  * that it has just updated waits for that epoch, and no other read waits. Cheap to make, and safe to share.
+ *
+ * <p>Each job has its own epochs, so a session has a position in each job.
  */
 public interface Session {
     CompletableFuture<ReadResult> getAsync(RowKey key);
@@ -16,7 +18,7 @@ public interface Session {
     /** The row has only these fields, in the table's order. Its owner sends no others. An unknown field is refused. */
     CompletableFuture<ReadResult> getAsync(RowKey key, List<String> fields);
 
-    /** Rows of any tables, all at one epoch. */
+    /** Rows of any tables of one job, all at one epoch. */
     CompletableFuture<MultiReadResult> getAllAsync(List<RowKey> keys);
 
     /** The same, with only these fields of each row. */
@@ -73,7 +75,7 @@ public interface Session {
     /** Makes later reads show this committed epoch or a newer one, such as the epoch that a producer was given. */
     void advanceTo(long epoch);
 
-    /** What this session has seen and done, as printable text of a fixed size, without commas. */
+    /** What this session has seen and done, as printable text without commas. It has a fixed size for each job. */
     String token();
 
     /**
@@ -106,7 +108,7 @@ public interface Session {
 
     /**
      * The same session, whose calls through this object use another client of the same cluster. A server with a client on
-     * each of its threads can so share one session between them.
+     * each of its threads can so share one session between them. Through a named job's client, epochs are that job's.
      */
     Session through(Tidetable client);
 }

@@ -11,6 +11,9 @@ import java.util.function.Predicate;
 /**
  * A client of one cluster: its connections and its map of who owns what. Safe to share between threads.
  *
+ * <p>Calls that name a table or an output reach the job that has it. The other calls are about the job main, or about the job
+ * whose client {@link #job} gave.
+ *
  * <p>Futures complete on the client's network thread, so what is chained to them must not block. They fail with a
  * {@link TidetableException}, which the blocking calls throw.
  */
@@ -27,6 +30,31 @@ public interface Tidetable extends Operator {
     static CompletableFuture<Tidetable> connectAsync(ClientOptions options) {
         return Client.connect(options);
     }
+
+    /** The job that this client's sources, snapshots, epochs and admin calls belong to. */
+    JobId jobId();
+
+    /** The client of the job of that name. It is closed together with the client that connected, so do not close it. Blocks. */
+    default Tidetable job(String name) {
+        return Futures.await(jobAsync(name));
+    }
+
+    CompletableFuture<Tidetable> jobAsync(String name);
+
+    /** As {@link #job}, for the job that has the table. Every job has its own {@code dead_letters}, so for those it is this client. */
+    default Tidetable jobOf(String table) {
+        return Futures.await(jobOfAsync(table));
+    }
+
+    CompletableFuture<Tidetable> jobOfAsync(String table);
+
+    /** The client of main if that job reads the source, or else that of the only job which does. */
+    CompletableFuture<Tidetable> jobOfSourceAsync(String source);
+
+    /** Whether {@link #map} has the table, which is then this job's own. */
+    boolean hasTable(String table);
+
+    Jobs jobs();
 
     /** A session that has seen nothing yet. It costs no network traffic. */
     Session session();
@@ -57,7 +85,11 @@ public interface Tidetable extends Operator {
     /** Completes once {@link #map} has every deploy that had ended before this call. It fails while there is no quorum. */
     CompletableFuture<Void> refresh();
 
-    /** @throws UnknownNameException if {@link #map} lacks it */
+    /**
+     * It blocks if {@link #map} lacks the table, to look in the other jobs. On the network thread it looks only in that map.
+     *
+     * @throws UnknownNameException if there is no such table
+     */
     Schema table(String name);
 
     /** @throws UnknownNameException if {@link #map} lacks it */

@@ -7,6 +7,7 @@ import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.jobs.JobDirectory;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -201,7 +202,16 @@ public final class FakeCluster implements AutoCloseable {
     private Reply lastMap(long id) {
         Reply.ClusterMap now = map(id);
         return new Reply.ClusterMap(
-                id, ID, 1, 1, intervalMillis, now.nodes(), now.owners(), catalog(1, ROW_FIELDS), true);
+                id,
+                ID,
+                1,
+                1,
+                intervalMillis,
+                now.nodes(),
+                now.owners(),
+                catalog(1, ROW_FIELDS),
+                true,
+                JobDirectory.EMPTY);
     }
 
     private synchronized Reply.ClusterMap map(long id) {

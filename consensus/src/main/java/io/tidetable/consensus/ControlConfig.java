@@ -3,6 +3,7 @@ package io.tidetable.consensus;
 import io.tidetable.consensus.net.Sockets;
 import io.tidetable.consensus.voters.VoterSet;
 import io.tidetable.core.spi.storage.DamageLog;
+import io.tidetable.wire.jobs.JobDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,8 +32,20 @@ public record ControlConfig(
         Supplier<Optional<String>> objectionToFounding,
         DamageLog damage,
         Consumer<Throwable> onFatal) {
-    /** PEM files for mutual TLS. The key is PKCS #8. */
-    public record Tls(Path authority, Path certificate, Path key) {}
+    /**
+     * PEM files for mutual TLS. The key is PKCS #8.
+     *
+     * @param job the number of the job whose control log this is, since all jobs of a cluster share the files
+     */
+    public record Tls(Path authority, Path certificate, Path key, long job) {
+        public Tls(Path authority, Path certificate, Path key) {
+            this(authority, certificate, key, JobDirectory.MAIN_NUMBER);
+        }
+
+        public Tls ofJob(long number) {
+            return new Tls(authority, certificate, key, number);
+        }
+    }
 
     public ControlConfig {
         seeds = List.copyOf(seeds);
@@ -44,6 +57,9 @@ public record ControlConfig(
 
     static Sockets sockets(Optional<Tls> material) throws IOException {
         Tls tls = material.orElse(null);
-        return tls == null ? Sockets.PLAIN : Sockets.mutualTls(tls.authority(), tls.certificate(), tls.key());
+        return tls == null
+                ? Sockets.PLAIN
+                : Sockets.mutualTls(tls.authority(), tls.certificate(), tls.key())
+                        .ofJob(tls.job());
     }
 }

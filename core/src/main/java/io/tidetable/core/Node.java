@@ -10,6 +10,7 @@ import io.tidetable.core.member.Membership;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
+import io.tidetable.core.metadata.ClusterOutline;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.replica.Replicas;
 import io.tidetable.core.serve.Forwarder;
@@ -24,6 +25,7 @@ import io.tidetable.wire.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One incarnation of a node: it hands each message and request to the role that it is for. */
@@ -39,6 +41,7 @@ public final class Node {
     private List<Early> early = new ArrayList<>();
     private volatile @Nullable Roles roles;
     private volatile boolean drivesErasures;
+    private volatile @Nullable ClusterOutline outline;
 
     public Node(NodeConfig config, Ports ports) {
         context = new Context(config, ports, new ClusterState());
@@ -117,6 +120,7 @@ public final class Node {
         roles = member;
         drivesErasures = context.self().equals(context.state().controller())
                 && context.state().purges().pending().findAny().isPresent();
+        outline = ClusterOutline.of(context.state(), context.self());
         List<Early> held = early;
         early = new ArrayList<>();
         held.forEach(message -> receive(message.from, message.envelope));
@@ -159,6 +163,11 @@ public final class Node {
     public int catalogVersion() {
         Roles member = roles;
         return member == null ? 0 : member.reads().catalogVersion();
+    }
+
+    /** Empty until this node has joined. Any thread. */
+    public Optional<ClusterOutline> outline() {
+        return Optional.ofNullable(outline);
     }
 
     /** Whether this node is the controller, and an erasure is pending. Any thread. */

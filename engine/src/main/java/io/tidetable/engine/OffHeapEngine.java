@@ -11,6 +11,7 @@ import io.tidetable.engine.exec.CompiledProgram;
 import io.tidetable.engine.exec.LoadedVersions;
 import io.tidetable.engine.guard.Watchdog;
 import io.tidetable.engine.jar.JarLoader;
+import io.tidetable.engine.jar.LoadGuard;
 import io.tidetable.engine.memory.NativeBlocks;
 import io.tidetable.engine.plan.ChangeLetters;
 import io.tidetable.engine.plan.DeclaredOrder;
@@ -37,10 +38,15 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     private final Function<JobSpec, Job> jobs;
     private final Watchdog watchdog;
     private final LoadedVersions versions;
+    private final LoadGuard guard;
     private final TimerCounts timers = new TimerCounts();
 
     public OffHeapEngine() {
-        this(JarLoader::instantiate, CHECK_EVERY, LoadedVersions.unloadingReplaced());
+        this(LoadGuard.NONE);
+    }
+
+    public OffHeapEngine(LoadGuard guard) {
+        this(JarLoader::instantiate, CHECK_EVERY, LoadedVersions.unloadingReplaced(), guard);
     }
 
     /**
@@ -50,10 +56,11 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
      * @param checkEvery one in how many records is folded twice, to see that the fold is deterministic
      */
     public OffHeapEngine(Function<JobSpec, Job> jobs, int checkEvery) {
-        this(jobs, checkEvery, LoadedVersions.keepingAll());
+        this(jobs, checkEvery, LoadedVersions.keepingAll(), LoadGuard.NONE);
     }
 
-    private OffHeapEngine(Function<JobSpec, Job> jobs, int checkEvery, LoadedVersions versions) {
+    private OffHeapEngine(Function<JobSpec, Job> jobs, int checkEvery, LoadedVersions versions, LoadGuard guard) {
+        this.guard = guard;
         this.versions = versions;
         this.jobs = jobs;
         this.watchdog = new Watchdog(checkEvery);
@@ -61,6 +68,7 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
 
     @Override
     public Catalog describe(JobSpec job, @Nullable Catalog previous) {
+        if (previous != null) guard.beforeDescribing(job);
         Definition definition = Definition.of(job, jobs);
         return DeclaredOrder.deploy(definition, previous).withDuties(Duties.of(definition));
     }
@@ -95,6 +103,7 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     @Override
     public Program load(JobSpec job, Catalog catalog, int partitions) {
         store.learn(catalog);
+        guard.beforeLoading(catalog.version());
         return versions.load(catalog.version(), () -> {
             Plan plan = Planner.plan(Definition.of(job, jobs, catalog), catalog);
             return new CompiledProgram(plan, partitions, job.restoring().isPresent(), store, watchdog, timers);

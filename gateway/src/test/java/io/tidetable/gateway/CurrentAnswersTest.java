@@ -9,6 +9,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.jobs.JobDirectory;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -140,6 +141,15 @@ class CurrentAnswersTest {
         var nodes =
                 List.of(new Reply.Endpoint("n0", gateway.node.address()), new Reply.Endpoint("n1", other.address()));
         return new Reply.ClusterMap(
-                request.id(), FakeNode.CLUSTER, 1 + owner, 1, 500, nodes, List.of(owner), FakeNode.CATALOG, cutOff);
+                request.id(),
+                FakeNode.CLUSTER,
+                1 + owner,
+                1,
+                500,
+                nodes,
+                List.of(owner),
+                FakeNode.CATALOG,
+                cutOff,
+                JobDirectory.EMPTY);
     }
 }

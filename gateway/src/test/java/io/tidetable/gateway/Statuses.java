@@ -35,6 +35,7 @@ public final class Statuses {
                 new Status.Counters(7, 1, 100, 5, 0, 0, 0, 0, 0, 0),
                 Release.CURRENT,
                 List.of(),
-                0);
+                0,
+                List.of());
     }
 }

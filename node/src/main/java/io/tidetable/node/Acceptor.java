@@ -2,6 +2,7 @@ package io.tidetable.node;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -11,6 +12,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.Future;
 import io.tidetable.net.transport.Transport;
+import io.tidetable.node.jobs.SocketHandoff;
 import io.tidetable.node.link.Admission;
 import io.tidetable.node.link.PeerTrust;
 import io.tidetable.node.link.TcpLinks;
@@ -23,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.ObjLongConsumer;
 
 /** The port that clients and peers share. It outlives incarnations, and sorts connections by their first bytes. */
 public final class Acceptor implements AutoCloseable {
@@ -38,6 +41,9 @@ public final class Acceptor implements AutoCloseable {
     private final PeerTrust trust;
     private final Semaphore strangers = new Semaphore(MAX_STRANGERS);
     private volatile Optional<Rooms> rooms = Optional.empty();
+    private volatile ObjLongConsumer<Channel> jobs = (client, _) -> {
+        var _ = client.close();
+    };
     private Optional<Channel> listening = Optional.empty();
 
     private Acceptor(PeerTrust trust, int threads) {
@@ -71,6 +77,25 @@ public final class Acceptor implements AutoCloseable {
 
     int port() {
         return ((InetSocketAddress) listening.orElseThrow().localAddress()).getPort();
+    }
+
+    /** @param handOff takes each connection that is meant for a named job, with that job's number */
+    void handJobsTo(ObjLongConsumer<Channel> handOff) {
+        jobs = handOff;
+    }
+
+    /** Also takes the connections that this process's node hands over; see {@link Request#JOB_MAGIC}. */
+    void takeFromParent() throws IOException {
+        SocketHandoff.receive(loops, client -> {
+            client.pipeline().addLast(new ChannelInitializer<>() {
+                @Override
+                protected void initChannel(Channel channel) {
+                    greet(channel);
+                    var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
+                }
+            });
+            var _ = loops.register(client);
+        });
     }
 
     /** Between incarnations, clients are hung up on, and peers learn that the one they knew is gone. */
@@ -118,6 +143,11 @@ public final class Acceptor implements AutoCloseable {
             if (magic == Admission.MAGIC) {
                 in.skipBytes(Integer.BYTES);
                 context.pipeline().addLast(Admission.handler(channel, trust, running.map(Rooms::links), introduced));
+            } else if (magic == Request.JOB_MAGIC) {
+                if (in.readableBytes() < Integer.BYTES + Long.BYTES) return;
+                long job = in.skipBytes(Integer.BYTES).readLong();
+                introduced.run();
+                jobs.accept(channel, job);
             } else if (running.isPresent() && (encrypted || magic == Request.MAGIC)) {
                 running.get().clients.accept(channel, encrypted, introduced);
             } else {

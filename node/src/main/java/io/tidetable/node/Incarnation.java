@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.ByteBuf;
 import io.tidetable.client.HomeNode;
 import io.tidetable.core.Node;
+import io.tidetable.core.metadata.ClusterOutline;
 import io.tidetable.core.replica.Replicas;
 import io.tidetable.core.spi.AtOnce;
 import io.tidetable.core.spi.Caller;
@@ -17,6 +18,7 @@ import io.tidetable.core.spi.storage.DamageLog;
 import io.tidetable.engine.OffHeapEngine;
 import io.tidetable.engine.time.TimerCounts;
 import io.tidetable.net.transport.Gathering;
+import io.tidetable.node.jobs.ProcessRole;
 import io.tidetable.node.link.PeerTrust;
 import io.tidetable.node.link.TcpLinks;
 import io.tidetable.node.memory.MemoryAccount;
@@ -36,6 +38,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +52,8 @@ final class Incarnation implements AutoCloseable {
             ClientPolicy policy,
             ControlLog controlLog,
             Sources sources,
+            ProcessRole role,
+            Supplier<byte[]> metrics,
             DamageLog damage,
             MemoryAccount memory,
             Gathering gathering,
@@ -60,7 +65,8 @@ final class Incarnation implements AutoCloseable {
     private final ProtocolThread host;
     private final Storage storage;
     private final Peer self;
-    private final OffHeapEngine engine = new OffHeapEngine();
+    private final Surroundings around;
+    private final OffHeapEngine engine;
     private final WorkerPool workers;
     private final TcpLinks links;
     private final ClientPort clients;
@@ -74,6 +80,8 @@ final class Incarnation implements AutoCloseable {
         ServerConfig.Threads threads = config.threads();
         this.host = host;
         this.storage = storage;
+        this.around = around;
+        engine = new OffHeapEngine(around.role.loadGuard());
         around.memory.follow(engine);
         self = new Peer(config.id(), host.randomLong() | 1, config.advertised().toString());
         workers = new WorkerPool(host, threads.workers(), threads.steadyWorkers(), threads.workerPriority());
@@ -96,6 +104,7 @@ final class Incarnation implements AutoCloseable {
                 around.damage,
                 engine,
                 around.sources,
+                around.role.names(),
                 around.stopwatch);
         host.execute(() -> {
             node.complete(new Node(config.protocol().forIncarnation(self), ports));
@@ -143,6 +152,10 @@ final class Incarnation implements AutoCloseable {
         return node.isDone() ? node.join().catalogVersion() : 0;
     }
 
+    Optional<ClusterOutline> outline() {
+        return node.isDone() ? node.join().outline() : Optional.empty();
+    }
+
     boolean drivesErasures() {
         return node.isDone() && node.join().drivesErasures();
     }
@@ -167,11 +180,23 @@ final class Incarnation implements AutoCloseable {
     void handle(Request request, Caller caller) {
         if (host.ending().isDone()) return;
         try {
-            if (request instanceof Request.GetUsage) Thread.startVirtualThread(() -> caller.reply(usage(request.id())));
+            // The trial's process lives no longer than the platform thread that starts it.
+            if (request instanceof Request.CheckJob check)
+                Thread.ofPlatform().name("jobs").daemon().start(() -> caller.reply(answer(check)));
+            else if (request instanceof Request.ForProcess own)
+                Thread.startVirtualThread(() -> caller.reply(answer(own)));
             else node.join().handle(request, caller);
         } catch (RuntimeException | Error e) {
             host.fail(e);
         }
+    }
+
+    private Reply answer(Request.ForProcess request) {
+        return switch (request) {
+            case Request.GetUsage _ -> usage(request.id());
+            case Request.GetMetrics _ -> new Reply.Metrics(request.id(), around.metrics.get());
+            case Request.CheckJob _, Request.GetRoom _ -> around.role.answer(request);
+        };
     }
 
     private static Reply usage(long id) {
@@ -220,6 +245,7 @@ final class Incarnation implements AutoCloseable {
         // Rows cannot be freed under a worker that still writes to them.
         CompletableFuture<Boolean> freed = idle.thenRun(engine::close).thenApply(_ -> true);
         storage.close();
+        around.role.leftRunning(idle);
         if (!freed.completeOnTimeout(false, WORKERS_END_MILLIS, TimeUnit.MILLISECONDS)
                 .join()) LOG.warn("a worker of {} is still busy; its rows are freed when it ends", self);
     }

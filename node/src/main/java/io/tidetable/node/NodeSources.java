@@ -1,8 +1,9 @@
 package io.tidetable.node;
 
 import io.tidetable.core.spi.input.Sources;
-import io.tidetable.gateway.http.PostedBatches;
+import io.tidetable.engine.plan.Plan;
 import io.tidetable.kafka.sink.KafkaSinks;
+import io.tidetable.node.jobs.ProcessRole;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Problem;
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
  *
  * @param fullPorts the names of the ports that take no more connections
  */
-record NodeSources(Sources fetched, PostedBatches port, KafkaSinks sinks, Supplier<List<String>> fullPorts)
+record NodeSources(Sources fetched, ProcessRole role, KafkaSinks sinks, Supplier<List<String>> fullPorts)
         implements Sources {
     @Override
     public void check(List<JobSpec.Parameter> parameters, Catalog catalog) {
@@ -47,12 +48,7 @@ record NodeSources(Sources fetched, PostedBatches port, KafkaSinks sinks, Suppli
 
     @Override
     public List<Posted> posted() {
-        List<PostedBatches.Batch> waiting = port.waiting();
-        long now = System.nanoTime();
-        return waiting.stream()
-                .map(batch -> new Posted(
-                        batch.source(), batch.stream(), batch.from(), batch.to(), now - batch.arrivalNanos()))
-                .toList();
+        return role.posted();
     }
 
     @Override
@@ -61,7 +57,7 @@ record NodeSources(Sources fetched, PostedBatches port, KafkaSinks sinks, Suppli
                 .map(name -> "its " + name + " port has its limit of connections, and turns further clients away")
                 .map(Problem.Code.FULL_PORT::fault)
                 .toList();
-        return Stream.of(fetched.problems(), sinks.problems(), ofPorts)
+        return Stream.of(fetched.problems(), sinks.problems(), role.problems(), ofPorts)
                 .flatMap(List::stream)
                 .toList();
     }

@@ -2,10 +2,12 @@ package io.tidetable.node;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.tidetable.client.ClientOptions;
 import io.tidetable.client.HomeNode;
 import io.tidetable.consensus.ControlConfig;
 import io.tidetable.consensus.RatisControlLog;
 import io.tidetable.core.Node;
+import io.tidetable.core.spi.cluster.ControlLog;
 import io.tidetable.core.spi.storage.DamageLog;
 import io.tidetable.gateway.Gateway;
 import io.tidetable.gateway.GatewayConfig;
@@ -16,22 +18,38 @@ import io.tidetable.net.auth.Accounts;
 import io.tidetable.net.transport.Address;
 import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.Transport;
+import io.tidetable.node.jobs.Assignment;
+import io.tidetable.node.jobs.ChildRole;
+import io.tidetable.node.jobs.FirstJob;
+import io.tidetable.node.jobs.Lifeline;
+import io.tidetable.node.jobs.NodeShare;
+import io.tidetable.node.jobs.OwnProcess;
+import io.tidetable.node.jobs.ParentRole;
+import io.tidetable.node.jobs.Parentage;
+import io.tidetable.node.jobs.ProcessRole;
 import io.tidetable.node.link.PeerTrust;
 import io.tidetable.node.memory.MemoryAccount;
 import io.tidetable.node.port.ClientPolicy;
 import io.tidetable.node.port.RequestMeters;
 import io.tidetable.node.security.AccountsWatcher;
+import io.tidetable.node.security.ClusterSecret;
 import io.tidetable.node.security.NodeAccount;
 import io.tidetable.node.security.SecretsFolder;
 import io.tidetable.node.security.Tls;
 import io.tidetable.node.threads.FreeTime;
+import io.tidetable.wire.jobs.JobDirectory;
+import io.tidetable.wire.jobs.NamedJob;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,12 +59,15 @@ public final class Server {
 
     private final ServerConfig config;
     private final Gathering gathering;
+    private final Parentage parentage;
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final DamageLog damage = DamageMeters.watch(registry);
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private volatile Optional<Supervisor> supervisor = Optional.empty();
+    private volatile Optional<ProcessRole> playing = Optional.empty();
 
-    public Server(ServerConfig config) {
+    public Server(ServerConfig config, Parentage parentage) {
+        this.parentage = parentage;
         this.config = config;
         gathering = new Gathering(config.threads().turn());
     }
@@ -58,11 +79,22 @@ public final class Server {
         SecretsFolder secrets = config.secrets().checked();
         Optional<Tls> tls = config.isSecured() ? Optional.of(Tls.load(secrets)) : Optional.empty();
         if (tls.isPresent()) secrets.checkCertifies(config.advertised().host());
-        PeerTrust trust = new PeerTrust(secrets.clusterSecret(), tls);
-        var own = new NodeAccount(Account.SOURCES, secrets.clusterSecret());
-        var eraser = new NodeAccount(Account.ERASURES, secrets.clusterSecret());
-        Accounts accounts = eraser.addTo(own.addTo(Accounts.load(secrets.accounts(), tls.isEmpty())));
-        ClientPolicy policy = new ClientPolicy(accounts, tls, config.clients(), new RequestMeters(registry));
+        ClusterSecret secret = secrets.clusterSecret();
+        PeerTrust trust = new PeerTrust(
+                parentage.job().map(job -> secret.ofJob(job.number())).orElse(secret), tls);
+        var ofJobs = new NodeAccount(Account.JOBS, secret);
+        var own = new NodeAccount(Account.SOURCES, secret);
+        var eraser = new NodeAccount(Account.ERASURES, secret);
+        Accounts accounts = ofJobs.addTo(eraser.addTo(own.addTo(Accounts.load(secrets.accounts(), tls.isEmpty()))));
+        ClientPolicy policy = new ClientPolicy(
+                accounts,
+                tls,
+                config.clients(),
+                new RequestMeters(registry),
+                parentage.job().map(NamedJob::name).orElse(JobDirectory.MAIN),
+                () -> current()
+                        .flatMap(Incarnation::outline)
+                        .map(outline -> outline.job().catalog()));
         try (FileChannel lock = config.folder().lock();
                 MemoryAccount memory = new MemoryAccount(config.protocol().memory(), registry);
                 FreeTime freeTime = new FreeTime(gathering, config.threads().sharing());
@@ -72,7 +104,8 @@ public final class Server {
                         trust,
                         config.threads().network());
                 RatisControlLog controlLog = RatisControlLog.start(controlConfig(), Node::newMachine);
-                Gateway gateway = Gateway.start(gatewayConfig(policy));
+                ProcessRole role = role(
+                        ownProcess(controlLog, memory, node -> ofJobs.clientOptions(node, tls)), acceptor, policy);
                 ErasureDriver erasures = new ErasureDriver(
                         eraser.clientOptions(config.advertised(), tls),
                         () -> current().filter(Incarnation::drivesErasures).isPresent());
@@ -84,13 +117,16 @@ public final class Server {
                         registry,
                         config.protocol().memory().processBytes())) {
             LOG.info("node {} listens at {}{}", config.id(), config.advertised(), tls.isPresent() ? " with TLS" : "");
-            var sources = new NodeSources(kafka, gateway.posted(), sinks, () -> fullPorts(gateway));
+            var sources = new NodeSources(new PausableSources(kafka), role, sinks, () -> fullPorts(role));
+            playing = Optional.of(role);
             var around = new Incarnation.Surroundings(
                     config,
                     trust,
                     policy,
                     controlLog,
                     sources,
+                    role,
+                    this::metrics,
                     damage,
                     memory,
                     gathering,
@@ -103,14 +139,61 @@ public final class Server {
 
     /** Hands this node's partitions over, for at most that long, and then makes {@link #run} return. */
     public void stop(Duration handover) throws InterruptedException {
+        CompletableFuture<?> children = playing.map(ProcessRole::beginStop)
+                .orElse(CompletableFuture.completedFuture(null))
+                .completeOnTimeout(null, handover.toNanos(), TimeUnit.NANOSECONDS);
         Optional<Incarnation> serving = current().filter(Incarnation::ready);
         if (serving.isPresent() && handover.isPositive())
             new Handover(config.id(), serving.get()::handle, handover).run();
+        children.join();
         stopped.complete(null);
     }
 
-    private List<String> fullPorts(Gateway gateway) {
-        List<String> full = new ArrayList<>(gateway.fullPorts());
+    private ProcessRole role(OwnProcess process, Acceptor acceptor, ClientPolicy policy) throws IOException {
+        return switch (parentage) {
+            case Parentage.Node(Map<String, List<String>> settings) -> {
+                var share = new NodeShare(
+                        settings,
+                        config.protocol().seeds(),
+                        config.protocol().memory().processBytes(),
+                        config.threads().workers());
+                var parent = new ParentRole(process, share, Gateway.start(gatewayConfig(policy)));
+                acceptor.handJobsTo(parent::handOff);
+                yield parent;
+            }
+            case Parentage.OfJob(Assignment assignment, Lifeline lifeline) -> {
+                acceptor.takeFromParent();
+                yield new ChildRole(process, assignment, lifeline);
+            }
+        };
+    }
+
+    private OwnProcess ownProcess(
+            ControlLog controlLog, MemoryAccount memory, Function<Address, ClientOptions> clients) {
+        return new OwnProcess(
+                config.id(),
+                config.advertised(),
+                config.folder().root(),
+                controlLog,
+                controlTls(),
+                memory,
+                () -> current().flatMap(Incarnation::outline),
+                (request, caller) -> current().ifPresent(running -> running.handle(request, caller)),
+                clients);
+    }
+
+    private ControlConfig.Tls controlTls() {
+        return config.secrets()
+                .controlTls()
+                .ofJob(parentage.job().map(NamedJob::number).orElse(JobDirectory.MAIN_NUMBER));
+    }
+
+    private byte[] metrics() {
+        return registry.scrape().getBytes(StandardCharsets.UTF_8);
+    }
+
+    private List<String> fullPorts(ProcessRole role) {
+        List<String> full = new ArrayList<>(role.fullPorts());
         if (current().map(Incarnation::connections).orElse(0)
                 >= config.clients().connections()) full.add("client");
         return full;
@@ -139,7 +222,7 @@ public final class Server {
                 config.bindHost(),
                 config.advertised().toString(),
                 config.protocol().seeds(),
-                Optional.of(config.secrets().controlTls()),
+                Optional.of(controlTls()),
                 new FirstJob(config.protocol().founding().job())::objection,
                 damage,
                 stopped::completeExceptionally);

@@ -19,6 +19,7 @@ import io.tidetable.node.security.Tls;
 import io.tidetable.node.threads.ProtocolThread;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.jobs.JobDirectory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -89,7 +90,13 @@ public final class Station implements AutoCloseable {
                 new TcpLinks.Threads(host, host.loop(), 2),
                 (from, envelope) -> received.add(new Received(from, envelope)));
         clients = new ClientPort(
-                new ClientPolicy(setup.accounts, setup.tls, setup.limits, new RequestMeters(meters)),
+                new ClientPolicy(
+                        setup.accounts,
+                        setup.tls,
+                        setup.limits,
+                        new RequestMeters(meters),
+                        JobDirectory.MAIN,
+                        Optional::empty),
                 host.loop(),
                 gathering,
                 setup.node,

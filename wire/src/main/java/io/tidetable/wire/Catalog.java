@@ -2,8 +2,10 @@ package io.tidetable.wire;
 
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
+import io.tidetable.wire.jobs.JobNames;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The schemas that a cluster knows. Tables, sources and fields are numbered by position. They are only ever appended,
@@ -164,6 +166,30 @@ public record Catalog(
     /** The same schemas, for a deploy of the same job. */
     public Catalog nextVersion() {
         return new Catalog(version + 1, tables, sources, duties, undatedWatches, declarations, times);
+    }
+
+    /** The names that the job has given, without those that every job has or that the engine makes up. */
+    public JobNames names() {
+        Predicate<String> given = name -> !name.contains(":");
+        return new JobNames(
+                version,
+                true,
+                tables.stream()
+                        .map(Table::name)
+                        .filter(given)
+                        .filter(name -> !name.equals(DEAD_LETTERS) && !showsAClock(name))
+                        .toList(),
+                Outputs.names(this),
+                sources.stream()
+                        .filter(Source::live)
+                        .map(Source::name)
+                        .filter(given)
+                        .toList());
+    }
+
+    /** Such a table is named after its source, and several jobs may have a source of one name. */
+    private boolean showsAClock(String table) {
+        return table.endsWith("_time") && sourceIndex(TIMER_PREFIX + table.replaceFirst("_time$", TICK_SUFFIX)) >= 0;
     }
 
     /** The table's number, or -1. */

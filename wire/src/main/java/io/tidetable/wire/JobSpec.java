@@ -2,6 +2,7 @@ package io.tidetable.wire;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** A job's jar, which names its job class as a service, and the parameters to run it with. */
 public record JobSpec(byte[] jar, List<Parameter> parameters) {
@@ -14,7 +15,21 @@ public record JobSpec(byte[] jar, List<Parameter> parameters) {
      */
     public static final String RESTORING = "tidetable.restoring";
 
+    /** While a job has this parameter, it takes no events, reads no Kafka topic and fires no timer. Reads and updates go on. */
+    public static final Parameter PAUSED = new Parameter("tidetable.paused", "true");
+
     public record Parameter(String name, String value) {}
+
+    /** A job that was backed up while paused takes its rows back first. */
+    public boolean paused() {
+        return parameters.contains(PAUSED) && restoring().isEmpty();
+    }
+
+    public JobSpec withPaused(boolean paused) {
+        Stream<Parameter> others =
+                parameters.stream().filter(parameter -> !parameter.name().equals(PAUSED.name()));
+        return new JobSpec(jar, (paused ? Stream.concat(others, Stream.of(PAUSED)) : others).toList());
+    }
 
     /** Present while a restore is loading this job's tables. */
     public Optional<Restoring> restoring() {

@@ -44,7 +44,8 @@ public record Problem(Code code, Severity severity, String text) {
         DISK_DAMAGE,
         KAFKA_SOURCE,
         KAFKA_SINK,
-        FULL_PORT;
+        FULL_PORT,
+        JOB_PROCESS;
 
         public Problem fault(String text) {
             return new Problem(this, Severity.FAULT, text);

@@ -7,6 +7,9 @@ import io.tidetable.wire.codec.Tag;
 import io.tidetable.wire.erasure.ErasureState;
 import io.tidetable.wire.erasure.KeyField;
 import io.tidetable.wire.erasure.KeyHolder;
+import io.tidetable.wire.jobs.JobDirectory;
+import io.tidetable.wire.jobs.JobNames;
+import io.tidetable.wire.jobs.JointErasure;
 import java.util.List;
 
 /** What a node answers. Any request may get {@link Refused}, and any write {@link Unknown}. */
@@ -32,6 +35,7 @@ public sealed interface Reply {
     /**
      * @param owners for each partition an index into {@code nodes}, or -1 while it has no owner
      * @param cutOff whether the node is cut off. The cluster may then have gone on to other owners, epochs and schemas.
+     * @param jobs the named jobs, if this is the map of the job main
      */
     @Tag(0xfd22)
     record ClusterMap(
@@ -43,7 +47,8 @@ public sealed interface Reply {
             List<Endpoint> nodes,
             List<Integer> owners,
             Catalog catalog,
-            @Since(Format.V6) boolean cutOff)
+            @Since(Format.V6) boolean cutOff,
+            @Since(Format.V6) JobDirectory jobs)
             implements Reply {
         public ClusterMap(
                 long id,
@@ -54,7 +59,7 @@ public sealed interface Reply {
                 List<Endpoint> nodes,
                 List<Integer> owners,
                 Catalog catalog) {
-            this(id, cluster, routingVersion, epoch, intervalMillis, nodes, owners, catalog, false);
+            this(id, cluster, routingVersion, epoch, intervalMillis, nodes, owners, catalog, false, JobDirectory.EMPTY);
         }
     }
 
@@ -282,6 +287,24 @@ public sealed interface Reply {
 
     @Tag(0x23a4)
     record CurrentJob(long id, int version, JobSpec job) implements Reply {}
+
+    @Tag(0x6a20)
+    record CheckedJob(long id, JobNames names) implements Reply {}
+
+    /**
+     * @param limitBytes the node's memory-limit, which covers all its jobs
+     * @param spareBytes how much of that the job main can do without
+     * @param jobs the numbers of the named jobs that have a process or data on the node
+     */
+    @Tag(0x6a21)
+    record Room(long id, long limitBytes, long spareBytes, List<Long> jobs) implements Reply {}
+
+    /** @param text one process's own meters, in Prometheus's text format */
+    @Tag(0x6a22)
+    record Metrics(long id, byte[] text) implements Reply {}
+
+    @Tag(0x6a23)
+    record ErasureParts(long id, JointErasure erasure) implements Reply {}
 
     /** This request changed nothing, and never will. */
     @Tag(0xbab0)

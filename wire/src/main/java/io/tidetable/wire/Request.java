@@ -5,6 +5,9 @@ import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.Tag;
 import io.tidetable.wire.erasure.ErasureState;
+import io.tidetable.wire.jobs.JobChange;
+import io.tidetable.wire.jobs.JointErasure;
+import io.tidetable.wire.jobs.NewJob;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
@@ -18,6 +21,13 @@ import java.util.zip.CRC32C;
  */
 public sealed interface Request {
     int MAGIC = 0x54544331;
+
+    /**
+     * A connection to a named job starts with these four bytes and the job's number in eight. The node hands the socket to that
+     * job's process, which sends one byte. The connection then starts over as any other does.
+     */
+    int JOB_MAGIC = 0x54544a31;
+
     Codec<Request> CODEC = Codec.of(Request.class);
 
     long id();
@@ -389,7 +399,7 @@ public sealed interface Request {
 
     /** Answered by {@link Reply.UsageReport}, for the node that is asked. */
     @Tag(0x880b)
-    record GetUsage(long id) implements Request {}
+    record GetUsage(long id) implements ForProcess {}
 
     /** Requests that any node passes on to the controller. */
     sealed interface ForController extends Request {}
@@ -481,4 +491,45 @@ public sealed interface Request {
     /** Answered by {@link Reply.CurrentJob}. Parameters may hold secrets, so it needs the admin right. A node that is cut off refuses it. */
     @Tag(0x38a7)
     record GetJob(long id) implements Admin {}
+
+    /** Switches back to the jar and the parameters that ran before the last deploy. */
+    @Tag(0x6a10)
+    record RollBack(long id, List<Duty> droppedDuties) implements Admin {}
+
+    /** Sets or clears {@link JobSpec#PAUSED}. */
+    @Tag(0x6a11)
+    record Pause(long id, boolean paused) implements Admin {}
+
+    /**
+     * Lists a named job, which the nodes then start with that first version.
+     *
+     * @param roomBytes the least {@link Reply.Room#spareBytes} of all nodes
+     */
+    @Tag(0x6a12)
+    record AddJob(long id, NewJob job, JobSpec first, long roomBytes) implements Admin {}
+
+    @Tag(0x6a13)
+    record ChangeJob(long id, JobChange change) implements Admin {}
+
+    @Tag(0x6a14)
+    record RecordJointErasure(long id, JointErasure erasure) implements Admin {}
+
+    /** Answered by {@link Reply.ErasureParts}. */
+    @Tag(0x6a15)
+    record GetJointErasure(long id, long number) implements Admin {}
+
+    /** Requests that the process which is asked answers by itself, without the protocol. */
+    sealed interface ForProcess extends Request {}
+
+    /** Loads a new job in a process of its own. It needs the admin right. Answered by {@link Reply.CheckedJob}. */
+    @Tag(0x6a16)
+    record CheckJob(long id, JobSpec job) implements ForProcess {}
+
+    /** It needs the admin right. Answered by {@link Reply.Room}. */
+    @Tag(0x6a17)
+    record GetRoom(long id) implements ForProcess {}
+
+    /** Answered by {@link Reply.Metrics}. */
+    @Tag(0x6a18)
+    record GetMetrics(long id) implements ForProcess {}
 }

@@ -2,6 +2,7 @@ package io.tidetable.wire;
 
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
+import io.tidetable.wire.jobs.JobStatus;
 import java.util.List;
 
 /**
@@ -15,6 +16,7 @@ import java.util.List;
  * @param problemCodes the code of each of the {@code problems}, in the same order
  * @param release that of the nodes, which all run the same one
  * @param keysKnownSinceMillis the time since which every partition knows callers' idempotency keys, or 0 if none has forgotten any
+ * @param jobs first the job that the figures are about, and then, if that is main, the named jobs
  */
 public record Status(
         String cluster,
@@ -35,7 +37,8 @@ public record Status(
         Counters counters,
         @Since(Format.V6) String release,
         @Since(Format.V6) List<Problem.Code> problemCodes,
-        @Since(Format.V6) long keysKnownSinceMillis) {
+        @Since(Format.V6) long keysKnownSinceMillis,
+        @Since(Format.V6) List<JobStatus> jobs) {
 
     /**
      * @param recovering being loaded, or starting a new log segment
@@ -97,4 +100,34 @@ public record Status(
             long shadowTakeovers,
             long partitionsMoved,
             long nodesSetAside) {}
+
+    /** This job's figures, with a verdict on all those jobs. */
+    public Status covering(
+            List<JobStatus> allJobs,
+            boolean allHealthy,
+            List<String> allProblems,
+            List<Problem.Code> allCodes,
+            List<NodeStatus> allNodes) {
+        return new Status(
+                cluster,
+                allHealthy,
+                serving,
+                controller,
+                epoch,
+                lagMillis,
+                intervalMillis,
+                jobVersion,
+                allProblems,
+                barrier,
+                partitions,
+                allNodes,
+                owners,
+                recentEpochs,
+                hotKeys,
+                counters,
+                release,
+                allCodes,
+                keysKnownSinceMillis,
+                allJobs);
+    }
 }

@@ -3,6 +3,7 @@ package io.tidetable.cli.admin;
 import io.tidetable.cli.command.DataCommand;
 import io.tidetable.client.Tidetable;
 import io.tidetable.tools.text.JsonObjects;
+import io.tidetable.wire.jobs.NamedJob;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -13,6 +14,8 @@ public final class AcceptClockCommand extends DataCommand {
     @Override
     public void run(Tidetable client) {
         client.admin().acceptClock();
+        for (NamedJob job : client.map().jobs().jobs())
+            if (!job.isStarting()) client.job(job.name()).admin().acceptClock();
         report(
                 "accepted; batch time follows the clocks from the next epoch",
                 JsonObjects.object().put("accepted", true));

@@ -1,6 +1,6 @@
 package io.tidetable.cli.admin;
 
-import io.tidetable.cli.command.DataCommand;
+import io.tidetable.cli.command.OneJobCommand;
 import io.tidetable.client.Tidetable;
 import io.tidetable.tools.text.JsonObjects;
 import picocli.CommandLine.Command;
@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
         name = "accept-replay",
         description =
                 "Accepts the rows of partitions whose replay differed from the first run, so that epochs and moves go on.")
-public final class AcceptReplayCommand extends DataCommand {
+public final class AcceptReplayCommand extends OneJobCommand {
     @Override
     public void run(Tidetable client) {
         client.admin().acceptReplay();

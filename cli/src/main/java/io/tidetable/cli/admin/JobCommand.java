@@ -1,12 +1,19 @@
 package io.tidetable.cli.admin;
 
 import io.tidetable.cli.command.DataCommand;
+import io.tidetable.client.Futures;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.json.StatusJson;
+import io.tidetable.tools.settings.Units;
+import io.tidetable.tools.text.JsonObjects;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.WatchDates;
+import io.tidetable.wire.jobs.JobDirectory;
+import io.tidetable.wire.jobs.JobResources;
+import io.tidetable.wire.jobs.JobStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +21,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -24,14 +32,95 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "job",
-        description = "Shows or changes the running job.",
-        subcommands = {JobCommand.Show.class, JobCommand.Deploy.class})
+        description = "Lists, deploys, pauses, rolls back and removes jobs.",
+        subcommands = {
+            JobCommand.ListJobs.class,
+            JobCommand.Show.class,
+            JobCommand.Deploy.class,
+            JobCommand.Pause.class,
+            JobCommand.Resume.class,
+            JobCommand.RollBack.class,
+            JobCommand.Remove.class
+        })
 public final class JobCommand {
-    @Command(name = "show", description = "Shows the running job's version and parameters, with secrets hidden.")
-    static final class Show extends DataCommand {
+    @Command(name = "list", description = "Lists the jobs with their versions, states, epochs and tables.")
+    static final class ListJobs extends DataCommand {
         @Override
         public void run(Tidetable client) {
-            var job = new JobSummary(client.admin().job());
+            List<JobStatus> jobs = Futures.await(client.status()).jobs();
+            report(StatusText.ofJobs(jobs), StatusJson.ofJobs(jobs));
+        }
+    }
+
+    abstract static class OnNamedJob extends DataCommand {
+        @Parameters(paramLabel = "NAME", description = "The job.")
+        String name = "";
+
+        void reportState(String state) {
+            report(
+                    "job " + name + " is " + state,
+                    JsonObjects.object().put("name", name).put("state", state));
+        }
+    }
+
+    @Command(name = "pause", description = "Has a job take no events and fire no timers. Reads and updates go on.")
+    static final class Pause extends OnNamedJob {
+        @Override
+        public void run(Tidetable client) {
+            client.jobs().pause(name);
+            reportState(JobStatus.PAUSED);
+        }
+    }
+
+    @Command(name = "resume", description = "Has a paused job go on where it stopped.")
+    static final class Resume extends OnNamedJob {
+        @Override
+        public void run(Tidetable client) {
+            client.jobs().resume(name);
+            reportState(JobStatus.RUNNING);
+        }
+    }
+
+    @Command(
+            name = "rollback",
+            description = "Goes back to the jar and parameters from before the job's last deploy, and keeps the rows.")
+    static final class RollBack extends OnNamedJob {
+        @Option(
+                names = "--drop",
+                paramLabel = "KIND:NAME",
+                converter = DutyConverter.class,
+                description =
+                        "Accept that records wait for this, and that the earlier job lacks it. A refused rollback lists the ones that it needs.")
+        private Set<Duty> droppedDuties = new LinkedHashSet<>();
+
+        @Override
+        public void run(Tidetable client) {
+            client.jobs().rollBack(name, droppedDuties);
+            var job = new JobSummary(client.job(name).admin().job());
+            report("rolled back as " + job.text(), job.json());
+        }
+    }
+
+    @Command(
+            name = "remove",
+            description =
+                    "Ends a named job, and deletes its tables and all else that it has stored. This cannot be undone.")
+    static final class Remove extends OnNamedJob {
+        @Override
+        public void run(Tidetable client) {
+            client.jobs().remove(name);
+            reportState("removed");
+        }
+    }
+
+    @Command(name = "show", description = "Shows the running job's version and parameters, with secrets hidden.")
+    static final class Show extends DataCommand {
+        @Parameters(paramLabel = "NAME", arity = "0..1", description = "The job. Default: main.")
+        private String name = JobDirectory.MAIN;
+
+        @Override
+        public void run(Tidetable client) {
+            var job = new JobSummary(client.job(name).admin().job());
             report(job.text(), job.json());
         }
     }
@@ -50,10 +139,36 @@ public final class JobCommand {
     @Command(
             name = "deploy",
             description =
-                    "Switches to this job at an epoch boundary, and keeps the state and the parameters. Deploying the old jar rolls back.")
+                    "Starts a job of a new name, or switches a running job to this jar at an epoch boundary, and keeps its state and parameters.")
     static final class Deploy extends DataCommand {
         @Parameters(paramLabel = "JAR", arity = "0..1", description = "Default: the running jar, to change parameters.")
         private @Nullable Path jar;
+
+        @Option(names = "--name", paramLabel = "NAME", description = "The job. Default: main, the cluster's first.")
+        private String name = JobDirectory.MAIN;
+
+        @Option(
+                names = "--partitions",
+                paramLabel = "N",
+                converter = Units.Count.class,
+                description =
+                        "Partitions of a new job; fixed for its life. Default: 256, or 16 a node if that is more.")
+        private int partitions = JobResources.UNSET;
+
+        @Option(
+                names = "--memory",
+                paramLabel = "SIZE",
+                converter = Units.Size.class,
+                description = "A named job's part of each node's memory-limit. Default: an eighth, and 1GiB at least.")
+        private Long memoryBytes = (long) JobResources.UNSET;
+
+        @Option(
+                names = "--workers",
+                paramLabel = "N",
+                converter = Units.Count.class,
+                description =
+                        "A named job's threads for batch work on each node. Default: half as many as the node has.")
+        private int workers = JobResources.UNSET;
 
         @Option(names = "--param", paramLabel = "K=V", description = "A job parameter to add or change.")
         private Map<String, String> parameters = new LinkedHashMap<>();
@@ -89,19 +204,28 @@ public final class JobCommand {
             var named = parameters.entrySet().stream()
                     .map(entry -> new JobSpec.Parameter(entry.getKey(), entry.getValue()))
                     .toList();
-            if (jar == null && named.isEmpty() && dropped.isEmpty() && changesSince.isEmpty() && !again)
-                throw new IOException("name a jar, or a parameter to change, or say --again");
+            var resources = new JobResources(partitions, memoryBytes, workers);
+            if (jar == null && named.isEmpty() && dropped.isEmpty() && changesSince.isEmpty() && !again) {
+                if (resources.equals(JobResources.DEFAULTS))
+                    throw new IOException("name a jar, or a parameter to change, or say --again");
+                client.jobs().resize(name, resources);
+                report("job " + name + " has been resized", JsonObjects.object().put("name", name));
+                return;
+            }
             Deployment deployment =
                     jar == null ? Deployment.ofParameters(named) : Deployment.of(new JobSpec(read(jar), named));
             var dates = changesSince.entrySet().stream()
                     .map(entry -> new Deployment.ChangesSince(entry.getKey(), millisOf(entry.getValue())))
                     .toList();
-            client.admin()
-                    .deploy(deployment
-                            .withoutParameters(dropped)
-                            .dropping(droppedDuties)
-                            .withChangesSince(dates));
-            var job = new JobSummary(client.admin().job());
+            client.jobs()
+                    .deploy(
+                            name,
+                            deployment
+                                    .withoutParameters(dropped)
+                                    .dropping(droppedDuties)
+                                    .withChangesSince(dates),
+                            resources);
+            var job = new JobSummary(client.job(name).admin().job());
             report("deployed as " + job.text(), job.json());
         }
 

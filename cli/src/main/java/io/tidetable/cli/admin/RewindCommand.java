@@ -1,6 +1,7 @@
 package io.tidetable.cli.admin;
 
-import io.tidetable.cli.command.DataCommand;
+import io.tidetable.cli.command.OneJobCommand;
+import io.tidetable.client.Futures;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.kafka.source.Rewind;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Parameters;
             "Has a source read its Kafka topics from another place, earlier or later.",
             "Rows stay as they are, so a record that is read again is applied again."
         })
-public final class RewindCommand extends DataCommand {
+public final class RewindCommand extends OneJobCommand {
     @Parameters(paramLabel = "SOURCE")
     private String source = "";
 
@@ -41,5 +42,10 @@ public final class RewindCommand extends DataCommand {
         client.admin().changeParameters(starts, running);
         var job = new JobSummary(client.admin().job());
         report("source '" + source + "' goes on from " + where + ", as " + job.text(), job.json());
+    }
+
+    @Override
+    protected Tidetable impliedJob(Tidetable main) {
+        return Futures.await(main.jobOfSourceAsync(source));
     }
 }

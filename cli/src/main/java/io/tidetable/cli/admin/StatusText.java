@@ -2,6 +2,8 @@ package io.tidetable.cli.admin;
 
 import io.tidetable.tools.text.Printable;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.jobs.JobDirectory;
+import io.tidetable.wire.jobs.JobStatus;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -31,12 +33,41 @@ public final class StatusText {
         return text.lines.stream().map(Printable::printable).collect(Collectors.joining("\n"));
     }
 
+    static String ofJobs(List<JobStatus> jobs) {
+        StatusText text = new StatusText();
+        text.jobs(jobs);
+        return String.join("\n", text.lines).strip();
+    }
+
+    private void jobs(List<JobStatus> jobs) {
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(List.of("JOB", "VERSION", "STATE", "EPOCH", "READS", "TABLES"));
+        for (JobStatus job : jobs)
+            rows.add(List.of(
+                    job.name(),
+                    Integer.toString(job.version()),
+                    job.state(),
+                    Long.toString(job.epoch()),
+                    job.stale() ? "stale" : "fresh",
+                    String.join(", ", job.tables())));
+        table(rows);
+    }
+
     private void summary(Status status) {
         add(
-                "Cluster %s is %s",
-                status.cluster(),
+                "%s is %s",
+                status.jobs().stream()
+                        .findFirst()
+                        .map(JobStatus::name)
+                        .filter(name -> !name.equals(JobDirectory.MAIN))
+                        .map(name -> "Job " + name)
+                        .orElse("Cluster " + status.cluster()),
                 status.healthy() ? "healthy" : status.serving() ? "serving, but NOT HEALTHY" : "NOT FULLY SERVING");
         problems(status);
+        if (status.jobs().size() > 1) {
+            jobs(status.jobs());
+            lines.addAll(List.of("", "Job main"));
+        }
         add(
                 "Epoch       %d, lag %,d ms (interval %d ms), job version %d",
                 status.epoch(), status.lagMillis(), status.intervalMillis(), status.jobVersion());

@@ -11,8 +11,13 @@ public abstract class DataCommand extends ReportingCommand {
     @Override
     public final Integer call() throws IOException {
         try (Tidetable client = cluster.connect()) {
-            run(client);
+            run(subject(client));
         }
         return CommandLine.ExitCode.OK;
+    }
+
+    /** The client that {@link #run} is given. */
+    Tidetable subject(Tidetable main) {
+        return main;
     }
 }

@@ -1,6 +1,6 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.cli.command.DataCommand;
+import io.tidetable.cli.command.OneJobCommand;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.ProducerOptions;
@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
             "Forgets the streams whose names start with a prefix, which makes room for new ones. Their rows stay.",
             "So that no event is applied twice, every stream whose name starts so is refused from then on. This cannot be undone."
         })
-public final class CloseStreamsCommand extends DataCommand {
+public final class CloseStreamsCommand extends OneJobCommand {
     private static final List<String> DATED_KINDS = List.of("producer", "stdin", "import");
 
     @Parameters(paramLabel = "PREFIX", description = "For example producer-2026-12.")
@@ -58,5 +58,10 @@ public final class CloseStreamsCommand extends DataCommand {
         report(
                 "streams whose names start with '" + Printable.printable(prefix) + "' are closed",
                 JsonObjects.object().put("closed", prefix));
+    }
+
+    @Override
+    protected Tidetable impliedJob(Tidetable main) {
+        return sourceName == null ? main : Futures.await(main.jobOfSourceAsync(sourceName));
     }
 }

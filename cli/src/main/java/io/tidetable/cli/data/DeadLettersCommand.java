@@ -1,6 +1,6 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.cli.command.DataCommand;
+import io.tidetable.cli.command.OneJobCommand;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.tools.deadletter.DeadLetter;
@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
         subcommands = {DeadLettersCommand.ListLetters.class, ResendCommand.class})
 public final class DeadLettersCommand {
     @Command(name = "list", description = "Shows the newest dead letters with their cause.")
-    static final class ListLetters extends DataCommand {
+    static final class ListLetters extends OneJobCommand {
         private record Listing(TreeSet<DeadLetter> newest, long total) {}
 
         @Option(names = "--stage", paramLabel = "NAME", description = "Only those of this stage.")

@@ -1,6 +1,6 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.cli.command.DataCommand;
+import io.tidetable.cli.command.OneJobCommand;
 import io.tidetable.client.Erasure;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
@@ -26,7 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
         description =
                 "Erases keys from rows, dead letters, logs, lineage and checkpoints, and returns once no node's files hold them. All stored rows are written anew, so give many keys at once.",
         footer = "%nExample: tidetable erase viewers,sessions alice bob --dir D")
-public final class EraseCommand extends DataCommand {
+public final class EraseCommand extends OneJobCommand {
     private static final Duration POLL = Duration.ofMillis(250);
     private static final int LETTERS_IN_REMARK = 20;
     private static final int POLLS_BETWEEN_REMARKS = 20;

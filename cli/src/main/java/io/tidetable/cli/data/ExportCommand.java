@@ -1,7 +1,7 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.cli.command.DataCommand;
 import io.tidetable.cli.command.LocalPaths;
+import io.tidetable.cli.command.OneTableCommand;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.tools.export.TableExport;
@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "export",
         description = "Writes every row of a table at one epoch, as JSON Lines in no particular order.")
-public final class ExportCommand extends DataCommand {
+public final class ExportCommand extends OneTableCommand {
     private record Written(long rows, long epoch) {}
 
     @Parameters(paramLabel = "TABLE")
@@ -54,5 +54,10 @@ public final class ExportCommand extends DataCommand {
                         .put("table", name)
                         .put("rows", written.rows)
                         .put("epoch", written.epoch));
+    }
+
+    @Override
+    protected String table() {
+        return table;
     }
 }

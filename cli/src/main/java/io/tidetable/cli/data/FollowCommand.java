@@ -1,6 +1,6 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.cli.command.DataCommand;
+import io.tidetable.cli.command.OneTableCommand;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
@@ -8,6 +8,7 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.OutputJson;
 import io.tidetable.tools.backup.BackupManifest;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -29,7 +30,7 @@ import picocli.CommandLine.Parameters;
             "Prints an output's committed records as JSON Lines, in the order of their epochs, until it is stopped.",
             "Records that were dropped before they were read give a line of their own, and the exit code 1."
         })
-public final class FollowCommand extends DataCommand {
+public final class FollowCommand extends OneTableCommand {
     private static final int PAGE_RECORDS = 20_000;
     private static final Duration WAIT = Duration.ofSeconds(5);
 
@@ -88,5 +89,10 @@ public final class FollowCommand extends DataCommand {
                 remark(e.getMessage() + "; trying again");
             }
         }
+    }
+
+    @Override
+    protected String table() {
+        return Outputs.PREFIX + output;
     }
 }

@@ -1,6 +1,6 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.cli.command.DataCommand;
+import io.tidetable.cli.command.OneTableCommand;
 import io.tidetable.client.MultiReadResult;
 import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.util.RawValue;
 
 @Command(name = "get", description = "Reads rows, all at one epoch.")
-public final class GetCommand extends DataCommand {
+public final class GetCommand extends OneTableCommand {
     @Parameters(index = "0", paramLabel = "TABLE")
     private String table = "";
 
@@ -47,5 +47,10 @@ public final class GetCommand extends DataCommand {
             rows.addRawValue(new RawValue(String.valueOf(row)));
         }
         report(text.toString(), json.put("session", session.token()));
+    }
+
+    @Override
+    protected String table() {
+        return table;
     }
 }

@@ -1,6 +1,6 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.cli.command.DataCommand;
+import io.tidetable.cli.command.OneTableCommand;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.ExportJson;
@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "import",
         description = "Loads the JSON Lines of an export, gzipped or not. Each line replaces its row; other rows stay.")
-public final class ImportCommand extends DataCommand {
+public final class ImportCommand extends OneTableCommand {
     @Parameters(index = "0", paramLabel = "TABLE")
     private String table = "";
 
@@ -66,5 +66,10 @@ public final class ImportCommand extends DataCommand {
                             .put("rows", spool.records())
                             .put("skipped_lines", remarks.skipped()));
         }
+    }
+
+    @Override
+    protected String table() {
+        return table;
     }
 }

@@ -1,6 +1,6 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.cli.command.DataCommand;
+import io.tidetable.cli.command.OneJobCommand;
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OverlapException;
@@ -30,6 +30,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.catalog.DroppedFields;
+import io.tidetable.wire.jobs.NamedJob;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -45,7 +46,7 @@ import picocli.CommandLine.Parameters;
             "Sends JSON Lines or CSV, gzipped or not, as one stream, and returns once all of it is committed.",
             "The whole input is checked before any of it is sent. The cluster remembers a file by its path and its bytes, so running this again applies nothing twice, also if the file has grown. A file that may be a moved or edited copy of an earlier one is refused, until --same-as or --apply-whole decides."
         })
-public final class IngestCommand extends DataCommand {
+public final class IngestCommand extends OneJobCommand {
     /** Each reading but the last ends because another run has got further, or a deploy has added a field. */
     private static final int MAX_READINGS = 20;
 
@@ -226,5 +227,18 @@ public final class IngestCommand extends DataCommand {
             throw new IllegalArgumentException(
                     "choose one of the job's sources with --source: " + String.join(", ", names));
         return names.getFirst();
+    }
+
+    @Override
+    protected Tidetable impliedJob(Tidetable main) {
+        if (sourceName != null) return Futures.await(main.jobOfSourceAsync(sourceName));
+        List<String> readers = main.map().jobs().jobs().stream()
+                .filter(job -> !job.names().sources().isEmpty())
+                .map(NamedJob::name)
+                .toList();
+        if (readers.isEmpty() || !main.map().catalog().names().sources().isEmpty()) return main;
+        if (readers.size() > 1)
+            throw new IllegalArgumentException("the jobs " + readers + " take events: choose one with --job");
+        return main.job(readers.getFirst());
     }
 }

@@ -2,7 +2,7 @@ package io.tidetable.cli.data;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import io.tidetable.cli.command.DataCommand;
+import io.tidetable.cli.command.OneJobCommand;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.ResendStream;
 import io.tidetable.client.Snapshot;
@@ -44,7 +44,7 @@ import picocli.CommandLine.Option;
         name = "resend",
         description =
                 "Sends dead letters again to the stage where they failed, once each, and removes them. One that fails again is a new dead letter. Those that no source can take stay, and are named.")
-public final class ResendCommand extends DataCommand {
+public final class ResendCommand extends OneJobCommand {
     private static final int BATCH_BYTES = Limits.BATCH_BYTES / 2;
 
     /** A node must route a batch whole, however many records the job makes of each letter. */

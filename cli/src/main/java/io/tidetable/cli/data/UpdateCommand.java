@@ -1,6 +1,6 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.cli.command.DataCommand;
+import io.tidetable.cli.command.OneTableCommand;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.RefusedException;
@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
         name = "update",
         description = "Sets fields of a row, adds to them, or deletes the row. Returns once the change is readable.",
         footer = "%nExample: tidetable update viewers alice --set banned=true --add strikes=1 --dir D")
-public final class UpdateCommand extends DataCommand {
+public final class UpdateCommand extends OneTableCommand {
     @Parameters(index = "0", paramLabel = "TABLE")
     private String table = "";
 
@@ -102,5 +102,10 @@ public final class UpdateCommand extends DataCommand {
         int equals = edit.indexOf('=');
         if (equals < 1) throw new IllegalArgumentException("'" + edit + "' is not of the form FIELD=VALUE");
         return apply.apply(edit.substring(0, equals), edit.substring(equals + 1));
+    }
+
+    @Override
+    protected String table() {
+        return table;
     }
 }

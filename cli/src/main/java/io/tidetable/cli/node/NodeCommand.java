@@ -45,10 +45,13 @@ public final class NodeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         NodeSettings settings = NodeSettings.of(file, Settings.ofFlags(command, "flags"));
-        Server server = new Server(settings.config());
+        return serve(new Server(settings.config(), settings.asParent()), settings.shared.handoverLimit);
+    }
+
+    static int serve(Server server, Duration handover) throws IOException {
         Thread.setDefaultUncaughtExceptionHandler(NodeCommand::die);
         CountDownLatch closed = new CountDownLatch(1);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, settings.shared.handoverLimit, closed)));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, handover, closed)));
         try {
             server.run();
         } finally {

@@ -1,8 +1,11 @@
 package io.tidetable.cli.node;
 
+import io.tidetable.core.config.NodeConfig;
 import io.tidetable.net.transport.Address;
 import io.tidetable.node.DataFolder;
 import io.tidetable.node.ServerConfig;
+import io.tidetable.node.jobs.Assignment;
+import io.tidetable.node.jobs.Parentage;
 import io.tidetable.node.security.SecretsFolder;
 import io.tidetable.tools.settings.ClusterSize;
 import io.tidetable.tools.settings.FoundingSettings.JobCheck;
@@ -72,17 +75,54 @@ final class NodeSettings {
     @Mixin
     final SharedSettings shared = new SharedSettings();
 
+    private Settings given = Settings.NONE;
+
     /** Flags override variables, which override the file. */
     static NodeSettings of(Optional<Path> file, Settings flags) throws IOException {
         NodeSettings settings = new NodeSettings();
         if (file.isPresent())
-            Settings.read(file.get()).applyTo(settings, file.get().toString());
-        Settings.ofEnvironment(System.getenv()).applyTo(settings, "the environment");
-        return flags.applyTo(settings, "the command line");
+            settings.apply(Settings.read(file.get()), file.get().toString());
+        return settings.apply(Settings.ofEnvironment(System.getenv()), "the environment")
+                .apply(flags, "the command line");
+    }
+
+    /** A named job's process has its node's settings, but for its folder, its ports and its share of the machine. */
+    static NodeSettings of(Assignment task) {
+        NodeSettings node = new NodeSettings().apply(new Settings(task.nodeSettings()), "the node's settings");
+        Address bound = Address.parse(node.bind);
+        long bulkRate = node.shared.tuning.tuning(node.shared.memoryLimits()).bulkBytesPerSecond();
+        return node.apply(
+                Settings.NONE
+                        .with("data", Path.of("").toAbsolutePath())
+                        .with("bind", bound.plus(task.job().portOffset()))
+                        .with(
+                                "advertise",
+                                node.advertised(bound).plus(task.job().portOffset()))
+                        .with("seeds", String.join(",", task.seeds()))
+                        .with("memory-limit", (task.job().resources().memoryBytes() >> 10) + "KiB")
+                        .with("bulk-rate", Math.ceilDiv(bulkRate / 2, 1024) + "KiB/s")
+                        .with("workers", task.workers()),
+                "the job's settings");
+    }
+
+    /** For the node's children, which run in other folders. */
+    Parentage asParent() {
+        return new Parentage.Node(
+                given.with("secrets", secretsFolder().folder().toAbsolutePath()).values());
+    }
+
+    private NodeSettings apply(Settings more, String source) {
+        given = Settings.over(more, given);
+        return more.applyTo(this, source);
     }
 
     /** @throws IllegalArgumentException naming the setting that is missing or wrong */
     ServerConfig config() throws IOException {
+        return config(Optional.empty());
+    }
+
+    /** @param founding in place of the one in the settings */
+    ServerConfig config(Optional<NodeConfig.Founding> founding) throws IOException {
         String name = name("id", required("id", id));
         Address bound = Address.parse(bind);
         if (!(weight >= 0.01 && weight <= 1000)) throw new IllegalArgumentException("weight must be from 0.01 to 1000");
@@ -102,7 +142,9 @@ final class NodeSettings {
                         weight,
                         name("domain", domain.orElse(name)),
                         shared.memoryLimits(),
-                        shared.founding.founding(folder.isUsed() ? JobCheck.NONE : JobCheck.LOADS),
+                        founding.isPresent()
+                                ? founding.get()
+                                : shared.founding.founding(folder.isUsed() ? JobCheck.NONE : JobCheck.LOADS),
                         shared.tuning.tuning(shared.memoryLimits())));
     }
 

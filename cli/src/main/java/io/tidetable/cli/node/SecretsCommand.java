@@ -1,13 +1,12 @@
 package io.tidetable.cli.node;
 
 import io.tidetable.net.auth.AccountsFile;
-import io.tidetable.net.auth.Right;
+import io.tidetable.net.auth.Grant;
 import io.tidetable.node.security.SecretsFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
-import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -72,10 +71,14 @@ public final class SecretsCommand {
                             split = ",",
                             paramLabel = "RIGHT",
                             required = true,
-                            description = "Any of read, update, ingest and admin.")
-                    Set<Right> rights)
+                            description =
+                                    "Any of read, update, ingest and admin. All but admin can be limited, as in read:job=NAME, update:table=NAME or read:output=NAME.")
+                    List<String> rights)
             throws IOException {
-        String secret = AccountsFile.add(new SecretsFolder(folder).checked().accounts(), name, rights);
+        String secret = AccountsFile.add(
+                new SecretsFolder(folder).checked().accounts(),
+                name,
+                rights.stream().map(Grant::parse).toList());
         command.commandLine().getOut().println(name + ":" + secret);
     }
 }

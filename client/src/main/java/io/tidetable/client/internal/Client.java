@@ -9,6 +9,10 @@ import io.tidetable.client.ClientOptions;
 import io.tidetable.client.DatedKey;
 import io.tidetable.client.Erasure;
 import io.tidetable.client.EventBatch;
+import io.tidetable.client.Futures;
+import io.tidetable.client.HomeNode;
+import io.tidetable.client.JobId;
+import io.tidetable.client.Jobs;
 import io.tidetable.client.Listing;
 import io.tidetable.client.Operator;
 import io.tidetable.client.OutputCursor;
@@ -22,10 +26,14 @@ import io.tidetable.client.Session;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.internal.admin.ClientAdmin;
-import io.tidetable.client.internal.admin.Eraser;
+import io.tidetable.client.internal.admin.JobDeploys;
+import io.tidetable.client.internal.admin.JointEraser;
+import io.tidetable.client.internal.jobs.JobClients;
+import io.tidetable.client.internal.jobs.JointStatus;
 import io.tidetable.client.internal.net.Call;
 import io.tidetable.client.internal.net.ClusterView;
 import io.tidetable.client.internal.net.Dispatcher;
+import io.tidetable.client.internal.net.JobRoute;
 import io.tidetable.client.internal.net.Link;
 import io.tidetable.client.internal.net.MapCall;
 import io.tidetable.client.internal.net.NodeCall;
@@ -38,12 +46,16 @@ import io.tidetable.client.internal.scan.Lister;
 import io.tidetable.client.internal.scan.OutputRead;
 import io.tidetable.client.internal.scan.PinnedSnapshot;
 import io.tidetable.client.internal.update.ClientSession;
+import io.tidetable.client.internal.update.Routing;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.StreamState;
 import io.tidetable.wire.Usage;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -66,13 +78,30 @@ public final class Client implements Tidetable {
     private final Dispatcher dispatcher;
     private final ReadLists readLists;
     private final EpochSpread spread;
+    private final Client main;
+    private final JobClients jobs;
     private final Set<Producer> producers = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean closed = new AtomicBoolean();
 
     private Client(ClientOptions options) {
         options.addresses().forEach(Link::parse);
         network = Objects.requireNonNullElseGet(options.network(), Client::ownNetwork);
-        dispatcher = new Dispatcher(options, network);
+        dispatcher = new Dispatcher(options, network, null);
+        readLists = new ReadLists(dispatcher);
+        spread = new EpochSpread(dispatcher);
+        main = this;
+        jobs = new JobClients(this, dispatcher, route -> new Client(this, route).connected());
+    }
+
+    /** A named job's client shares main's event loop. That job's rows are in another process than its node. */
+    private Client(Client main, JobRoute route) {
+        this.main = main;
+        jobs = main.jobs;
+        network = new ClientOptions.Network(main.dispatcher.loop(), main.network.channelType());
+        ClientOptions options = main.dispatcher.options().withEventLoops(network.loops(), network.channelType());
+        HomeNode home = options.home();
+        if (home != null) options = options.withHome(home.bySocketAt(route.processOn(home.address())));
+        dispatcher = new Dispatcher(options, network, route);
         readLists = new ReadLists(dispatcher);
         spread = new EpochSpread(dispatcher);
     }
@@ -82,9 +111,12 @@ public final class Client implements Tidetable {
     }
 
     public static CompletableFuture<Tidetable> connect(ClientOptions options) {
-        Client client = new Client(options);
-        return client.firstMap().<Tidetable>thenApply(done -> client).whenComplete((connected, failure) -> {
-            if (failure != null) client.close();
+        return new Client(options).connected();
+    }
+
+    private CompletableFuture<Tidetable> connected() {
+        return firstMap().<Tidetable>thenApply(done -> this).whenComplete((connected, failure) -> {
+            if (failure != null) abort();
         });
     }
 
@@ -101,7 +133,37 @@ public final class Client implements Tidetable {
 
     @Override
     public Session session() {
-        return new ClientSession(readLists);
+        return new ClientSession(readLists, new Routing(this));
+    }
+
+    @Override
+    public JobId jobId() {
+        return dispatcher.view().job();
+    }
+
+    @Override
+    public CompletableFuture<Tidetable> jobAsync(String name) {
+        return jobs.named(name);
+    }
+
+    @Override
+    public CompletableFuture<Tidetable> jobOfAsync(String table) {
+        return hasTable(table) ? CompletableFuture.completedFuture(this) : jobs.ofTable(this, table);
+    }
+
+    @Override
+    public CompletableFuture<Tidetable> jobOfSourceAsync(String source) {
+        return jobs.ofSource(source);
+    }
+
+    @Override
+    public boolean hasTable(String table) {
+        return dispatcher.view().topology().hasTable(table);
+    }
+
+    @Override
+    public Jobs jobs() {
+        return new JobDeploys(jobs, main.dispatcher);
     }
 
     @Override
@@ -131,6 +193,8 @@ public final class Client implements Tidetable {
 
     @Override
     public Schema table(String name) {
+        if (!hasTable(name) && !dispatcher.loop().inEventLoop())
+            return jobOf(name).table(name);
         return dispatcher.view().topology().table(name);
     }
 
@@ -142,6 +206,10 @@ public final class Client implements Tidetable {
     @Override
     public Producer producer(ProducerOptions options) {
         if (closed.get()) throw Dispatcher.closedRefusal();
+        if (isAnotherJobs(options.source()) && !dispatcher.loop().inEventLoop()) {
+            Tidetable reader = Futures.await(jobs.ofSource(options.source()));
+            if (!reader.jobId().isMain()) return reader.producer(options);
+        }
         Producer producer = new StreamProducer(dispatcher, options, producers::remove);
         producers.add(producer);
         return producer;
@@ -159,6 +227,17 @@ public final class Client implements Tidetable {
 
     @Override
     public CompletableFuture<Reply.StreamOffset> stream(String source, String stream) {
+        return isAnotherJobs(source) && !jobs.directory().jobs().isEmpty()
+                ? jobs.ofSource(source).thenCompose(reader -> ((Client) reader).ownStream(source, stream))
+                : ownStream(source, stream);
+    }
+
+    /** Whoever has asked for a named job's client means that job's sources alone. */
+    private boolean isAnotherJobs(String source) {
+        return jobId().isMain() && map().catalog().sourceIndex(source) < 0;
+    }
+
+    private CompletableFuture<Reply.StreamOffset> ownStream(String source, String stream) {
         Schema schema = source(source);
         return send(stream, 0, new EventBatch(schema))
                 .thenApply(at -> new Reply.StreamOffset(schema.number(), stream, at.nextOffset(), at.state()));
@@ -171,28 +250,30 @@ public final class Client implements Tidetable {
 
     @Override
     public Listing list(String table, Predicate<Listing.Entry> keep, int limit, long cursor) {
+        if (!hasTable(table)) return jobOf(table).list(table, keep, limit, cursor);
         return Lister.page(this, dispatcher, table, keep, limit, cursor);
     }
 
     @Override
     public Erasure erase(List<RowKey> rows) {
-        return new Eraser(this, dispatcher).erase(rows);
+        return erasures().erase(rows);
     }
 
     @Override
     public void resumeErasure(long number, List<RowKey> rows) {
-        new Eraser(this, dispatcher).resume(number, rows);
+        erasures().resume(number, rows);
     }
 
     @Override
     public Erasure.Progress erasure(long number) {
         if (number < 1) throw RefusedException.invalid("there has been no erasure " + number);
-        return new Eraser(this, dispatcher).progress(number);
+        return erasures().progress(number);
     }
 
     @Override
     public CompletableFuture<OutputPage> readOutputAsync(String output, OutputCursor cursor, int limit, Duration wait) {
-        return OutputRead.start(dispatcher, output, cursor, limit, wait);
+        return jobOfAsync(Outputs.PREFIX + output)
+                .thenCompose(job -> OutputRead.start(job, ((Client) job).dispatcher, output, cursor, limit, wait));
     }
 
     @Override
@@ -207,6 +288,36 @@ public final class Client implements Tidetable {
 
     @Override
     public CompletableFuture<Status> status() {
+        return jobId().isMain()
+                ? ownStatus().thenCompose(own -> JointStatus.of(own, jobs))
+                : ownStatus().thenApply(own -> JointStatus.alone(own, jobId().name()));
+    }
+
+    @Override
+    public CompletableFuture<Status> status(String job) {
+        return jobs.named(job)
+                .thenCompose(client -> ((Client) client).ownStatus())
+                .thenApply(own -> JointStatus.alone(own, job));
+    }
+
+    @Override
+    public CompletableFuture<String> metrics(String job, String address) {
+        return jobs.named(job)
+                .thenCompose(client -> {
+                    Dispatcher other = ((Client) client).dispatcher;
+                    JobRoute route = other.view().route();
+                    var call = new NodeCall<>(other, Reply.Metrics.class, Request.GetMetrics::new);
+                    return other.submit(call.onceTo(route == null ? address : route.processOn(address))
+                            .taking(STATUS_WAIT));
+                })
+                .thenApply(reply -> new String(reply.text(), StandardCharsets.UTF_8));
+    }
+
+    private JointEraser erasures() {
+        return new JointEraser(this, jobs, job -> ((Client) job).dispatcher);
+    }
+
+    private CompletableFuture<Status> ownStatus() {
         var call = new NodeCall<>(dispatcher, Reply.StatusReport.class, Request.GetStatus::new);
         return dispatcher.submit(call.taking(STATUS_WAIT)).thenApply(Reply.StatusReport::status);
     }
@@ -225,7 +336,7 @@ public final class Client implements Tidetable {
     @Override
     public void close() {
         RuntimeException first = null;
-        for (Producer producer : dispatcher.loop().isShuttingDown() ? Set.<Producer>of() : producers) {
+        for (Producer producer : dispatcher.loop().isShuttingDown() ? List.<Producer>of() : openProducers()) {
             try {
                 producer.close();
             } catch (RuntimeException e) {
@@ -233,8 +344,14 @@ public final class Client implements Tidetable {
                 else first.addSuppressed(e);
             }
         }
-        abort();
+        if (jobId().isMain()) abort();
         if (first != null) throw first;
+    }
+
+    private List<Producer> openProducers() {
+        List<Producer> open = new ArrayList<>(producers);
+        if (jobId().isMain()) jobs.connected().forEach(job -> open.addAll(((Client) job).producers));
+        return open;
     }
 
     @Override
@@ -242,6 +359,7 @@ public final class Client implements Tidetable {
         if (closed.getAndSet(true) || dispatcher.loop().isShuttingDown()) return;
         producers.forEach(Producer::abort);
         dispatcher.close();
+        if (jobId().isMain()) jobs.abort();
         if (dispatcher.options().network() == null) {
             // The quiet period lets a call that raced with this one still be refused on the loop.
             var unused = network.loops().shutdownGracefully(100, 1000, TimeUnit.MILLISECONDS);

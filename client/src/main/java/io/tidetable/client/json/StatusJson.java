@@ -2,6 +2,9 @@ package io.tidetable.client.json;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.jobs.JobStatus;
+import java.util.List;
+import java.util.Map;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -21,5 +24,9 @@ public final class StatusJson {
 
     public static String toText(Catalog catalog) {
         return MAPPER.writeValueAsString(catalog);
+    }
+
+    public static String ofJobs(List<JobStatus> jobs) {
+        return MAPPER.writeValueAsString(Map.of("jobs", jobs));
     }
 }

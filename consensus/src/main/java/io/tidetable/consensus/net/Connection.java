@@ -17,7 +17,7 @@ import org.apache.ratis.util.IOUtils;
  * One blocking connection, on which each request gets one reply.
  *
  * <pre>
- * frame: | magic, 2 | protocol, 2 | kind, 1 | length, 4 | body |
+ * frame: | magic, 2 | protocol, 2 | job, 8 | kind, 1 | length, 4 | body |
  * </pre>
  */
 final class Connection implements Closeable {
@@ -33,12 +33,14 @@ final class Connection implements Closeable {
 
     record Frame(int kind, byte[] body) {}
 
+    private final long job;
     private final Socket plain;
     private final DataInputStream in;
     private final DataOutputStream out;
 
     /** @param outer the same socket, or TLS over it */
-    Connection(Socket plain, Socket outer) throws IOException {
+    Connection(Socket plain, Socket outer, long job) throws IOException {
+        this.job = job;
         plain.setTcpNoDelay(true);
         this.plain = plain;
         this.in = new DataInputStream(new BufferedInputStream(outer.getInputStream()));
@@ -52,6 +54,7 @@ final class Connection implements Closeable {
     void write(Frame frame) throws IOException {
         out.writeShort(MAGIC);
         out.writeShort(Release.PEER_PROTOCOL);
+        out.writeLong(job);
         out.writeByte(frame.kind());
         out.writeInt(frame.body().length);
         out.write(frame.body());
@@ -64,6 +67,8 @@ final class Connection implements Closeable {
         if (magic != MAGIC) throw new ProtocolException("not a Tidetable node");
         int version = in.readUnsignedShort();
         if (version != Release.PEER_PROTOCOL) throw new OtherReleaseException(version);
+        // A node that is cut off still runs a removed job, whose ports a new job may have on the other nodes.
+        if (in.readLong() != job) throw new ProtocolException("a process of another job");
         int kind = in.readUnsignedByte();
         int length = in.readInt();
         if (length < 0 || length > MAX_BODY_BYTES)

@@ -3,6 +3,7 @@ package io.tidetable.consensus.net;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.tidetable.wire.jobs.JobDirectory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -15,13 +16,21 @@ import org.jspecify.annotations.Nullable;
 
 /** How the control port is found and secured. With TLS, a peer is whoever has a certificate of the authority. */
 public final class Sockets {
-    public static final Sockets PLAIN = new Sockets(null);
+    public static final Sockets PLAIN = new Sockets(null, JobDirectory.MAIN_NUMBER);
     private static final int PORT_OFFSET = 3;
 
     private final @Nullable SSLContext tls;
 
-    private Sockets(@Nullable SSLContext tls) {
+    private final long job;
+
+    private Sockets(@Nullable SSLContext tls, long job) {
         this.tls = tls;
+        this.job = job;
+    }
+
+    /** Sockets that talk only to the processes of the job with that number. */
+    public Sockets ofJob(long number) {
+        return new Sockets(tls, number);
     }
 
     public static Sockets mutualTls(Path authority, Path certificate, Path key) throws IOException {
@@ -29,7 +38,7 @@ public final class Sockets {
                 .trustManager(authority.toFile())
                 .sslProvider(SslProvider.JDK)
                 .build();
-        return new Sockets(context.context());
+        return new Sockets(context.context(), JobDirectory.MAIN_NUMBER);
     }
 
     /** The control port of the node with this base address, unresolved. */
@@ -56,11 +65,11 @@ public final class Sockets {
     }
 
     Connection wrap(Socket socket, boolean client) throws IOException {
-        if (tls == null) return new Connection(socket, socket);
+        if (tls == null) return new Connection(socket, socket, job);
         SSLSocket secure = (SSLSocket) tls.getSocketFactory().createSocket(socket, null, socket.getPort(), true);
         secure.setEnabledProtocols(new String[] {"TLSv1.3"});
         secure.setUseClientMode(client);
         secure.setNeedClientAuth(true);
-        return new Connection(socket, secure);
+        return new Connection(socket, secure, job);
     }
 }

@@ -53,6 +53,7 @@ public final class IngestService {
 
     private long routingVersion = -1;
     private long version = -1;
+    private boolean paused;
     private long heldBytes;
     private int heldBatches;
 
@@ -236,7 +237,7 @@ public final class IngestService {
         // Held here, the batch could still commit after its sender had given up, so the sender would learn no outcome.
         if (isKeptOut(position.stream()) && hasNewEvents(request, position)) {
             lag.pushedBack(position.stream(), queuedNanos);
-            return Optional.of(memoryIsFull(request.id()));
+            return Optional.of(keptOut(request.id()));
         }
         if (!fullOutputs.isEmpty() && hasNewEvents(request, position) && !SinkState.isStream(request.stream())) {
             lag.pushedBack(position.stream(), queuedNanos);
@@ -259,6 +260,7 @@ public final class IngestService {
         if (version != state.version()) {
             version = state.version();
             fullOutputs = new Sinks(state).full();
+            paused = state.job().spec().paused();
             boolean rewind = routingVersion != state.routingVersion();
             routingVersion = state.routingVersion();
             if (rewind) reporter.rewind();
@@ -299,8 +301,10 @@ public final class IngestService {
             stream.abandon(whyItWaits(id));
         });
         // No epoch is open at a tick. So if this node knows the state of the tick, no epoch can take what it drops now.
-        if (!full.isEmpty() && tick.version() == version && !state.arrears().any()) streams.forEach(this::refuseHeld);
-        if (!only.isEmpty() || !full.isEmpty()) answer();
+        if ((paused || !full.isEmpty())
+                && tick.version() == version
+                && !state.arrears().any()) streams.forEach(this::refuseHeld);
+        if (paused || !only.isEmpty() || !full.isEmpty()) answer();
         reporter.tick(tick);
     }
 
@@ -308,14 +312,16 @@ public final class IngestService {
         if (stream.heldBytes() == 0 || !isKeptOut(id)) return;
         long next = state.stream(id).next();
         lag.pushedBack(id, stream.queuedNanos());
-        stream.drop(batch -> batch.from() >= next && batch.to() > batch.from(), this::memoryIsFull);
+        stream.drop(batch -> batch.from() >= next && batch.to() > batch.from(), this::keptOut);
     }
 
     private boolean isKeptOut(StreamId stream) {
+        if (paused) return !SinkState.isStream(stream.name());
         return !full.isEmpty() && !stream.freesMemory(state.job().catalog());
     }
 
-    private Reply.Refused memoryIsFull(long id) {
+    private Reply.Refused keptOut(long id) {
+        if (paused) return new Reply.Refused(id, Refusal.BUSY, "no events are taken, because the job is paused");
         return new Reply.Refused(
                 id,
                 Refusal.BUSY,

@@ -43,8 +43,13 @@ public final class Programs {
 
     public void reconcile() {
         List<JobVersion> jobs = state.jobs();
-        for (JobVersion job : jobs) if (tried.add(job.number())) load(job);
+        for (JobVersion job : jobs) if (isNeeded(job) && tried.add(job.number())) load(job);
         if (tried.size() > jobs.size()) forgetUnlisted();
+    }
+
+    /** A version that was replaced before it ran is not, and loading it may be what ends the process. */
+    private boolean isNeeded(JobVersion job) {
+        return job.number() == state.job().number() || job.firstEpoch() <= state.committed();
     }
 
     private void load(JobVersion job) {
@@ -126,7 +131,7 @@ public final class Programs {
     public List<String> problems() {
         return state.jobs().stream()
                 .filter(job -> failures.containsKey(job.number()))
-                .filter(job -> job.number() == state.job().number() || job.firstEpoch() <= state.committed())
+                .filter(this::isNeeded)
                 .map(job -> "job version %d cannot be loaded on this node: %s"
                         .formatted(job.number(), failures.get(job.number())))
                 .toList();

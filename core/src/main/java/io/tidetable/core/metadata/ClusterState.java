@@ -10,6 +10,7 @@ import io.tidetable.core.spi.cluster.ControlLog;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.cluster.VoterCandidates;
 import io.tidetable.core.spi.engine.OutputClock;
+import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.erasure.ErasureState;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,8 @@ public final class ClusterState implements ControlLog.Machine {
     List<OutputClock.Stop> stops = List.of();
     List<OutputClock.Hold> outputHolds = List.of();
     UncountedEpochs uncounted = UncountedEpochs.NONE;
+    NamedJobs namedJobs = NamedJobs.NONE;
+    PreviousJob previousJob = PreviousJob.NONE;
     final Streams streams = new Streams();
     final Nodes nodes = new Nodes();
     final Purges purges = new Purges();
@@ -355,6 +359,15 @@ public final class ClusterState implements ControlLog.Machine {
 
     public JobVersion job() {
         return jobs.getLast();
+    }
+
+    /** What a rollback would deploy. */
+    public Optional<JobSpec> previousJob() {
+        return previousJob.inPlaceOf(job().spec());
+    }
+
+    public NamedJobs namedJobs() {
+        return namedJobs;
     }
 
     public int partitions() {

@@ -47,7 +47,9 @@ record StateImage(
         List<StoredBatch> stored,
         List<OutputClock.Stop> stops,
         @Since(Format.V6) List<OutputClock.Hold> outputHolds,
-        List<UncountedEpochs.Gap> uncounted) {
+        List<UncountedEpochs.Gap> uncounted,
+        @Since(Format.V6) NamedJobs namedJobs,
+        @Since(Format.V6) PreviousJob previousJob) {
     /** The last of the formats in which the image counted its own growth. It now grows as any stored record does. */
     static final int FORMAT = 8;
 
@@ -89,7 +91,9 @@ record StateImage(
                 state.arrears.batch().stream().toList(),
                 state.stops,
                 state.outputHolds,
-                state.uncounted.gaps());
+                state.uncounted.gaps(),
+                state.namedJobs,
+                state.previousJob);
     }
 
     void restore(ClusterState state) {
@@ -105,6 +109,8 @@ record StateImage(
         state.jobs = new ArrayList<>(jobs);
         state.jobs.replaceAll(
                 job -> new JobVersion(job.spec(), ReleasedCatalog.converted(job.catalog()), job.firstEpoch()));
+        state.namedJobs = namedJobs;
+        state.previousJob = previousJob;
         state.stops = stops;
         state.outputHolds = outputHolds;
         state.uncounted = new UncountedEpochs(uncounted);

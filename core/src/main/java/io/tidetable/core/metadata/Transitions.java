@@ -12,6 +12,8 @@ import io.tidetable.wire.Restoring;
 import io.tidetable.wire.TimerDates;
 import io.tidetable.wire.catalog.OutputFloors;
 import io.tidetable.wire.erasure.ErasureState;
+import io.tidetable.wire.jobs.JobChange;
+import io.tidetable.wire.jobs.JointErasure;
 import io.tidetable.wire.upgrade.ReleasedCatalog;
 import java.util.BitSet;
 import java.util.List;
@@ -70,6 +72,9 @@ final class Transitions {
                 state.uncounted = state.uncounted.with(state.committed(), discount.through());
             case Decision.Commit commit -> commit(commit);
             case Decision.Deploy deploy -> deploy(deploy);
+            case Decision.AddJob add -> state.namedJobs = state.namedJobs.with(add);
+            case Decision.ChangeJob(JobChange change) -> state.namedJobs = state.namedJobs.with(change);
+            case Decision.RecordJointErasure(JointErasure erasure) -> state.namedJobs = state.namedJobs.with(erasure);
             case Decision.AcceptReplay _ -> state.acceptedEpoch = state.nextEpoch++;
             case Decision.Purge _ -> state.purges.want(state.wholeEpoch());
             case Decision.RecordErasure(ErasureState erasure) -> state.purges.record(erasure, state.wholeEpoch());
@@ -101,6 +106,8 @@ final class Transitions {
                             ? TimerDates.Gap.NONE
                             : new TimerDates.Gap(before.get().batchMillis(), timeMillis));
         }
+        if (!state.jobs.isEmpty())
+            state.previousJob = state.previousJob.afterSwitch(state.job().spec(), deploy.job());
         state.jobs.add(new JobVersion(deploy.job(), catalog, state.nextEpoch));
     }
 

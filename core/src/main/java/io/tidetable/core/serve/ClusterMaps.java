@@ -29,7 +29,8 @@ final class ClusterMaps {
                         .toList(),
                 state.ownerPlaces(),
                 state.job().catalog(),
-                !reads.holdsReadLease());
+                !reads.holdsReadLease(),
+                state.namedJobs().directory());
     }
 
     Reply epoch(Request.GetEpoch request) {

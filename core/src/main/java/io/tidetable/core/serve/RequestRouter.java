@@ -208,7 +208,7 @@ public final class RequestRouter {
             case Request.GetMap get -> () -> caller.reply(maps.map(get.id()));
             case Request.Hello _,
                     Request.MeantFor _,
-                    Request.GetUsage _,
+                    Request.ForProcess _,
                     Request.Read _,
                     Request.ReadRows _,
                     Request.ReadOutput _,

@@ -1,6 +1,7 @@
 package io.tidetable.core.spi;
 
 import io.tidetable.core.spi.cluster.ControlLog;
+import io.tidetable.core.spi.cluster.NameRegistry;
 import io.tidetable.core.spi.engine.Engine;
 import io.tidetable.core.spi.engine.Workers;
 import io.tidetable.core.spi.input.Sources;
@@ -23,4 +24,5 @@ public record Ports(
         DamageLog damage,
         Engine engine,
         Sources sources,
+        NameRegistry names,
         Stopwatch stopwatch) {}

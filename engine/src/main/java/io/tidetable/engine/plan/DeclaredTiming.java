@@ -62,7 +62,7 @@ final class DeclaredTiming {
         require(
                 value.equals("true") || value.equals("false"),
                 "parameter '" + JobSpec.TIMERS_PAUSED + "' must be true or false, not '" + value + "'");
-        paused = value.equals("true");
+        paused = value.equals("true") || job.isPaused();
     }
 
     /** The source that takes a stage's dead letters again, if it is a timer's stage or one in event time. */

@@ -6,6 +6,7 @@ import io.tidetable.api.Output;
 import io.tidetable.api.Schema;
 import io.tidetable.api.Source;
 import io.tidetable.api.Table;
+import io.tidetable.engine.jar.EmptyJob;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import java.time.Duration;
@@ -36,6 +37,7 @@ public final class Definition implements JobBuilder {
     private final Set<String> askedFor = new TreeSet<>();
     private final List<DeclaredFlow> deadEnds = new ArrayList<>();
     private boolean defined;
+    private boolean mayBeEmpty;
 
     private Definition(EventRounds rounds) {
         timing = new DeclaredTiming(rounds);
@@ -58,7 +60,9 @@ public final class Definition implements JobBuilder {
                     definition.parameters.put(parameter.name(), parameter.value()) == null,
                     "parameter '" + parameter.name() + "' is given twice");
         try {
-            jobs.apply(spec).define(definition);
+            Job job = jobs.apply(spec);
+            definition.mayBeEmpty = job instanceof EmptyJob;
+            job.define(definition);
         } catch (IllegalArgumentException | OutOfMemoryError e) {
             throw e;
         } catch (Throwable e) {
@@ -137,6 +141,10 @@ public final class Definition implements JobBuilder {
         return schema;
     }
 
+    boolean isPaused() {
+        return JobSpec.PAUSED.value().equals(parameters.get(JobSpec.PAUSED.name()));
+    }
+
     boolean isDefined() {
         return defined;
     }
@@ -159,9 +167,12 @@ public final class Definition implements JobBuilder {
         timing.check(this);
         for (String name : parameters.keySet())
             require(
-                    askedFor.contains(name) || name.startsWith(PLATFORM_PARAMETERS) || name.equals(JobSpec.RESTORING),
+                    askedFor.contains(name)
+                            || name.startsWith(PLATFORM_PARAMETERS)
+                            || name.equals(JobSpec.RESTORING)
+                            || name.equals(JobSpec.PAUSED.name()),
                     "the job has no parameter '" + name + "'; it has " + askedFor);
-        require(!all(DeclaredTable.class).isEmpty(), "the job declares no table");
+        require(mayBeEmpty || !all(DeclaredTable.class).isEmpty(), "the job declares no table");
         for (DeclaredFlow flow : deadEnds) require(!flow.steps.isEmpty(), flow.origin + " leads to no stage");
         for (DeclaredSchema schema : schemas) Catalogs.checkSize(schema.toString(), schema.fields);
     }

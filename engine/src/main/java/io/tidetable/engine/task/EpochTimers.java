@@ -104,7 +104,8 @@ public final class EpochTimers {
     public EpochRun.Timers report(long timeMillis) {
         List<String> notes = new ArrayList<>(0);
         if (plan.timing().paused())
-            notes.add("no timer fires, because the job's parameter " + JobSpec.TIMERS_PAUSED + " is true");
+            notes.add(
+                    "no timer fires, because the job is paused or its parameter " + JobSpec.TIMERS_PAUSED + " is true");
         for (String table : stranded)
             notes.add(
                     "records wait in table '%s' for a stage that the job no longer has, and are not folded until it is back"

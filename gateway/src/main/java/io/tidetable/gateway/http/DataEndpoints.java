@@ -125,7 +125,7 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
                                         events.offset(),
                                         events.offset() + batch.count(),
                                         () -> client.send(events.stream(), events.offset(), batch)),
-                                listing(request, events, batch))))
+                                listing(client, request, events, batch))))
                 .thenApply(committed -> atOffset(session, 200, committed.epoch(), committed.nextOffset(), _ -> {}))
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof OverlapException overlap
                         ? CompletableFuture.completedFuture(uncompared(session, overlap))
@@ -136,7 +136,11 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
     CompletableFuture<Void> announce(
             Tidetable client, Exchange request, Route.SendEvents events, byte[] lines, CompletableFuture<Void> ended) {
         return withBatch(
-                client, request, events, lines, batch -> posted.holdUntil(ended, listing(request, events, batch)));
+                client,
+                request,
+                events,
+                lines,
+                batch -> posted.holdUntil(ended, listing(client, request, events, batch)));
     }
 
     private <T> CompletableFuture<T> withBatch(
@@ -151,8 +155,10 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
                         Clients.byCurrentSchema(client, () -> post.pack(client).thenCompose(use)));
     }
 
-    private static PostedBatches.Batch listing(Exchange request, Route.SendEvents events, EventBatch batch) {
+    private static PostedBatches.Batch listing(
+            Tidetable client, Exchange request, Route.SendEvents events, EventBatch batch) {
         return new PostedBatches.Batch(
+                client.jobId().number(),
                 batch.source().number(),
                 events.stream(),
                 events.offset(),

@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** P6: the events that have reached this port and have no answer yet. No other node may know of them. Any thread. */
 public final class PostedBatches {
     /** @param arrivalNanos when its body was complete, so that a slow upload does not count */
-    public record Batch(int source, String stream, long from, long to, long arrivalNanos) {}
+    public record Batch(long job, int source, String stream, long from, long to, long arrivalNanos) {}
 
     private final Map<Long, Batch> waiting = new ConcurrentHashMap<>();
     private final AtomicLong tickets = new AtomicLong();

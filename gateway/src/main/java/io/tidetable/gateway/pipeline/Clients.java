@@ -4,9 +4,11 @@ import io.netty.channel.EventLoop;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Credentials;
 import io.tidetable.client.Futures;
+import io.tidetable.client.HomeNode;
 import io.tidetable.client.Operator;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
+import io.tidetable.net.auth.Right;
 import io.tidetable.net.transport.Sockets;
 import io.tidetable.wire.Refusal;
 import java.util.Map;
@@ -18,7 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The gateway's Java clients: one for each account and network thread, so that a request stays on its thread. */
 public final class Clients {
-    private record Key(EventLoop loop, Credentials credentials) {}
+    /** @param readsAll whether the account may read every table, as reads that bypass the node's port need */
+    private record Key(EventLoop loop, Credentials credentials, boolean readsAll) {
+        Key(EventLoop loop, Login login) {
+            this(loop, login.credentials(), login.account().may(Right.READ));
+        }
+    }
 
     private final ClientOptions options;
     private final Sockets sockets;
@@ -32,7 +39,7 @@ public final class Clients {
 
     /** Connects on first use, and again after a failure, as while the node is starting. */
     public CompletableFuture<Tidetable> of(Login login, EventLoop loop) {
-        Key key = new Key(loop, login.credentials());
+        Key key = new Key(loop, login);
         CompletableFuture<Tidetable> client = clients.get(key);
         if (client == null || client.isCompletedExceptionally()) {
             client = Tidetable.connectAsync(options(key));
@@ -49,11 +56,13 @@ public final class Clients {
 
     /** For the status, which matters most when the node has not joined. */
     public Operator operator(Login login, EventLoop loop) {
-        return operators.computeIfAbsent(new Key(loop, login.credentials()), key -> Operator.of(options(key)));
+        return operators.computeIfAbsent(new Key(loop, login), key -> Operator.of(options(key)));
     }
 
     private ClientOptions options(Key key) {
-        return options.withCredentials(key.credentials.account(), key.credentials.secret())
+        HomeNode home = options.home();
+        return (key.readsAll || home == null ? options : options.withHome(home.bySocketAt(home.address())))
+                .withCredentials(key.credentials.account(), key.credentials.secret())
                 .withEventLoops(key.loop, sockets.client());
     }
 

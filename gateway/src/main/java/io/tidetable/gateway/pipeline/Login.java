@@ -20,8 +20,8 @@ public record Login(Account account, Credentials credentials) {
                 account.equals(Account.ANONYMOUS) ? Credentials.NONE : new Credentials(account.name(), secret));
     }
 
-    /** @throws Failure if the account lacks the right */
+    /** @throws Failure if the account lacks the right for every job and table. A limited right is judged by the job's own port. */
     public void require(Right right) {
-        if (!account.may(right)) throw Failure.Kind.FORBIDDEN.because(account.lacks(right));
+        if (!account.maySomewhere(right)) throw Failure.Kind.FORBIDDEN.because(account.lacks(right));
     }
 }

@@ -6,6 +6,7 @@ import io.tidetable.gateway.TestGateway;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.jobs.JobDirectory;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -52,7 +53,8 @@ class PostedBatchesTest {
 
         long arrivalNanos = listedAtTries.getFirst().arrivalNanos();
         assertThat(arrivalNanos).isGreaterThan(lastPartNanos);
-        assertThat(listedAtTries).containsOnly(new PostedBatches.Batch(0, "s", 0, 2, arrivalNanos));
+        assertThat(listedAtTries)
+                .containsOnly(new PostedBatches.Batch(JobDirectory.MAIN_NUMBER, 0, "s", 0, 2, arrivalNanos));
         assertThat(gateway.posted().waiting()).isEmpty();
     }
 

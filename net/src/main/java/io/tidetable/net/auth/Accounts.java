@@ -78,10 +78,8 @@ public final class Accounts {
             if (listed == null) {
                 if (contents.faults().containsKey(name)) kept.put(name, entry);
             } else if (Arrays.equals(listed.hash(), entry.hash())) {
-                Set<Right> rights = entry.account().rights().stream()
-                        .filter(listed.account()::may)
-                        .collect(Collectors.toSet());
-                kept.put(name, new AccountsFile.Entry(new Account(name, rights), entry.hash()));
+
+                kept.put(name, new AccountsFile.Entry(entry.account().narrowedTo(listed.account()), entry.hash()));
             }
         });
         return change(kept);

@@ -56,6 +56,11 @@ public final class AccountsFile {
      * @throws IllegalArgumentException if the name is taken or not valid, or there are no rights
      */
     public static String add(Path file, String name, Set<Right> rights) throws IOException {
+        return add(file, name, rights.stream().sorted().map(Grant::of).toList());
+    }
+
+    /** The same, with rights that may be limited. */
+    public static String add(Path file, String name, List<Grant> rights) throws IOException {
         checkName(name);
         if (rights.isEmpty()) throw new IllegalArgumentException("account '" + name + "' needs at least one right");
         if (Files.notExists(file)) {
@@ -66,7 +71,7 @@ public final class AccountsFile {
         byte[] random = new byte[SECRET_BYTES];
         RANDOM.nextBytes(random);
         String secret = HexFormat.of().formatHex(random);
-        String labels = rights.stream().sorted().map(Right::label).collect(Collectors.joining(","));
+        String labels = rights.stream().distinct().map(Grant::toString).collect(Collectors.joining(","));
         append(file, name + " " + labels + " " + HexFormat.of().formatHex(hash(secret)));
         return secret;
     }
@@ -112,9 +117,9 @@ public final class AccountsFile {
         if (words.length != 3 || words[2].length() != 64)
             throw new IllegalArgumentException("expected a name, rights and a SHA-256 hash");
         checkName(words[0]);
-        Set<Right> rights =
-                Arrays.stream(words[1].split(",", -1)).map(Right::ofLabel).collect(Collectors.toSet());
-        return new Entry(new Account(words[0], rights), HexFormat.of().parseHex(words[2]));
+        List<Grant> rights =
+                Arrays.stream(words[1].split(",", -1)).map(Grant::parse).toList();
+        return new Entry(Account.of(words[0], rights), HexFormat.of().parseHex(words[2]));
     }
 
     private static void checkName(String name) {

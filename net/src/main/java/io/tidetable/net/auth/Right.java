@@ -33,12 +33,15 @@ public enum Right {
                     Request.ScanStreams _,
                     Request.ScanChecksums _,
                     Request.GetUsage _,
+                    Request.GetMetrics _,
                     Request.GetStatus _ -> Optional.of(READ);
             case Request.Update _ -> Optional.of(UPDATE);
             case Request.Produce batch when togglesResends(batch) -> Optional.of(UPDATE);
             case Request.Produce batch -> Optional.of(batch.closes() ? ADMIN : INGEST);
             case Request.Admin _,
                     Request.GetTicket _,
+                    Request.CheckJob _,
+                    Request.GetRoom _,
                     Request.Ticketed _,
                     Request.GetPurge _,
                     Request.GetErasures _,

@@ -25,6 +25,11 @@ public record Address(String host, int port) {
                 Objects.requireNonNullElse(parts.group(1), parts.group(2)), Integer.parseInt(parts.group(3)));
     }
 
+    /** The base address that many ports higher on the same host. */
+    public Address plus(int ports) {
+        return new Address(host, port + ports);
+    }
+
     public Address http() {
         return new Address(host, port + 1);
     }

@@ -26,6 +26,7 @@ final class JvmMemory {
 
     private final HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     private final Runtime runtime = Runtime.getRuntime();
+    private final VMOption firstAim = options.getVMOption("SoftMaxHeapSize");
 
     /** ZGC maps its heap as shared memory, which the system counts apart. Another collector's free heap counts twice. */
     private final boolean heapIsApart =
@@ -37,11 +38,11 @@ final class JvmMemory {
 
     /** Has the collector keep the heap below that size whenever it can. */
     void aimHeapAt(long bytes) {
-        VMOption present = options.getVMOption("SoftMaxHeapSize");
+
         boolean chosen =
-                present.getOrigin() != VMOption.Origin.DEFAULT && present.getOrigin() != VMOption.Origin.ERGONOMIC;
+                firstAim.getOrigin() != VMOption.Origin.DEFAULT && firstAim.getOrigin() != VMOption.Origin.ERGONOMIC;
         long aim = chosen ? bytes : Math.min(bytes, USUAL_HEAP_BYTES);
-        if (aim < Long.parseLong(present.getValue())) options.setVMOption("SoftMaxHeapSize", Long.toString(aim));
+        options.setVMOption("SoftMaxHeapSize", Long.toString(Math.min(aim, Long.parseLong(firstAim.getValue()))));
     }
 
     void trimNativeHeap() {

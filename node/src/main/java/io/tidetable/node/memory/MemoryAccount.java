@@ -21,7 +21,7 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
     /** The pressure from which a node builds no standbys. Below it, unused memory harms nothing. */
     private static final double TRIM_FROM = 0.8;
 
-    private final MemoryLimits limits;
+    private volatile MemoryLimits limits;
     private final JvmMemory jvm = new JvmMemory();
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
             2, Thread.ofPlatform().name("memory-", 1).daemon().factory());
@@ -38,10 +38,23 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
         every(PERIOD, this::measure);
         every(GIVE_BACK_PERIOD, this::giveBack);
         gauge(meters, "pressure.ratio", "How full memory is; input is pushed back on at 1", this::pressure);
-        gauge(meters, "limit.bytes", "The limit for the whole process", limits::processBytes);
-        gauge(meters, "counted.bytes", "What counts against that limit", () -> limits.countedBytes(use));
+        gauge(meters, "limit.bytes", "The limit for the whole process", () -> this.limits.processBytes());
+        gauge(meters, "counted.bytes", "What counts against that limit", () -> this.limits.countedBytes(use));
         gauge(meters, "keys.bytes", "The fingerprints of idempotency keys", () -> usedKeyBytes);
         gauge(meters, "live.heap.bytes", "The heap that outlasts collections", () -> use.liveHeap());
+    }
+
+    /** Sets this process's share of the node's memory, which changes as named jobs come and go. Any thread. */
+    public void limitTo(long processBytes) {
+        long bytes = Math.max(MemoryLimits.MIN_PROCESS_BYTES, processBytes);
+        if (bytes == limits.processBytes()) return;
+        limits = new MemoryLimits(bytes, limits.rowBytes());
+        jvm.aimHeapAt(limits.usualHeapBytes(use.mostHeap()));
+    }
+
+    /** The least limit under which this process would keep its standbys and take input, as full as it is now. Any thread. */
+    public long neededBytes() {
+        return MemoryLimits.leastFor(use.withRows(reservedBytes).without(usedKeyBytes), TRIM_FROM);
     }
 
     /** The rows of earlier incarnations count as any other memory does, until they are freed. */

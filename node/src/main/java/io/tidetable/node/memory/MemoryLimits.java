@@ -1,5 +1,7 @@
 package io.tidetable.node.memory;
 
+import io.tidetable.wire.jobs.JobResources;
+
 /**
  * How much memory a node may use.
  *
@@ -7,7 +9,7 @@ package io.tidetable.node.memory;
  * @param rowBytes for rows alone, which matters only if it is reached first
  */
 public record MemoryLimits(long processBytes, long rowBytes) {
-    public static final long MIN_PROCESS_BYTES = 1L << 30;
+    public static final long MIN_PROCESS_BYTES = JobResources.MIN_MEMORY_BYTES;
 
     /** From this limit on, the heap's part holds all queues at their usual sizes. */
     private static final long ROOMY_PROCESS_BYTES = 3L << 30;
@@ -83,10 +85,22 @@ public record MemoryLimits(long processBytes, long rowBytes) {
 
     /** 1 where input is pushed back on, by whichever of the process, its rows and its heap is fullest. */
     double pressure(Use use) {
+        return Math.max(
+                processPressure(use),
+                Math.max((double) use.rows / rowBytes, use.liveHeap / (LIVE_SHARE_OF_HEAP * use.mostHeap)));
+    }
+
+    /** The least limit for the whole process that keeps it below that pressure. Garbage does not count. */
+    static long leastFor(Use use, double pressure) {
+        Use collected = new Use(use.rows, use.offHeap, use.liveHeap, use.liveHeap, use.mostHeap);
+        long bytes = MIN_PROCESS_BYTES;
+        while (new MemoryLimits(bytes, Long.MAX_VALUE).processPressure(collected) >= pressure) bytes += bytes / 32;
+        return bytes;
+    }
+
+    private double processPressure(Use use) {
         // The heap's part is left out of both sides, or a small node would look nearly full while it is empty.
         long heap = heapBytes(use.mostHeap);
-        double process = (countedBytes(use) - heap) / (SHARE_FOR_INPUT * processBytes - heap);
-        return Math.max(
-                process, Math.max((double) use.rows / rowBytes, use.liveHeap / (LIVE_SHARE_OF_HEAP * use.mostHeap)));
+        return (countedBytes(use) - heap) / (SHARE_FOR_INPUT * processBytes - heap);
     }
 }

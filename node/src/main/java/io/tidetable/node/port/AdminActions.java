@@ -2,6 +2,7 @@ package io.tidetable.node.port;
 
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.jobs.JobChange;
 import java.util.stream.Collectors;
 
 /** Admin requests in words for the log. A job's parameter values stay out, since they may be secrets. */
@@ -24,6 +25,19 @@ final class AdminActions {
                 "record what erasure " + record.erasure().number() + " waits for";
             case Request.GetKeyFields _ -> "fetch the fields that hold keys, for an erasure";
             case Request.GetJob _ -> "fetch the job";
+            case Request.RollBack _ -> "roll the job back";
+            case Request.Pause pause -> pause.paused() ? "pause the job" : "resume the job";
+            case Request.AddJob add -> "add job " + printable(add.job().name());
+            case Request.ChangeJob(long _, JobChange change) ->
+                switch (change) {
+                            case JobChange.Claim _ -> "claim names for";
+                            case JobChange.Resize _ -> "resize";
+                            case JobChange.Remove _ -> "remove";
+                        }
+                        + " job number " + change.job();
+            case Request.RecordJointErasure record ->
+                "record the parts of erasure " + record.erasure().number();
+            case Request.GetJointErasure get -> "fetch the parts of erasure " + get.number();
         };
     }
 

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.tidetable.net.auth.Account;
 import io.tidetable.net.auth.Right;
 import io.tidetable.net.transport.SparseLog;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Request;
 import java.util.HashSet;
 import java.util.Optional;
@@ -42,7 +43,9 @@ final class BuiltInInput {
                 : Right.alsoNeededFor(source, batch.stream()).orElse(null);
         if (right == null || account.equals(Account.SOURCES)) return Optional.empty();
         String action = AdminActions.describe(batch, source);
-        if (!account.may(right)) {
+        boolean imports = source.startsWith(Catalog.IMPORT_PREFIX)
+                && Right.alsoNeededFor("", batch.stream()).isEmpty();
+        if (!(imports ? account.mayOn(right, source.substring(Catalog.IMPORT_PREFIX.length())) : account.may(right))) {
             LOG.warn("refused account '{}' from {}: {}", account.name(), channel.remoteAddress(), action);
             return Optional.of(account.lacks(right) + ", which it needs to " + action);
         }

@@ -2,7 +2,20 @@ package io.tidetable.node.port;
 
 import io.tidetable.net.auth.Accounts;
 import io.tidetable.node.security.Tls;
+import io.tidetable.wire.Catalog;
 import java.util.Optional;
+import java.util.function.Supplier;
 
-/** What holds for a node's clients through all its incarnations. */
-public record ClientPolicy(Accounts accounts, Optional<Tls> tls, ClientLimits limits, RequestMeters meters) {}
+/**
+ * What holds for a process's clients through all its incarnations.
+ *
+ * @param job the name of the job that the process runs
+ * @param catalog that job's, once the process has joined
+ */
+public record ClientPolicy(
+        Accounts accounts,
+        Optional<Tls> tls,
+        ClientLimits limits,
+        RequestMeters meters,
+        String job,
+        Supplier<Optional<Catalog>> catalog) {}

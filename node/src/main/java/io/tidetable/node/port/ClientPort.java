@@ -13,10 +13,12 @@ import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.SparseLog;
 import io.tidetable.node.port.released.Dialect;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.codec.Format;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -118,6 +120,10 @@ public final class ClientPort implements AutoCloseable {
         return replyBudget;
     }
 
+    Optional<Catalog> catalog() {
+        return policy.catalog().get();
+    }
+
     ClientLimits limits() {
         return policy.limits();
     }
@@ -136,7 +142,7 @@ public final class ClientPort implements AutoCloseable {
                     Refusal.BUSY, "this node has its limit of " + limits().connections() + " connections");
         return policy.accounts()
                 .authenticate(hello.account(), hello.secret(), channel)
-                .<Greeting>map(Greeting.Welcomed::new)
+                .<Greeting>map(account -> new Greeting.Welcomed(account.inJob(policy.job())))
                 .orElseGet(() -> new Greeting.TurnedAway(
                         Refusal.UNAUTHENTICATED,
                         hello.account().isEmpty() ? "this node needs credentials" : "unknown account or wrong secret"));

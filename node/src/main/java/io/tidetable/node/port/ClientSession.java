@@ -119,7 +119,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
 
     @Override
     public boolean mayRead() {
-        return Objects.requireNonNull(account).may(Right.READ);
+        return mayRead || (current != null && mayOnItsTable(Right.READ, current));
     }
 
     @Override
@@ -310,7 +310,10 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
 
     private boolean isAllowed(Account caller, Request request) {
         Right right = Right.neededFor(request).orElse(null);
-        boolean allowed = right == null || caller.may(right) || isOwnKafkaStream(caller, request);
+        boolean allowed = right == null
+                || caller.may(right)
+                || isOwnKafkaStream(caller, request)
+                || mayOnItsTable(right, request);
         if ((request instanceof Request.Ticketed ticketed ? ticketed.request() : request)
                 instanceof Request.Admin admin) {
             String action = AdminActions.describe(admin);
@@ -320,8 +323,17 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         if (right == null || allowed) return true;
         if (caller.equals(Account.ANONYMOUS))
             refuse(request.id(), Refusal.UNAUTHENTICATED, "admin calls need credentials, on loopback too");
+        else if (caller.maySomewhere(right) && port.catalog().isEmpty())
+            refuse(request.id(), Refusal.UNAVAILABLE, "this node has not joined the cluster yet");
         else refuse(request.id(), Refusal.FORBIDDEN, caller.lacks(right));
         return false;
+    }
+
+    private boolean mayOnItsTable(Right right, Request request) {
+        Account caller = Objects.requireNonNull(account);
+        return port.catalog()
+                .filter(catalog -> TableRights.allow(caller, right, request, catalog))
+                .isPresent();
     }
 
     private void take(Request request) {

@@ -1,5 +1,6 @@
 package io.tidetable.node.security;
 
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import javax.crypto.Mac;
@@ -28,5 +29,10 @@ public final class ClusterSecret {
 
     public boolean accepts(byte[] statement, byte[] proof) {
         return MessageDigest.isEqual(prove(statement), proof);
+    }
+
+    /** The secret that the processes of one named job share, so that they take no other job's process for a peer. */
+    public ClusterSecret ofJob(long number) {
+        return new ClusterSecret(prove(("job " + number).getBytes(StandardCharsets.UTF_8)));
     }
 }

@@ -19,6 +19,7 @@ import io.tidetable.wire.StreamState;
 import io.tidetable.wire.codec.Codec;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.frame.ReadFrames;
+import io.tidetable.wire.jobs.JobDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -206,8 +207,8 @@ class ClientPortTest {
 
     @Test
     void theLastReleasesWrappersBecomeOptions() throws IOException {
-        var map =
-                new Reply.ClusterMap(2, 1, 1, 1, 500, List.of(), List.of(), new Catalog(1, List.of(), List.of()), true);
+        var map = new Reply.ClusterMap(
+                2, 1, 1, 1, 500, List.of(), List.of(), new Catalog(1, List.of(), List.of()), true, JobDirectory.EMPTY);
         List<Request> handled = new CopyOnWriteArrayList<>();
         setup.node = (request, caller) -> {
             handled.add(request);

@@ -5,6 +5,7 @@ import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.spi.Ports;
 import io.tidetable.core.spi.cluster.ControlLog;
+import io.tidetable.core.spi.cluster.NameRegistry;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.storage.ChunkStore;
 import io.tidetable.simulator.disk.Mount;
@@ -51,6 +52,7 @@ public final class Incarnation {
                         server.damage,
                         engine,
                         server.sources,
+                        NameRegistry.NONE,
                         server.stopwatch));
         protocol.execute(node::start);
     }

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /** Brings a cluster's folder into line with what is asked for. Nothing is written unless all of it is valid. */
 final class ClusterPlan {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterPlan.class);
-    private static final List<String> FOUNDING = List.of("partitions", "interval", "job", "param");
+    private static final List<String> FOUNDING = List.of("partitions", "interval", "job", "empty-main", "param");
     private static final int MAX_NODES = 100;
     /** A process that was killed a moment ago may still hold its ports. */
     private static final Duration PORTS_FREED = Duration.ofSeconds(3);

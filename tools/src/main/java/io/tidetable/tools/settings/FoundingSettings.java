@@ -1,7 +1,7 @@
 package io.tidetable.tools.settings;
 
 import io.tidetable.core.config.NodeConfig;
-import io.tidetable.node.FirstJob;
+import io.tidetable.node.jobs.FirstJob;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
 import java.io.IOException;
@@ -37,6 +37,11 @@ public final class FoundingSettings {
 
     @Option(names = "--job", paramLabel = "JAR", description = "A new cluster's job. Default: Tidewater.")
     Optional<Path> job = Optional.empty();
+
+    @Option(
+            names = "--empty-main",
+            description = "Give a new cluster no first job, so that all its work runs in named jobs.")
+    boolean emptyMain;
 
     @Option(names = "--param", paramLabel = "K=V", description = "A parameter of that job. May be repeated.")
     Map<String, String> parameters = new LinkedHashMap<>();
@@ -78,6 +83,8 @@ public final class FoundingSettings {
     }
 
     private byte[] jar() throws IOException {
+        if (emptyMain && job.isPresent()) throw new IllegalArgumentException("give either job or empty-main");
+        if (emptyMain) return FirstJob.emptyJar();
         try (InputStream in = job.isPresent()
                 ? Files.newInputStream(job.get())
                 : Objects.requireNonNull(FoundingSettings.class.getResourceAsStream(DEFAULT_JOB), DEFAULT_JOB)) {

@@ -42,7 +42,7 @@ public final class Units {
         }
     }
 
-    static final class Size implements ITypeConverter<Long> {
+    public static final class Size implements ITypeConverter<Long> {
         @Override
         public Long convert(String text) {
             return positive(amount(text, BYTES, "a size such as 512KiB, 64MiB or 8GB"));
@@ -67,7 +67,7 @@ public final class Units {
         }
     }
 
-    static final class Count implements ITypeConverter<Integer> {
+    public static final class Count implements ITypeConverter<Integer> {
         @Override
         public Integer convert(String text) {
             if (!text.matches("\\d{1,9}")) throw new TypeConversionException("'" + text + "' is not a whole number");

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a deploy makes of the running job's duties.
@@ -13,6 +14,17 @@ import java.util.stream.Collectors;
  * @param named the duties that the deploy may drop. One that the running job lacks is ignored, so that a deploy can be run again.
  */
 public record DutyChange(List<Duty> running, List<Duty> next, List<Duty> named) {
+    public DutyChange naming(List<Duty> dropped) {
+        return new DutyChange(running, next, dropped);
+    }
+
+    /** Also names every duty that is dropped, apart from those that matter only with a backlog. */
+    public DutyChange acceptingAllButBacklogs() {
+        Stream<Duty> lost = running.stream()
+                .filter(duty -> !next.contains(duty) && !duty.kind().onlyWithBacklog());
+        return naming(Stream.concat(named.stream(), lost).toList());
+    }
+
     /** Whether the new job has duties, and none of the running job's. */
     public boolean isAnotherJob() {
         return !next.isEmpty() && Collections.disjoint(running, next);

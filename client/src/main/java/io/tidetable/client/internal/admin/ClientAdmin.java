@@ -10,13 +10,20 @@ import io.tidetable.client.internal.produce.StreamBatch;
 import io.tidetable.wire.BatchOptions;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
+import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.Status;
 import io.tidetable.wire.UsedKeys;
+import io.tidetable.wire.jobs.JobChange;
+import io.tidetable.wire.jobs.JobNames;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 
@@ -37,10 +44,32 @@ public final class ClientAdmin implements Admin {
 
     @Override
     public void deploy(Deployment deployment) {
-        int jarBytes = deployment.job().jar().length;
-        if (jarBytes > Limits.JAR_BYTES)
-            throw RefusedException.invalid("a job's jar takes at most " + Limits.JAR_BYTES + " bytes, not " + jarBytes);
+        checkSize(deployment.job());
         change(id -> new Request.Deploy(id, deployment), DEPLOY_TIMEOUT);
+    }
+
+    static void checkSize(JobSpec job) {
+        if (job.jar().length > Limits.JAR_BYTES)
+            throw RefusedException.invalid(
+                    "a job's jar takes at most " + Limits.JAR_BYTES + " bytes, not " + job.jar().length);
+    }
+
+    @Override
+    public void rollBack(Collection<Duty> dropped) {
+        change(id -> new Request.RollBack(id, List.copyOf(dropped)), DEPLOY_TIMEOUT);
+    }
+
+    @Override
+    public void setPaused(boolean paused) {
+        change(id -> new Request.Pause(id, paused), DEPLOY_TIMEOUT);
+    }
+
+    @Override
+    public void claimNames(long job, JobNames names) {
+        // Claims may arrive in any order, so they need no ticket.
+        send(
+                id -> new Request.ChangeJob(id, new JobChange.Claim(job, names)),
+                dispatcher.options().timeout());
     }
 
     @Override
@@ -93,6 +122,12 @@ public final class ClientAdmin implements Admin {
 
     @Override
     public void retire(String node) {
+        // The node that is asked knows only what main needs.
+        if (dispatcher.await(() -> client.status()
+                .thenApply(status -> isNeededByAJob(node, status))
+                .exceptionally(noStatus -> false)))
+            throw RefusedException.invalid(
+                    "node '" + node + "' is up, and a job needs its copies or its vote: drain it first");
         // A retirement needs no controller, and is the same however often and late it arrives.
         send(id -> new Request.Retire(id, node), dispatcher.options().timeout());
     }
@@ -113,7 +148,7 @@ public final class ClientAdmin implements Admin {
     }
 
     /** All tries share one ticket, so one that a link delivers late does nothing. */
-    private void change(LongFunction<Request.Admin> request, Duration timeout) {
+    void change(LongFunction<Request.Admin> request, Duration timeout) {
         for (int tickets = 1; ; tickets++) {
             Reply.Ticket ticket = dispatcher.await(() -> dispatcher.submit(
                     new NodeCall<>(dispatcher, Reply.Ticket.class, Request.GetTicket::new), timeout, false));
@@ -131,5 +166,13 @@ public final class ClientAdmin implements Admin {
         var call =
                 new NodeCall<>(dispatcher, Reply.Done.class, request).writing().taking(timeout.dividedBy(2));
         dispatcher.await(() -> dispatcher.submit(call, timeout, false));
+    }
+
+    private static boolean isNeededByAJob(String node, Status status) {
+        return status.jobs().size() > 1
+                && !status.controller().isEmpty()
+                && status.nodes().stream()
+                        .anyMatch(each -> each.id().equals(node)
+                                && Set.of("up", "slow", "draining").contains(each.state()));
     }
 }

@@ -85,12 +85,25 @@ final class Deletions {
                     || (traces.ownLetters().isEmpty()
                             && existing(List.copyOf(rows)).isEmpty())) break;
         }
-        Set<String> keptIn = new LinkedHashSet<>();
-        existing(inEveryTable(rows)).forEach(row -> keptIn.add(row.table()));
-        keptIn.addAll(traces.tables());
+
         List<KeyHolder> holders =
                 Stream.concat(records.stream(), eraseRequestIds(named).stream()).toList();
-        return new Done(existed, letters, List.copyOf(keptIn), traces.namedLetters(), holders);
+        return new Done(existed, letters, keptIn(rows, traces), traces.namedLetters(), holders);
+    }
+
+    /** Deletes nothing, and finds where this job has the keys of another job's rows. */
+    Done search(Set<RowKey> rows) {
+        Traces traces = client.withSnapshot(snapshot -> {
+            session.advanceTo(snapshot.epoch());
+            return Traces.find(snapshot, rows, List.of());
+        });
+        return new Done(0, 0, keptIn(rows, traces), traces.namedLetters(), List.of());
+    }
+
+    private List<String> keptIn(Set<RowKey> rows, Traces traces) {
+        return Stream.concat(existing(inEveryTable(rows)).stream().map(RowKey::table), traces.tables().stream())
+                .distinct()
+                .toList();
     }
 
     /**

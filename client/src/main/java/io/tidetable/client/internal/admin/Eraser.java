@@ -222,7 +222,7 @@ public final class Eraser {
         return holders.stream().map(KeyHolder::describe).toList();
     }
 
-    private <T extends Reply> T ask(Class<T> answer, LongFunction<Request> request) {
+    <T extends Reply> T ask(Class<T> answer, LongFunction<Request> request) {
         return dispatcher.await(() -> dispatcher.submit(new NodeCall<>(dispatcher, answer, request)));
     }
 }

@@ -1,5 +1,6 @@
 package io.tidetable.client.internal.net;
 
+import io.tidetable.client.JobId;
 import io.tidetable.wire.Reply;
 import java.util.List;
 import java.util.Objects;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** What a client knows of its cluster. Only nodes' replies change it, never a token. Written on the event loop alone. */
 public final class ClusterView {
     private final List<String> seeds;
+    private final @Nullable JobRoute route;
     private volatile @Nullable Topology topology;
     private volatile long epoch;
     private List<String> contacts;
@@ -18,9 +20,24 @@ public final class ClusterView {
     /** When the latest map that a node gave as current was asked for. */
     private long confirmedNanos = epochSeenNanos;
 
-    ClusterView(List<String> seeds) {
+    ClusterView(List<String> seeds, @Nullable JobRoute route) {
+        this.route = route;
         this.seeds = seeds;
         this.contacts = seeds;
+    }
+
+    /** Null for the job main. */
+    public @Nullable JobRoute route() {
+        return route;
+    }
+
+    public JobId job() {
+        return route == null ? JobId.MAIN : route.job();
+    }
+
+    /** The map of the job main, whose id stands for the whole cluster. */
+    public Reply.ClusterMap mainMap() {
+        return (route == null ? this : route.main()).topology().map();
     }
 
     public Topology topology() {
@@ -93,6 +110,8 @@ public final class ClusterView {
         if (map.generation() != known.generation()) return map.generation() > known.generation();
         if (map.catalog().version() != known.catalog().version())
             return map.catalog().version() > known.catalog().version();
+        if (map.jobs().revision() != known.jobs().revision())
+            return map.jobs().revision() > known.jobs().revision();
         return map.epoch() >= known.epoch()
                 && !(map.nodes().equals(known.nodes()) && map.owners().equals(known.owners()));
     }

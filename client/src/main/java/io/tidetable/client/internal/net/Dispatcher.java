@@ -40,10 +40,14 @@ public final class Dispatcher {
     private boolean sweepSet;
     private volatile boolean closed;
 
-    public Dispatcher(ClientOptions options, ClientOptions.Network network) {
+    public Dispatcher(ClientOptions options, ClientOptions.Network network, @Nullable JobRoute route) {
         this.options = options;
         loop = network.loops().next();
-        view = new ClusterView(options.addresses());
+        view = new ClusterView(
+                route == null
+                        ? options.addresses()
+                        : options.addresses().stream().map(route::processOn).toList(),
+                route);
         Packets packets = new Packets(loop);
         links = new Links(options, loop, packets, view, network.channelType());
         outbox = new Outbox(loop, packets, options.gather());

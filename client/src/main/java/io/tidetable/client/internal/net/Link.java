@@ -86,7 +86,8 @@ public final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     void connect(Class<? extends SocketChannel> channelType) {
-        InetSocketAddress remote = parse(address);
+        JobRoute route = view.route();
+        InetSocketAddress remote = parse(route == null ? address : route.nodeOf(address));
         ChannelFuture connecting = new Bootstrap()
                 .group(loop)
                 .channel(channelType)
@@ -95,6 +96,7 @@ public final class Link extends SimpleChannelInboundHandler<ByteBuf> {
                 .handler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel socket) {
+                        if (route != null) socket.pipeline().addLast(new JobPreamble(route.job()));
                         SslContext tls = options.tls();
                         if (tls != null)
                             socket.pipeline()

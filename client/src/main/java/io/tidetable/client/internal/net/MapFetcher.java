@@ -29,6 +29,8 @@ final class MapFetcher {
     void want(long now) {
         if (now - askedNanos < GAP_NANOS) return;
         askedNanos = now;
+        JobRoute route = dispatcher.view().route();
+        if (route != null) route.doubted().run();
         String address = dispatcher.links().choose(dispatcher.view().contacts(), turn++, now);
         dispatcher.send(address, Links.TrafficClass.POINT, new Ask(address, now), now);
     }

@@ -101,6 +101,10 @@ public final class Topology {
         return hasOwner(partition) && addresses.get(owners[partition]).equals(address);
     }
 
+    public boolean hasTable(String name) {
+        return tables.containsKey(name);
+    }
+
     public Schema table(String name) {
         return find(tables, "table", name);
     }

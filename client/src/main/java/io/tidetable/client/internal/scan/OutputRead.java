@@ -9,8 +9,6 @@ import io.tidetable.client.RowKey;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.net.Topology;
-import io.tidetable.client.internal.read.ReadLists;
-import io.tidetable.client.internal.update.ClientSession;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Reply;
 import java.time.Duration;
@@ -42,13 +40,13 @@ public final class OutputRead {
     }
 
     public static CompletableFuture<OutputPage> start(
-            Dispatcher dispatcher, String output, OutputCursor cursor, int limit, Duration wait) {
+            Tidetable client, Dispatcher dispatcher, String output, OutputCursor cursor, int limit, Duration wait) {
         if (limit < 1 || limit > OutputPage.MOST_RECORDS)
             return CompletableFuture.failedFuture(
                     RefusedException.invalid("a page has 1 to " + OutputPage.MOST_RECORDS + " records, not " + limit));
         if (cursor.cluster() != 0) return read(dispatcher, output, cursor, limit, wait);
         return read(dispatcher, output, cursor, limit, Duration.ZERO)
-                .thenCompose(page -> withGapOfRestore(dispatcher, output, cursor, page))
+                .thenCompose(page -> withGapOfRestore(client, output, cursor, page))
                 .thenCompose(page -> page.records().isEmpty() && page.missed().isEmpty() && !wait.isZero()
                         ? read(dispatcher, output, page.next(), limit, wait)
                         : CompletableFuture.completedFuture(page));
@@ -56,9 +54,9 @@ public final class OutputRead {
 
     /** A reader that starts before a restore is told on its first page that it lacks the backup's records. */
     private static CompletableFuture<OutputPage> withGapOfRestore(
-            Dispatcher dispatcher, String output, OutputCursor start, OutputPage first) {
+            Tidetable client, String output, OutputCursor start, OutputPage first) {
         if (first.missed().isPresent()) return CompletableFuture.completedFuture(first);
-        return new ClientSession(new ReadLists(dispatcher))
+        return client.session()
                 .getAsync(RowKey.of(Outputs.PREFIX + output, Outputs.GAP_KEY))
                 .thenApply(read -> {
                     Optional<OutputPage.Missed> gap = Optional.ofNullable(read.row())

@@ -22,14 +22,15 @@ import io.tidetable.client.internal.read.ReadLists;
 import io.tidetable.client.internal.read.Writer;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
 import io.tidetable.wire.RowUpdate;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -42,6 +43,8 @@ public final class ClientSession implements Session {
 
     private final ReadLists lists;
     private final Dispatcher dispatcher;
+    private final Routing routing;
+    private final Positions positions;
     private final SessionState state;
     private final AtomicInteger callsUnderWay;
     /** Null unless the caller has set one. */
@@ -51,20 +54,23 @@ public final class ClientSession implements Session {
     private final boolean overlay;
     private final @Nullable Writer writer;
 
-    public ClientSession(ReadLists lists) {
-        this(lists, new SessionState(), new AtomicInteger(), null, false, null);
+    public ClientSession(ReadLists lists, Routing routing) {
+        this(lists, routing, new Positions(), new AtomicInteger(), null, false, null);
     }
 
     private ClientSession(
             ReadLists lists,
-            SessionState state,
+            Routing routing,
+            Positions positions,
             AtomicInteger callsUnderWay,
             @Nullable Duration ownTimeout,
             boolean overlay,
             @Nullable Writer writer) {
         this.lists = lists;
         dispatcher = lists.dispatcher();
-        this.state = state;
+        this.routing = routing;
+        this.positions = positions;
+        state = positions.in(dispatcher.view().job().number());
         this.callsUnderWay = callsUnderWay;
         this.ownTimeout = ownTimeout;
         timeout = ownTimeout != null ? ownTimeout : dispatcher.options().timeout();
@@ -122,11 +128,15 @@ public final class ClientSession implements Session {
 
     @Override
     public CompletableFuture<RowSet> readAsync(ReadSet reads, @Nullable ObjIntConsumer<RowSet> arrived) {
+        if (!isOwn(reads)) return readElsewhere(tablesOf(reads), there -> there.readAsync(reads, arrived));
         return start(reads, state.leastEpoch(reads), read -> read.watchedBy(arrived));
     }
 
     @Override
     public CompletableFuture<RowSet> readEachAsync(ReadSet reads) {
+        // A row of an unknown table, or of another job than the first row's, fails by itself.
+        if (reads.size() > 0 && routing.isNamedJobs(reads.selection(0).table()))
+            return readElsewhere(List.of(reads.selection(0).table()), there -> there.readEachAsync(reads));
         return start(reads, state.leastEpoch(reads), MultiRead::failingApart);
     }
 
@@ -157,8 +167,12 @@ public final class ClientSession implements Session {
     }
 
     private CompletableFuture<Long> moveTo(CompletableFuture<Long> found) {
+        return moveTo(found, positions.nextSync());
+    }
+
+    private CompletableFuture<Long> moveTo(CompletableFuture<Long> found, int sync) {
         return found.thenApply(epoch -> {
-            state.onRead(epoch);
+            state.onSynced(epoch, sync);
             return epoch;
         });
     }
@@ -175,45 +189,79 @@ public final class ClientSession implements Session {
 
     @Override
     public String token() {
-        return state.token().print(dispatcher.view().topology().cluster());
+        Reply.ClusterMap main = dispatcher.view().mainMap();
+        return positions.token(main.cluster(), main.jobs());
     }
 
     @Override
     public void merge(String tokens) {
-        long cluster = dispatcher.view().topology().cluster();
-        state.merge(Arrays.stream(tokens.split(",", -1))
-                .map(String::strip)
-                .filter(text -> !text.isEmpty())
-                .map(text -> Token.parse(text, cluster))
-                .reduce(Token.EMPTY, Token::merge));
+        Reply.ClusterMap main = dispatcher.view().mainMap();
+        positions.merge(tokens, main.cluster(), main.jobs());
     }
 
     @Override
     public Session withTimeout(Duration limit) {
-        return new ClientSession(lists, state, callsUnderWay, limit, overlay, writer);
+        return new ClientSession(lists, routing, positions, callsUnderWay, limit, overlay, writer);
     }
 
     @Override
     public Session withOverlay() {
-        return new ClientSession(lists, state, callsUnderWay, ownTimeout, true, writer);
+        return new ClientSession(lists, routing, positions, callsUnderWay, ownTimeout, true, writer);
     }
 
     @Override
     public Session seeingUpdatesOf(String account) {
-        return new ClientSession(lists, state, callsUnderWay, ownTimeout, overlay, new Writer(account, false));
+        return new ClientSession(
+                lists, routing, positions, callsUnderWay, ownTimeout, overlay, new Writer(account, false));
     }
 
     @Override
     public Session seeingUpdatesOrStale(String account) {
-        return new ClientSession(lists, state, callsUnderWay, ownTimeout, overlay, new Writer(account, true));
+        return new ClientSession(
+                lists, routing, positions, callsUnderWay, ownTimeout, overlay, new Writer(account, true));
     }
 
     @Override
-    public Session through(Tidetable client) {
-        ReadLists other = ((ClientSession) client.session()).lists;
-        if (client.map().cluster() != dispatcher.view().topology().cluster())
+    public ClientSession through(Tidetable client) {
+        ClientSession other = (ClientSession) client.session();
+        if (other.dispatcher.view().mainMap().cluster()
+                != dispatcher.view().mainMap().cluster())
             throw new RefusedException(Refusal.OTHER_CLUSTER, "the session belongs to another cluster");
-        return new ClientSession(other, state, callsUnderWay, ownTimeout, overlay, writer);
+        return new ClientSession(other.lists, other.routing, positions, callsUnderWay, ownTimeout, overlay, writer);
+    }
+
+    private boolean isOwn(String table) {
+        return dispatcher.view().topology().hasTable(table);
+    }
+
+    private boolean isOwn(ReadSet reads) {
+        String checked = null;
+        for (int i = 0; i < reads.size(); i++) {
+            String table = reads.selection(i).table();
+            if (!table.equals(checked) && !isOwn(table)) return false;
+            checked = table;
+        }
+        return true;
+    }
+
+    private static List<String> tablesOf(ReadSet reads) {
+        return IntStream.range(0, reads.size())
+                .mapToObj(i -> reads.selection(i).table())
+                .distinct()
+                .toList();
+    }
+
+    /** A sync waits for its own job alone, since another may be down. Each other job makes it up before its next read. */
+    private <T> CompletableFuture<T> readElsewhere(
+            List<String> tables, Function<ClientSession, CompletableFuture<T>> read) {
+        return routing.inJobOf(tables, job -> {
+            ClientSession there = through(job);
+            int syncs = positions.syncs();
+            return there.state.syncs() >= syncs
+                    ? read.apply(there)
+                    : there.moveTo(AcknowledgedEpoch.find(there.dispatcher, ownTimeout), syncs)
+                            .thenCompose(epoch -> read.apply(there));
+        });
     }
 
     /** Counts a call in, and says whether it may be held: only if its caller shows that it does not wait for each answer. */
@@ -222,6 +270,7 @@ public final class ClientSession implements Session {
     }
 
     private CompletableFuture<ReadResult> readOne(RowKey key, @Nullable List<String> fields, boolean async) {
+        if (!isOwn(key.table())) return readElsewhere(List.of(key.table()), there -> there.readOne(key, fields, async));
         SessionState.Need need = state.need(key, overlay);
         var call = new ReadCall(dispatcher, key, fetched(fields, need), need.epoch(), false, writer) {
             @Override
@@ -252,6 +301,11 @@ public final class ClientSession implements Session {
 
     private CompletableFuture<MultiReadResult> readAll(
             List<RowKey> keys, @Nullable List<String> fields, @Nullable ObjIntConsumer<RowSet> arrived) {
+        for (RowKey key : keys)
+            if (!isOwn(key.table()))
+                return readElsewhere(
+                        keys.stream().map(RowKey::table).distinct().toList(),
+                        there -> there.readAll(keys, fields, arrived));
         List<SessionState.Need> needs = new ArrayList<>(keys.size());
         var reads = new ReadSet();
         long least = 0;
@@ -300,6 +354,9 @@ public final class ClientSession implements Session {
     }
 
     private CompletableFuture<Saved> write(Update update, boolean async) {
+        if (!isOwn(update.row().table()))
+            return routing.inJobOf(
+                    List.of(update.row().table()), job -> through(job).write(update, async));
         var call = new UpdateCall(dispatcher, update) {
             @Override
             public void onJudged(long epoch) {

@@ -23,6 +23,17 @@ final class SessionState {
     private final ArrayDeque<Own> own = new ArrayDeque<>(1);
     private final Map<RowKey, Long> ownStamps = new HashMap<>();
     private Token known = Token.EMPTY;
+    private volatile int syncs;
+
+    /** How many of the session's {@link Positions#syncs} have been made in this job. */
+    int syncs() {
+        return syncs;
+    }
+
+    synchronized void onSynced(long epoch, int sync) {
+        onRead(epoch);
+        syncs = Math.max(syncs, sync);
+    }
 
     synchronized Need need(RowKey row, boolean overlay) {
         long least = known.leastEpoch(row);

@@ -34,14 +34,25 @@ record Token(long read, long stamp, BitSet filter) {
         return new Token(0, stamp, bits(row));
     }
 
-    /** @throws RefusedException if it is malformed, or from another cluster */
-    static Token parse(String text, long cluster) {
+    /** @throws RefusedException if it is malformed */
+    static long clusterOf(String text) {
+        return checked(text).getLong();
+    }
+
+    /** Its bytes, from the cluster's id on. */
+    private static ByteBuffer checked(String text) {
         if (text.length() != CHARS || !text.chars().allMatch(Token::isBase64Url))
             throw malformed("it is not " + CHARS + " characters of Base64url");
         byte[] bytes = Base64.getUrlDecoder().decode(text);
         ByteBuffer in = ByteBuffer.wrap(bytes);
         if (in.getInt(BYTES - Integer.BYTES) != checksum(bytes)) throw malformed("its checksum is wrong");
         if (in.get() != VERSION) throw malformed("it has version " + bytes[0] + ", not " + VERSION);
+        return in;
+    }
+
+    /** @throws RefusedException if it is malformed, or from another cluster */
+    static Token parse(String text, long cluster) {
+        ByteBuffer in = checked(text);
         if (in.getLong() != cluster)
             throw new RefusedException(Refusal.OTHER_CLUSTER, "the session token belongs to another cluster");
         Token token = new Token(in.getLong(), in.getLong(), BitSet.valueOf(in.limit(BYTES - Integer.BYTES)));

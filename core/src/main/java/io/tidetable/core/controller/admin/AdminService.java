@@ -33,6 +33,7 @@ public final class AdminService {
     private final Tickets tickets;
     private final Deploys deploys;
     private final Drains drains;
+    private final DirectoryChanges directory;
     private final PurgeRequests purges;
     private final EpochCoordinator coordinator;
     private final Runnable wake;
@@ -47,6 +48,7 @@ public final class AdminService {
         tickets = new Tickets(context.state());
         deploys = new Deploys(context, coordinator, wake);
         drains = new Drains(context.state());
+        directory = new DirectoryChanges(context.state());
         purges = new PurgeRequests(context.state());
     }
 
@@ -55,6 +57,7 @@ public final class AdminService {
         if (forward.request() instanceof Request.GetPurge get) call.answer(purges.progress(get));
         else if (forward.request() instanceof Request.GetErasures get) call.answer(purges.pending(get));
         else if (forward.request() instanceof Request.GetTicket get) call.answer(tickets.issue(get.id()));
+        else if (forward.request() instanceof Request.GetJointErasure get) call.answer(directory.erasure(get));
         else if (waiting.size() < MAX_WAITING) waiting.add(call);
         else
             call.answer(new Reply.Refused(forward.request().id(), Refusal.BUSY, "too many admin requests are waiting"));
@@ -111,6 +114,11 @@ public final class AdminService {
         switch (call.request()) {
             case Request.Deploy deploy -> deploys.deploy(call, deploy.deployment());
             case Request.RestoreJob restore -> deploys.restore(call, restore);
+            case Request.RollBack back -> deploys.rollBack(call, back.droppedDuties());
+            case Request.Pause pause -> deploys.pause(call, pause.paused());
+            case Request.AddJob add -> directory.add(call, add);
+            case Request.ChangeJob change -> directory.change(call, change.change());
+            case Request.RecordJointErasure record -> call.propose(new Decision.RecordJointErasure(record.erasure()));
             case Request.GetKeyFields get -> {
                 // Loading the job runs its code, which may hang or fail, so other requests do not wait for it.
                 deploys.findKeyFields(get, call::answer);
@@ -128,6 +136,7 @@ public final class AdminService {
             case Request.GetStatus _,
                     Request.GetPurge _,
                     Request.GetErasures _,
+                    Request.GetJointErasure _,
                     Request.GetTicket _,
                     Request.Ticketed _,
                     Request.GetJob _,

@@ -8,6 +8,7 @@ import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.JobVersion;
 import io.tidetable.core.metadata.upgrade.CatalogUpgrades;
 import io.tidetable.core.metadata.upgrade.UndatedWatches;
+import io.tidetable.core.spi.cluster.NameRegistry;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Duty;
@@ -20,11 +21,14 @@ import io.tidetable.wire.Request;
 import io.tidetable.wire.catalog.DutyChange;
 import io.tidetable.wire.catalog.OutputFloors;
 import io.tidetable.wire.catalog.SinkState;
+import io.tidetable.wire.jobs.JobDirectory;
+import io.tidetable.wire.jobs.JobNames;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +66,40 @@ public final class Deploys {
         else if (new JobSpec(jar, change.result()).restoring().isPresent())
             call.refuse(
                     "a restore has not finished. Run it again, or give it up with --drop-param " + JobSpec.RESTORING);
-        else check(call, jar, change, asked.droppedDuties(), upgrades.runningCatalog(asked.changesSince()));
+        else
+            check(
+                    call,
+                    jar,
+                    change,
+                    duties -> duties.naming(asked.droppedDuties()),
+                    upgrades.runningCatalog(asked.changesSince()));
+    }
+
+    /** Going back drops what the last deploy added, so only a duty for which records wait has to be named. */
+    void rollBack(AdminCall call, List<Duty> dropped) {
+        JobSpec running = context.state().job().spec();
+        JobSpec previous = context.state().previousJob().orElse(null);
+        if (previous == null) {
+            call.refuse("the job has no earlier version to go back to");
+            return;
+        }
+        var change = new ParameterChange(running.parameters(), previous.parameters(), List.of(ParameterChange.ALL));
+        check(
+                call,
+                previous.jar(),
+                change,
+                duties -> duties.naming(dropped).acceptingAllButBacklogs(),
+                upgrades.runningCatalog(List.of()));
+    }
+
+    /** The job is not tried first: it stays as it is, and may be paused because it fails. */
+    void pause(AdminCall call, boolean paused) {
+        JobVersion running = context.state().job();
+        if (running.spec().restoring().isPresent()) call.refuse("a restore of the job has not finished");
+        else if (running.spec().paused() == paused) call.done();
+        else
+            call.propose(new Decision.Deploy(
+                    running.spec().withPaused(paused), running.catalog().nextVersion()));
     }
 
     void restore(AdminCall call, Request.RestoreJob restore) {
@@ -71,11 +108,15 @@ public final class Deploys {
                 running.spec().parameters(), restore.job().parameters(), List.of(ParameterChange.ALL));
         // It lists no duties: the cluster is empty, so its own job has done nothing that could be missed.
         Catalog previous = RestoredCatalog.of(running.catalog(), restore.catalog());
-        check(call, restore.job().jar(), change, List.of(), () -> previous);
+        check(call, restore.job().jar(), change, UnaryOperator.identity(), () -> previous);
     }
 
     private void check(
-            AdminCall call, byte[] jar, ParameterChange change, List<Duty> dropped, Supplier<Catalog> previous) {
+            AdminCall call,
+            byte[] jar,
+            ParameterChange change,
+            UnaryOperator<DutyChange> accepted,
+            Supplier<Catalog> previous) {
         List<String> unknown = change.unknownDrops();
         if (jar.length > Limits.JAR_BYTES) call.refuse("a jar takes at most " + Limits.JAR_BYTES + " bytes");
         else if (!unknown.isEmpty()) call.refuse("the running job has no parameter " + unknown + " to drop");
@@ -89,11 +130,32 @@ public final class Deploys {
                 var duties = new DutyChange(
                         withSinks(before, context.state().job().spec(), catalog),
                         withSinks(catalog.duties(), job, catalog),
-                        dropped);
-                call.propose(new Decision.Deploy(job, catalog), () -> objection(duties));
-                wake.run();
+                        List.of());
+                reserveAndPropose(call, new Decision.Deploy(job, catalog), accepted.apply(duties));
             });
         }
+    }
+
+    /** Names are reserved last, so that a deploy which is refused keeps none from other jobs. */
+    private void reserveAndPropose(AdminCall call, Decision.Deploy deploy, DutyChange duties) {
+        JobNames running = context.state().job().catalog().names();
+        JobNames wanted = deploy.catalog().names();
+        Supplier<Optional<String>> objection = () -> context.state()
+                .namedJobs()
+                .directory()
+                .clash(JobDirectory.MAIN_NUMBER, wanted)
+                .or(() -> objection(duties));
+        Consumer<Optional<String>> propose = refusal -> {
+            call.propose(deploy, () -> refusal.or(objection));
+            wake.run();
+        };
+        NameRegistry registry = context.ports().names();
+        if (registry.equals(NameRegistry.NONE) || running.containsAll(wanted)) propose.accept(Optional.empty());
+        else if (objection.get().isPresent()) propose.accept(objection.get());
+        else
+            context.ports()
+                    .workers()
+                    .runApart(() -> registry.reserve(wanted.reservedWith(running)), context.whileLeading(propose));
     }
 
     private static List<Duty> withSinks(List<Duty> duties, JobSpec job, Catalog catalog) {

@@ -9,6 +9,7 @@ import io.tidetable.core.controller.placement.Planner;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.ReplicaSet;
+import io.tidetable.core.metadata.decision.JobVersion;
 import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.ControlLog;
 import io.tidetable.core.spi.cluster.Peer;
@@ -16,6 +17,8 @@ import io.tidetable.core.spi.cluster.VoterCandidates;
 import io.tidetable.wire.Problem;
 import io.tidetable.wire.Release;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.jobs.JobDirectory;
+import io.tidetable.wire.jobs.JobStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts together the cluster's status. */
@@ -102,7 +106,8 @@ public final class StatusReporter {
                 nodes.stream()
                         .mapToLong(node -> node.load().keysKnownSinceMillis())
                         .max()
-                        .orElse(0));
+                        .orElse(0),
+                jobs(state, true, partitions.recovering() > 0 || !fresh));
     }
 
     /** What is wrong with the number of nodes, and with the voters. */
@@ -161,7 +166,8 @@ public final class StatusReporter {
                 new Tally().counters(),
                 Release.CURRENT,
                 problems.stream().map(Problem::code).toList(),
-                0);
+                0,
+                jobs(state, false, true));
     }
 
     /** The members, and then the nodes that have left. */
@@ -207,5 +213,23 @@ public final class StatusReporter {
         int followers = Math.clamp(state.members().size() - 1, 1, tuning.followerSpread());
         return new Status.Partitions(
                 state.partitions(), counts.recovering(), counts.shortOfCopies(), counts.moving(), debt / followers);
+    }
+
+    /** A named job is listed as down. The client asks each one, so that this controller waits for none. */
+    private static List<JobStatus> jobs(ClusterState state, boolean controlled, boolean stale) {
+        if (state.jobs().isEmpty()) return List.of();
+        JobVersion job = state.job();
+        String condition = !controlled ? JobStatus.DOWN : job.spec().paused() ? JobStatus.PAUSED : JobStatus.RUNNING;
+        var own = new JobStatus(
+                JobDirectory.MAIN,
+                job.number(),
+                condition,
+                state.committed(),
+                stale,
+                job.catalog().names().tables());
+        return Stream.concat(
+                        Stream.of(own),
+                        state.namedJobs().directory().jobs().stream().map(JobStatus::unheard))
+                .toList();
     }
 }

@@ -4,6 +4,7 @@ import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.jobs.JobChange;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -45,7 +46,10 @@ final class Tickets {
 
     private static String subject(Request.Admin request) {
         return switch (request) {
-            case Request.Deploy _, Request.RestoreJob _ -> "job";
+            case Request.Deploy _, Request.RestoreJob _, Request.RollBack _, Request.Pause _ -> "job";
+            case Request.AddJob add -> "job named " + add.job().name();
+            case Request.ChangeJob(long _, JobChange change) ->
+                change.getClass().getSimpleName() + " " + change.job();
             case Request.Drain drain -> "node " + drain.node();
             default -> request.getClass().getSimpleName();
         };

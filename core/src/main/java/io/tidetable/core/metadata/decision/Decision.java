@@ -9,6 +9,9 @@ import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.Tag;
 import io.tidetable.wire.erasure.ErasureState;
+import io.tidetable.wire.jobs.JobChange;
+import io.tidetable.wire.jobs.JointErasure;
+import io.tidetable.wire.jobs.NewJob;
 import java.util.List;
 
 /** One change to the {@code ClusterState}. */
@@ -93,6 +96,16 @@ public sealed interface Decision {
 
     @Tag(0x5d07)
     record Deploy(JobSpec job, Catalog catalog) implements Disruptive {}
+
+    /** Lists a named job; see {@code NamedJobs}. */
+    @Tag(0x6a12)
+    record AddJob(NewJob job, List<String> seeds, JobSpec first) implements Decision {}
+
+    @Tag(0x6a13)
+    record ChangeJob(JobChange change) implements Decision {}
+
+    @Tag(0x6a14)
+    record RecordJointErasure(JointErasure erasure) implements Decision {}
 
     /** R15: gives the next epoch's number to the replayed state of the partitions whose digests differ. */
     @Tag(0x572f)

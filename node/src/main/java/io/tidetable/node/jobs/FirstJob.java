@@ -1,6 +1,7 @@
-package io.tidetable.node;
+package io.tidetable.node.jobs;
 
 import io.tidetable.engine.OffHeapEngine;
+import io.tidetable.engine.jar.EmptyJob;
 import io.tidetable.kafka.sink.KafkaSinks;
 import io.tidetable.kafka.source.KafkaSources;
 import io.tidetable.wire.Catalog;
@@ -13,7 +14,7 @@ public final class FirstJob {
     private final JobSpec job;
     private @Nullable String objection;
 
-    FirstJob(JobSpec job) {
+    public FirstJob(JobSpec job) {
         this.job = job;
     }
 
@@ -25,22 +26,33 @@ public final class FirstJob {
     }
 
     /** @throws IllegalArgumentException with the cause, if this release would not deploy the job */
-    public static void checkDeploysAndFitsInput(JobSpec job) {
-        KafkaSources.probeFields(job.parameters(), checkDeploys(job));
+    public static Catalog checkDeploysAndFitsInput(JobSpec job) {
+        Catalog catalog = checkDeploys(job);
+        KafkaSources.probeFields(job.parameters(), catalog);
+        return catalog;
+    }
+
+    /** The jar of a job that has no tables. */
+    public static byte[] emptyJar() {
+        return EmptyJob.spec().jar();
+    }
+
+    static Catalog describe(JobSpec job) {
+        try (OffHeapEngine engine = new OffHeapEngine()) {
+            return engine.describe(job, null);
+        }
     }
 
     /** Asks nothing of Kafka. */
     private static Catalog checkDeploys(JobSpec job) {
-        try (OffHeapEngine engine = new OffHeapEngine()) {
-            Catalog catalog = engine.describe(job, null);
-            KafkaSources.checkParameters(job.parameters(), catalog);
-            KafkaSinks.checkParameters(job.parameters(), catalog);
-            return catalog;
-        }
+        Catalog catalog = describe(job);
+        KafkaSources.checkParameters(job.parameters(), catalog);
+        KafkaSinks.checkParameters(job.parameters(), catalog);
+        return catalog;
     }
 
     /** Why no cluster can be founded with it. The answer is kept, since a job may take longer to load than its asker waits. */
-    synchronized Optional<String> objection() {
+    public synchronized Optional<String> objection() {
         if (objection == null) {
             try {
                 checkDeploys(job);

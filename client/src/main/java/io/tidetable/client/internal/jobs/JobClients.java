@@ -1,0 +1,201 @@
+package io.tidetable.client.internal.jobs;
+
+import io.tidetable.client.JobId;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.UnknownNameException;
+import io.tidetable.client.internal.net.Dispatcher;
+import io.tidetable.client.internal.net.JobRoute;
+import io.tidetable.client.internal.net.MapCall;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.jobs.JobDirectory;
+import io.tidetable.wire.jobs.JobNames;
+import io.tidetable.wire.jobs.NamedJob;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * The clients of a cluster's jobs. The one for main is given, and one for a named job connects when it is first needed, on the
+ * same event loop. All are found through the directory in main's map. Safe to share between threads.
+ */
+public final class JobClients {
+    private final Tidetable main;
+    private final Dispatcher dispatcher;
+    private final Function<JobRoute, CompletableFuture<Tidetable>> connect;
+    private final Map<Long, CompletableFuture<Tidetable>> byNumber = new ConcurrentHashMap<>();
+
+    /** @param dispatcher main's */
+    public JobClients(Tidetable main, Dispatcher dispatcher, Function<JobRoute, CompletableFuture<Tidetable>> connect) {
+        this.main = main;
+        this.dispatcher = dispatcher;
+        this.connect = connect;
+    }
+
+    public Tidetable main() {
+        return main;
+    }
+
+    public JobDirectory directory() {
+        return main.map().jobs();
+    }
+
+    /** It needs no quorum if the node that is asked knows the job. */
+    public CompletableFuture<Tidetable> named(String name) {
+        if (name.equals(JobDirectory.MAIN)) return CompletableFuture.completedFuture(main);
+        return anyMap().thenCompose(done ->
+                        directory().named(name).isPresent() ? CompletableFuture.completedFuture(null) : main.refresh())
+                .thenCompose(done -> of(directory().named(name).orElseThrow(() -> unknownJob(name))));
+    }
+
+    public UnknownNameException unknownJob(String name) {
+        return new UnknownNameException(
+                "job",
+                name,
+                Stream.concat(
+                                Stream.of(JobDirectory.MAIN),
+                                directory().jobs().stream().map(NamedJob::name))
+                        .toList());
+    }
+
+    /** The client of the job that has a table, which may be an output's log. The asker's own tables come first. */
+    public CompletableFuture<Tidetable> ofTable(Tidetable asker, String table) {
+        Optional<NamedJob> listed = listing(table);
+        if (listed.isEmpty()) return byCurrentMaps(asker, table);
+        return of(listed.get())
+                .thenCompose(client -> client.hasTable(table)
+                        ? CompletableFuture.completedFuture(client)
+                        : byCurrentMaps(asker, table));
+    }
+
+    /** The client of main if that job reads the source, or else that of the only job that does. */
+    public CompletableFuture<Tidetable> ofSource(String source) {
+        if (main.map().catalog().names().sources().contains(source)
+                && directory().jobs().isEmpty()) return CompletableFuture.completedFuture(main);
+        if (source.startsWith(Catalog.IMPORT_PREFIX))
+            return main.jobOfAsync(source.substring(Catalog.IMPORT_PREFIX.length()));
+        // Events that went to the wrong job could not be taken back, so the choice rests on a current map.
+        return main.refresh().thenCompose(done -> {
+            List<NamedJob> readers = directory().jobs().stream()
+                    .filter(job -> job.names().sources().contains(source))
+                    .toList();
+            if (directory().jobs().isEmpty()
+                    || main.map().catalog().names().sources().contains(source))
+                return CompletableFuture.completedFuture(main);
+            if (readers.size() > 1)
+                throw RefusedException.invalid(
+                        "the jobs " + readers.stream().map(NamedJob::name).toList() + " each have a source '" + source
+                                + "': name the job");
+            if (readers.size() == 1) return of(readers.get(0));
+            if (main.map().catalog().sourceIndex(source) >= 0) return CompletableFuture.completedFuture(main);
+            throw new UnknownNameException("source", source, everyJobs(JobNames::sources));
+        });
+    }
+
+    /** It fails as unavailable while the job is starting. */
+    public CompletableFuture<Tidetable> of(NamedJob job) {
+        CompletableFuture<Tidetable> known = byNumber.get(job.number());
+        if (known != null && !known.isCompletedExceptionally()) return known;
+        if (!job.isStarting()) return connectTo(job);
+        return main.refresh()
+                .thenCompose(done -> connectTo(directory()
+                        .numbered(job.number())
+                        .filter(listed -> !listed.isStarting())
+                        .orElseThrow(() ->
+                                new RefusedException(Refusal.UNAVAILABLE, "job '" + job.name() + "' is starting"))));
+    }
+
+    /** The clients of named jobs that have connected. */
+    public List<Tidetable> connected() {
+        return byNumber.values().stream()
+                .filter(client -> client.isDone() && !client.isCompletedExceptionally())
+                .map(CompletableFuture::join)
+                .toList();
+    }
+
+    /** Call after main's dispatcher has been closed. */
+    public synchronized void abort() {
+        byNumber.keySet().forEach(this::drop);
+    }
+
+    CompletableFuture<?> anyMap() {
+        return dispatcher.submit(MapCall.any(dispatcher));
+    }
+
+    private synchronized CompletableFuture<Tidetable> connectTo(NamedJob job) {
+        if (dispatcher.closed()) return CompletableFuture.failedFuture(Dispatcher.closedRefusal());
+        dropRemoved();
+        CompletableFuture<Tidetable> client = byNumber.get(job.number());
+        if (client == null || client.isCompletedExceptionally()) {
+            client = connect.apply(new JobRoute(
+                    new JobId(job.number(), job.name()), job.portOffset(), dispatcher.view(), this::doubtDirectory));
+            byNumber.put(job.number(), client);
+        }
+        return client;
+    }
+
+    private CompletableFuture<Tidetable> byCurrentMaps(Tidetable asker, String table) {
+        return main.refresh().thenCompose(done -> {
+            if (main.hasTable(table)) return CompletableFuture.completedFuture(main);
+            Optional<NamedJob> listed = listing(table);
+            if (listed.isEmpty() && asker.jobId().isMain()) throw unknown(table);
+            return listed.map(this::of)
+                    .orElse(CompletableFuture.completedFuture(asker))
+                    .thenCompose(client -> client.refresh().thenApply(fresh -> {
+                        if (!client.hasTable(table)) throw unknown(table);
+                        return client;
+                    }));
+        });
+    }
+
+    private Optional<NamedJob> listing(String table) {
+        boolean isLog = Outputs.isLog(table);
+        String name = isLog ? table.substring(Outputs.PREFIX.length()) : table;
+        for (NamedJob job : directory().jobs())
+            if ((isLog ? job.names().outputs() : job.names().tables()).contains(name)) return Optional.of(job);
+        return Optional.empty();
+    }
+
+    private UnknownNameException unknown(String table) {
+        if (Outputs.isLog(table))
+            return new UnknownNameException(
+                    "output", table.substring(Outputs.PREFIX.length()), everyJobs(JobNames::outputs));
+        return new UnknownNameException(
+                "table",
+                table,
+                Stream.concat(Stream.of(Catalog.DEAD_LETTERS), everyJobs(JobNames::tables).stream())
+                        .toList());
+    }
+
+    private List<String> everyJobs(Function<JobNames, List<String>> kind) {
+        return Stream.concat(
+                        Stream.of(main.map().catalog().names()),
+                        directory().jobs().stream().map(NamedJob::names))
+                .flatMap(names -> kind.apply(names).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** On the event loop. */
+    private void doubtDirectory() {
+        dropRemoved();
+        dispatcher.wantMap(System.nanoTime());
+    }
+
+    private void dropRemoved() {
+        byNumber.keySet().stream().filter(directory()::wasRemoved).forEach(this::drop);
+    }
+
+    private void drop(long number) {
+        CompletableFuture<Tidetable> client = byNumber.remove(number);
+        if (client != null) {
+            var unused = client.thenAccept(Tidetable::abort);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package io.tidetable.client.internal.jobs;
+
+import io.tidetable.wire.Problem;
+import io.tidetable.wire.Status;
+import io.tidetable.wire.jobs.JobStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Completes the status of main with what each named job says of itself. */
+public final class JointStatus {
+    /** A job that takes longer counts as down. */
+    private static final long PATIENCE_MILLIS = 3000;
+
+    private record Report(JobStatus summary, Optional<Status> status) {}
+
+    private JointStatus() {}
+
+    public static CompletableFuture<Status> of(Status main, JobClients jobs) {
+        if (main.jobs().size() <= 1) return CompletableFuture.completedFuture(main);
+        List<CompletableFuture<Report>> reports = main.jobs().stream()
+                .skip(1)
+                .map(listed -> {
+                    var unheard = new Report(listed, Optional.empty());
+                    return jobs.main()
+                            .status(listed.name())
+                            .thenApply(status -> status.jobs().isEmpty()
+                                    ? unheard
+                                    : new Report(status.jobs().get(0), Optional.of(status)))
+                            .exceptionally(failure -> unheard)
+                            .completeOnTimeout(unheard, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+                })
+                .toList();
+        return CompletableFuture.allOf(reports.toArray(CompletableFuture<?>[]::new))
+                .thenApply(done -> merge(
+                        main, reports.stream().map(CompletableFuture::join).toList()));
+    }
+
+    /** The status of one job, under its name, and without the others. A job's processes do not know that name. */
+    public static Status alone(Status status, String name) {
+        List<JobStatus> own =
+                status.jobs().stream().limit(1).map(job -> job.named(name)).toList();
+        return status.covering(own, status.healthy(), status.problems(), status.problemCodes(), status.nodes());
+    }
+
+    private static Status merge(Status main, List<Report> reports) {
+        List<JobStatus> jobs = new ArrayList<>(main.jobs().subList(0, 1));
+        List<String> problems = new ArrayList<>(main.problems());
+        List<Problem.Code> codes = new ArrayList<>(main.problemCodes());
+        boolean healthy = main.healthy();
+        for (Report report : reports) {
+            String job = "job '" + report.summary.name() + "'";
+            jobs.add(report.summary);
+            healthy &= report.status.filter(Status::healthy).isPresent();
+            if (report.status.isPresent()) {
+                report.status.get().problems().forEach(problem -> problems.add(job + ": " + problem));
+                codes.addAll(report.status.get().problemCodes());
+            } else {
+                problems.add(job + " is " + report.summary.state());
+                codes.add(Problem.Code.JOB_PROCESS);
+            }
+        }
+        return main.covering(
+                jobs,
+                healthy,
+                problems,
+                codes,
+                main.nodes().stream().map(node -> merge(node, reports)).toList());
+    }
+
+    /** A node is drained only when every job says so. A job that cannot say may still need the node. */
+    private static Status.NodeStatus merge(Status.NodeStatus node, List<Report> reports) {
+        boolean drained = true;
+        boolean voter = node.voter();
+        boolean holdsCopies = node.holdsCopies();
+        for (Report report : reports) {
+            Optional<Status> current =
+                    report.status.filter(status -> !status.controller().isEmpty());
+            Optional<Status.NodeStatus> there = current.flatMap(status -> status.nodes().stream()
+                    .filter(each -> each.id().equals(node.id()))
+                    .findFirst());
+            drained &= there.filter(each -> each.state().equals("drained")).isPresent();
+            voter |= there.filter(Status.NodeStatus::voter).isPresent();
+            holdsCopies |= there.filter(Status.NodeStatus::holdsCopies).isPresent();
+        }
+        String state = node.state().equals("drained") && !drained ? "draining" : node.state();
+        return new Status.NodeStatus(
+                node.id(),
+                node.address(),
+                state,
+                voter,
+                node.domain(),
+                node.weight(),
+                node.owned(),
+                node.inherited(),
+                node.load(),
+                holdsCopies);
+    }
+}

@@ -1,0 +1,55 @@
+package io.tidetable.core.metadata;
+
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.jobs.JobChange;
+import io.tidetable.wire.jobs.JobDirectory;
+import io.tidetable.wire.jobs.JointErasure;
+import io.tidetable.wire.jobs.NamedJob;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * What the control log of the job main knows of the other jobs. Each of those has a control log of its own.
+ *
+ * @param foundings those of the jobs that are starting
+ * @param erasures the latest, oldest first
+ */
+public record NamedJobs(JobDirectory directory, List<Founding> foundings, List<JointErasure> erasures) {
+    static final NamedJobs NONE = new NamedJobs(JobDirectory.EMPTY, List.of(), List.of());
+    private static final int KEPT_ERASURES = 10_000;
+
+    /** @param seeds the addresses of the nodes whose children found the job */
+    public record Founding(long job, List<String> seeds, JobSpec first) {}
+
+    public Optional<Founding> founding(long job) {
+        return foundings.stream().filter(founding -> founding.job == job).findFirst();
+    }
+
+    public Optional<JointErasure> erasure(long number) {
+        return erasures.stream().filter(erasure -> erasure.number() == number).findFirst();
+    }
+
+    NamedJobs with(Decision.AddJob add) {
+        JobDirectory next = directory.with(add.job());
+        var founding = new Founding(next.lastNumber(), add.seeds(), add.first());
+        return new NamedJobs(
+                next, Stream.concat(foundings.stream(), Stream.of(founding)).toList(), erasures);
+    }
+
+    NamedJobs with(JobChange change) {
+        JobDirectory next = directory.with(change);
+        List<Founding> unfinished = foundings.stream()
+                .filter(founding ->
+                        next.numbered(founding.job).filter(NamedJob::isStarting).isPresent())
+                .toList();
+        return new NamedJobs(next, unfinished, erasures);
+    }
+
+    NamedJobs with(JointErasure erasure) {
+        Stream<JointErasure> kept = erasures.stream().skip(erasures.size() < KEPT_ERASURES ? 0 : 1);
+        return new NamedJobs(
+                directory, foundings, Stream.concat(kept, Stream.of(erasure)).toList());
+    }
+}

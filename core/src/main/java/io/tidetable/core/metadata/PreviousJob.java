@@ -1,0 +1,35 @@
+package io.tidetable.core.metadata;
+
+import io.tidetable.wire.JobSpec;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * What a rollback goes back to. It outlasts the job versions that lineage needs.
+ *
+ * @param spec its jar is empty if that is the running job's, so that the jar is not kept twice
+ */
+record PreviousJob(boolean exists, JobSpec spec) {
+    static final PreviousJob NONE = new PreviousJob(false, new JobSpec(new byte[0], List.of()));
+
+    /** A pause, a resume or a deploy of the same job again is nothing to go back from. A restore starts afresh. */
+    PreviousJob afterSwitch(JobSpec from, JobSpec to) {
+        if (from.restoring().isPresent() || to.restoring().isPresent()) return NONE;
+        if (!Arrays.equals(from.jar(), to.jar())) return new PreviousJob(true, from);
+        if (ownParameters(from).equals(ownParameters(to))) return this;
+        return new PreviousJob(true, new JobSpec(new byte[0], from.parameters()));
+    }
+
+    /** The job to deploy in place of that running one. A paused job stays paused. */
+    Optional<JobSpec> inPlaceOf(JobSpec running) {
+        if (!exists) return Optional.empty();
+        byte[] jar = spec.jar().length == 0 ? running.jar() : spec.jar();
+        return Optional.of(new JobSpec(jar, spec.parameters()).withPaused(running.paused()));
+    }
+
+    private static Set<JobSpec.Parameter> ownParameters(JobSpec job) {
+        return Set.copyOf(job.withPaused(false).parameters());
+    }
+}

@@ -1,0 +1,62 @@
+package io.tidetable.node;
+
+import io.tidetable.core.spi.input.Sources;
+import io.tidetable.engine.plan.Plan;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Problem;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+
+/** Fetches nothing while the job is paused. P6: what waits outside meanwhile counts as lag. */
+final class PausableSources implements Sources {
+    private final Sources fetched;
+    private volatile OptionalLong lackingSinceNanos = OptionalLong.empty();
+
+    PausableSources(Sources fetched) {
+        this.fetched = fetched;
+    }
+
+    @Override
+    public void check(List<JobSpec.Parameter> parameters, Catalog catalog) {
+        fetched.check(parameters, catalog);
+    }
+
+    @Override
+    public void probe(List<JobSpec.Parameter> parameters, Catalog catalog) {
+        fetched.probe(parameters, catalog);
+    }
+
+    @Override
+    public void follow(Plan plan, Positions positions) {
+        boolean paused = plan.parameters().contains(JobSpec.PAUSED);
+        if (!paused) lackingSinceNanos = OptionalLong.empty();
+        // The pause may be older than this process, so reads are stale from the start.
+        else if (lackingSinceNanos.isEmpty())
+            lackingSinceNanos =
+                    OptionalLong.of(System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(2L * plan.intervalMillis()));
+        fetched.follow(
+                paused ? new Plan(plan.parameters(), plan.catalog(), List.of(), plan.intervalMillis()) : plan,
+                positions);
+    }
+
+    @Override
+    public Lag lag() {
+        Lag lag = fetched.lag();
+        OptionalLong since = lackingSinceNanos;
+        return lag.fetches() && since.isPresent()
+                ? new Lag(true, System.nanoTime() - since.getAsLong(), lag.sent())
+                : lag;
+    }
+
+    @Override
+    public List<Behind> behind() {
+        return fetched.behind();
+    }
+
+    @Override
+    public List<Problem> problems() {
+        return fetched.problems();
+    }
+}

@@ -1,0 +1,19 @@
+package io.tidetable.node.jobs;
+
+import io.tidetable.core.spi.input.Sources;
+import io.tidetable.wire.codec.Codec;
+import io.tidetable.wire.jobs.JobDirectory;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * What a node tells each child once a {@link #PERIOD}.
+ *
+ * @param drained whether an operator has drained this node
+ * @param retired the nodes that are gone for good
+ * @param posted the child's events that wait at the node's HTTP port
+ */
+record Bulletin(JobDirectory directory, boolean drained, List<String> retired, List<Sources.Posted> posted) {
+    static final Framed<Bulletin> FORM = new Framed<>(Codec.of(Bulletin.class));
+    static final Duration PERIOD = Duration.ofMillis(100);
+}

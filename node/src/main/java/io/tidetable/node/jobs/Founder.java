@@ -1,0 +1,73 @@
+package io.tidetable.node.jobs;
+
+import io.tidetable.consensus.ControlConfig;
+import io.tidetable.consensus.NewCluster;
+import io.tidetable.core.metadata.ClusterOutline;
+import io.tidetable.core.metadata.NamedJobs;
+import io.tidetable.net.transport.Address;
+import io.tidetable.net.transport.SparseLog;
+import io.tidetable.wire.jobs.NamedJob;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+
+/**
+ * Founds the jobs that are starting, while this node is the controller. A job that has started is never founded again,
+ * so one whose disks have all been lost stays down, and does not come back empty.
+ */
+final class Founder {
+    private static final SparseLog LOG = new SparseLog(Founder.class);
+    private static final Duration STEP = Duration.ofSeconds(1);
+
+    private final ControlConfig.Tls tls;
+    private final Supplier<Optional<ClusterOutline>> known;
+    private final Set<Long> underWay = ConcurrentHashMap.newKeySet();
+
+    Founder(ControlConfig.Tls tls, Supplier<Optional<ClusterOutline>> known) {
+        this.tls = tls;
+        this.known = known;
+    }
+
+    /** The base addresses of the job's processes on the nodes of those addresses. */
+    static List<String> addressesOf(NamedJob job, List<String> nodes) {
+        return nodes.stream()
+                .map(node -> Address.parse(node).plus(job.portOffset()).toString())
+                .toList();
+    }
+
+    void review(ClusterOutline outline) {
+        if (!outline.controls()) return;
+        for (NamedJobs.Founding founding : outline.namedJobs().foundings()) {
+            NamedJob job =
+                    outline.namedJobs().directory().numbered(founding.job()).orElseThrow();
+            if (underWay.add(job.number())) Thread.startVirtualThread(() -> found(job, founding.seeds()));
+        }
+    }
+
+    private void found(NamedJob job, List<String> seeds) {
+        try (var cluster = new NewCluster(addressesOf(job, seeds), Optional.of(tls.ofJob(job.number())))) {
+            while (isDue(job)) {
+                NewCluster.Outcome outcome = cluster.found(STEP);
+                if (outcome == NewCluster.Outcome.REFUSED)
+                    LOG.warn("job '{}' cannot start: {}", job.name(), cluster.obstacle());
+                if (outcome != NewCluster.Outcome.WAITING) LockSupport.parkNanos(STEP.toNanos());
+            }
+        } catch (IOException e) {
+            LOG.warn("job '{}' cannot start: {}", job.name(), e.toString());
+        } finally {
+            underWay.remove(job.number());
+        }
+    }
+
+    private boolean isDue(NamedJob job) {
+        return known.get()
+                .filter(ClusterOutline::controls)
+                .flatMap(outline -> outline.namedJobs().founding(job.number()))
+                .isPresent();
+    }
+}

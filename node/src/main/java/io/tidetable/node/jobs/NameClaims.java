@@ -1,0 +1,28 @@
+package io.tidetable.node.jobs;
+
+import io.tidetable.client.ClientOptions;
+import io.tidetable.client.Operator;
+import io.tidetable.client.TidetableException;
+import io.tidetable.core.spi.cluster.NameRegistry;
+import io.tidetable.net.transport.SparseLog;
+import io.tidetable.wire.jobs.JobNames;
+import java.util.Optional;
+
+/** Tells the job main which names a named job has, or is about to have. Its calls block. */
+record NameClaims(long job, ClientOptions main) implements NameRegistry {
+    private static final SparseLog LOG = new SparseLog(NameClaims.class);
+
+    @Override
+    public Optional<String> reserve(JobNames names) {
+        try (Operator client = Operator.of(main)) {
+            client.admin().claimNames(job, names);
+            return Optional.empty();
+        } catch (TidetableException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+
+    void report(JobNames deployed) {
+        reserve(deployed).ifPresent(cause -> LOG.warn("the job's names will be reported again: {}", cause));
+    }
+}

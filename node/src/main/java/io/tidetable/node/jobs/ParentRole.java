@@ -1,0 +1,110 @@
+package io.tidetable.node.jobs;
+
+import io.netty.channel.Channel;
+import io.tidetable.core.spi.cluster.NameRegistry;
+import io.tidetable.core.spi.input.Sources;
+import io.tidetable.engine.jar.LoadGuard;
+import io.tidetable.gateway.Gateway;
+import io.tidetable.gateway.http.PostedBatches;
+import io.tidetable.wire.Problem;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.jobs.JobDirectory;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A node's own process. It runs the job main and the gateway of all jobs, and keeps a child for each named job. */
+public final class ParentRole implements ProcessRole {
+    private final OwnProcess node;
+    private final NodeShare share;
+    private final Gateway gateway;
+    private final Children children;
+
+    /** It closes the gateway when it is closed. */
+    public ParentRole(OwnProcess node, NodeShare share, Gateway gateway) {
+        this.node = node;
+        this.share = share;
+        this.gateway = gateway;
+        children = new Children(node, share, this::postedTo);
+    }
+
+    /** Passes a new connection on to the job of that number. On the connection's loop. */
+    public void handOff(Channel client, long job) {
+        children.processOf(job).ifPresentOrElse(child -> SocketHandoff.give(client, child.pid()), () -> {
+            var _ = client.close();
+        });
+    }
+
+    @Override
+    public LoadGuard loadGuard() {
+        return LoadGuard.NONE;
+    }
+
+    @Override
+    public NameRegistry names() {
+        return NameRegistry.NONE;
+    }
+
+    @Override
+    public List<Sources.Posted> posted() {
+        return postedTo(JobDirectory.MAIN_NUMBER);
+    }
+
+    @Override
+    public List<Problem> problems() {
+        return children.problems();
+    }
+
+    @Override
+    public List<String> fullPorts() {
+        return gateway.fullPorts();
+    }
+
+    @Override
+    public Reply answer(Request.ForProcess request) {
+        if (!SocketHandoff.isPossible())
+            return new Reply.Refused(request.id(), Refusal.INVALID, "named jobs need nodes that run on Linux");
+        if (!Boolean.getBoolean("tidetable.namedJobs"))
+            return new Reply.Refused(request.id(), Refusal.INVALID, "this build starts no named jobs yet");
+        if (request instanceof Request.CheckJob check) return check(check);
+        return new Reply.Room(
+                request.id(),
+                share.memoryBytes(),
+                share.memoryBytes() - node.memory().neededBytes(),
+                children.present());
+    }
+
+    /** The children would end with this process, so it lives with the thread. */
+    @Override
+    public void leftRunning(CompletableFuture<?> idle) {}
+
+    @Override
+    public CompletableFuture<?> beginStop() {
+        return children.endAll(true);
+    }
+
+    @Override
+    public void close() {
+        children.close();
+        gateway.close();
+    }
+
+    private Reply check(Request.CheckJob check) {
+        try {
+            return new Reply.CheckedJob(check.id(), JobTrial.run(check.job(), node.folder(), true));
+        } catch (IllegalArgumentException e) {
+            return new Reply.Refused(check.id(), Refusal.INVALID, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private List<Sources.Posted> postedTo(long job) {
+        List<PostedBatches.Batch> waiting = gateway.posted().waiting();
+        long now = System.nanoTime();
+        return waiting.stream()
+                .filter(batch -> batch.job() == job)
+                .map(batch -> new Sources.Posted(
+                        batch.source(), batch.stream(), batch.from(), batch.to(), now - batch.arrivalNanos()))
+                .toList();
+    }
+}

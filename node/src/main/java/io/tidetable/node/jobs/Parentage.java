@@ -1,0 +1,19 @@
+package io.tidetable.node.jobs;
+
+import io.tidetable.wire.jobs.NamedJob;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Which of a node's processes this one is. */
+public sealed interface Parentage {
+    /** @param settings the node's, by name, with absolute paths */
+    record Node(Map<String, List<String>> settings) implements Parentage {}
+
+    record OfJob(Assignment assignment, Lifeline lifeline) implements Parentage {}
+
+    /** Empty for the job main. */
+    default Optional<NamedJob> job() {
+        return this instanceof OfJob child ? Optional.of(child.assignment.job()) : Optional.empty();
+    }
+}

@@ -1,0 +1,37 @@
+package io.tidetable.node.jobs;
+
+import io.tidetable.core.spi.cluster.NameRegistry;
+import io.tidetable.core.spi.input.Sources;
+import io.tidetable.engine.jar.LoadGuard;
+import io.tidetable.wire.Problem;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What differs between a node's own process and the process of a named job. */
+public sealed interface ProcessRole extends AutoCloseable permits ParentRole, ChildRole {
+    LoadGuard loadGuard();
+
+    NameRegistry names();
+
+    /** As {@link Sources#posted}, for this process's job. */
+    List<Sources.Posted> posted();
+
+    List<Problem> problems();
+
+    /** The names of the gateway's ports that take no more connections. */
+    List<String> fullPorts();
+
+    /** Answers a request about named jobs. It may block. */
+    Reply answer(Request.ForProcess request);
+
+    /** An incarnation has ended, and the job's code still runs on one of its workers until that future completes. */
+    void leftRunning(CompletableFuture<?> idle);
+
+    /** This process has been told to stop. The result completes when it may do so. */
+    CompletableFuture<?> beginStop();
+
+    @Override
+    void close();
+}

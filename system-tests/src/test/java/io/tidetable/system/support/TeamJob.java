@@ -1,0 +1,55 @@
+package io.tidetable.system.support;
+
+import io.tidetable.api.Job;
+import io.tidetable.api.JobBuilder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Sums amounts by key into the table that {@code table} names, and reports each event to an output. With {@code trouble} it goes
+ * wrong on the key "poison": it loops, fills the heap or ends its process. With {@code crash_while} it ends its process whenever it
+ * is loaded while that file exists.
+ */
+public final class TeamJob implements Job {
+    public static final String POISON = "poison";
+
+    private static final List<byte[]> HOARD = new ArrayList<>();
+
+    @Override
+    public void define(JobBuilder job) {
+        String name = job.parameter("table", "sums");
+        String trouble = job.parameter("trouble", "");
+        String marker = job.parameter("crash_while", "");
+        if (!marker.isEmpty() && Files.exists(Path.of(marker)))
+            Runtime.getRuntime().halt(1);
+
+        var events = job.source(job.parameter("source", "events"));
+        var key = events.key("key");
+        var amount = events.integer("amount");
+        var table = job.table(name);
+        var sum = table.integer("sum");
+        events.keyBy(key).fold("add", table, (event, row, _) -> {
+            if (!trouble.isEmpty() && event.get(key).equals(POISON)) cause(trouble);
+            if (event.get(amount) < 0) throw new IllegalArgumentException("a negative amount");
+            row.add(sum, event.get(amount));
+        });
+        if (job.intParameter("reports", 0) == 0) return;
+        var seen = job.output(name + "_seen", Duration.ofMinutes(10));
+        var seenAmount = seen.integer("amount");
+        events.sendTo(seen, (event, out) -> {
+            out.set(seen.key(), event, key);
+            out.set(seenAmount, event.get(amount));
+        });
+    }
+
+    private static void cause(String trouble) {
+        if (trouble.equals("crash")) Runtime.getRuntime().halt(1);
+        while (true) {
+            if (trouble.equals("memory")) HOARD.add(new byte[1 << 20]);
+            else Thread.onSpinWait();
+        }
+    }
+}
