@@ -1,5 +1,6 @@
 package io.tidetable.bench;
 
+import io.tidetable.client.Credentials;
 import io.tidetable.bench.check.Checker;
 import io.tidetable.bench.check.Evidence;
 import io.tidetable.bench.check.Findings;
@@ -37,6 +38,7 @@ public final class Bench {
     private final long vectorBytes;
     private final Share share;
     private final Consumer<String> progress;
+    private Credentials portReaders = Credentials.NONE;
 
     /** @param progress takes a line for each phase, and each second's figures */
     public Bench(ClientOptions options, Plan plan, Share share, Consumer<String> progress) {
@@ -46,6 +48,12 @@ public final class Bench {
         this.workload = new Workload(plan);
         this.share = share;
         this.progress = progress;
+    }
+
+    /** Gives an account to the readers that use the Redis protocol or HTTP. */
+    public Bench readingAs(Credentials account) {
+        portReaders = account;
+        return this;
     }
 
     /** Writes this share's rows as the model expects to find them. */
@@ -71,7 +79,7 @@ public final class Bench {
             Run run;
             Stage stage;
             ShareRecord own;
-            try (Driver driver = new Driver(client, options, plan, share.index())) {
+            try (Driver driver = new Driver(client, options, portReaders, plan, share.index())) {
                 startMillis = meeting.start();
                 String token = tokenAfterLoading(client);
                 run = new Run(workload, share.index(), startMillis, client.map(), RunClock.startingIn(LEAD_TIME));

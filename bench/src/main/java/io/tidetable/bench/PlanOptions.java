@@ -1,5 +1,7 @@
 package io.tidetable.bench;
 
+import io.tidetable.client.Credentials;
+import java.nio.file.Path;
 import io.tidetable.bench.drive.Rows;
 import io.tidetable.bench.load.Load;
 import io.tidetable.bench.load.Plan;
@@ -89,6 +91,15 @@ public final class PlanOptions {
     @Option(names = "--readers", paramLabel = "N", description = "Reading clients. Default: ${DEFAULT-VALUE}.")
     private int readers = Plan.Clients.DEFAULTS.readers();
 
+    @Option(names = "--redis-share", paramLabel = "X", description = "The share of the readers, from 0 to 1, that use the Redis protocol.")
+    private double redisShare;
+
+    @Option(names = "--http-share", paramLabel = "X", description = "The share that use HTTP. The others use the Java client.")
+    private double httpShare;
+
+    @Option(names = "--reader-credentials", paramLabel = "FILE", description = "With TLS: the account of those readers. A Redis read waits for its own account's updates of the row, so give one that only reads.")
+    private @Nullable Path readerCredentials;
+
     @Option(names = "--moderators", paramLabel = "N", description = "Updating clients. Default: ${DEFAULT-VALUE}.")
     private int moderators = Plan.Clients.DEFAULTS.moderators();
 
@@ -101,6 +112,13 @@ public final class PlanOptions {
 
     @Option(names = "--faults", description = "Faults or overload are expected: answers marked stale count as served.")
     private boolean faults;
+
+    /** For the readers that use the Redis protocol or HTTP. Without TLS they need none. */
+    public Credentials readerCredentials(ClientOptions cluster) {
+        if (readerCredentials != null) return Credentials.read(readerCredentials);
+        if (cluster.tls() != null && redisShare > 0) throw new IllegalArgumentException("with TLS, --redis-share needs --reader-credentials");
+        return cluster.tls() == null ? Credentials.NONE : cluster.credentials();
+    }
 
     /** Asks the cluster how wide its rows are, since the default number of viewers depends on that. */
     public Plan plan(ClientOptions cluster, int shares) {
@@ -121,7 +139,7 @@ public final class PlanOptions {
                         Objects.requireNonNullElse(reads, scaled.reads()),
                         Objects.requireNonNullElse(updates, scaled.updates())),
                 new Plan.Burst(burstEvents, burstRequests, burstAt, burstSeconds),
-                new Plan.Clients(streams, readers, moderators, turn, shares),
+                new Plan.Clients(streams, readers, moderators, turn, shares, redisShare, httpShare),
                 warmup,
                 seconds,
                 viralMillis,

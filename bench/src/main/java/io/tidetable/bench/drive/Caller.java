@@ -1,21 +1,20 @@
 package io.tidetable.bench.drive;
 
+import io.tidetable.bench.gateway.Dialect;
 import io.tidetable.bench.load.Schedule;
 import io.tidetable.bench.load.Target;
 import io.tidetable.bench.measure.Meter;
 import io.tidetable.bench.measure.Timing;
 import io.tidetable.client.ReadResult;
 import io.tidetable.client.RowKey;
-import io.tidetable.client.Session;
 import org.jspecify.annotations.Nullable;
 
-/** One reader or moderator, with its own session. It lives on the event loop of its connections. */
+/** One reader or moderator. It lives on the event loop of its connections. */
 abstract class Caller {
     /** Lets a caller that has fallen behind catch up without starving the answers on its loop. */
     private static final int MAX_PER_TICK = 256;
 
     final Run run;
-    final Session session;
     private final Schedule schedule;
     private final int turn;
     private final int callers;
@@ -24,9 +23,8 @@ abstract class Caller {
     private int unanswered;
 
     /** It sends one turn of the schedule in every {@code callers}, starting with turn {@code index}. */
-    Caller(Run run, Session session, Schedule schedule, int index, int callers) {
+    Caller(Run run, Schedule schedule, int index, int callers) {
         this.run = run;
-        this.session = session;
         this.schedule = schedule;
         this.turn = run.plan().clients().turn();
         this.callers = callers;
@@ -35,6 +33,9 @@ abstract class Caller {
 
     /** Sends the share's request of that number, and calls {@link #finished} once it is settled. */
     abstract void send(long number, long dueNanos);
+
+    /** Called after the requests of each tick. */
+    void flush() {}
 
     final void finished() {
         unanswered--;
@@ -51,6 +52,7 @@ abstract class Caller {
             send(next, due);
             next += (next + 1) % turn == 0 ? 1 + (long) (callers - 1) * turn : 1;
         }
+        flush();
         return next >= schedule.total() && unanswered == 0;
     }
 
@@ -67,6 +69,8 @@ abstract class Caller {
         long now = run.clock.nanos();
         long slow = Math.max(now - dueNanos, Meter.SLOW_NANOS);
         if (result == null) return slow;
+        // A plain Redis read states no epoch, and is refused if it is stale.
+        if (result.epoch() == Dialect.NO_EPOCH) return result.stale() ? slow : now - dueNanos;
         if (result.epoch() < leastEpoch)
             run.brokenPromises.add(
                     () -> "a read of " + target + " showed epoch " + result.epoch() + " to a session at " + leastEpoch);

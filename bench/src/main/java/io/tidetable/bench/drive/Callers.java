@@ -1,5 +1,12 @@
 package io.tidetable.bench.drive;
 
+import io.tidetable.client.Credentials;
+import io.tidetable.bench.gateway.HttpDialect;
+import io.tidetable.bench.gateway.PortClient;
+import io.tidetable.wire.Reply;
+import io.tidetable.bench.gateway.RespDialect;
+import io.tidetable.client.internal.net.Link;
+import io.tidetable.bench.gateway.Dialect;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -23,18 +30,28 @@ final class Callers implements AutoCloseable {
 
     private record Seat(Tidetable client, EventLoop loop) {}
 
+    private record PortSeat(PortClient port, EventLoop loop) {}
+
     private final EventLoopGroup loops;
     private final List<Seat> seats = new ArrayList<>();
+    private final List<PortSeat> portSeats = new ArrayList<>();
     private final int readers;
 
-    Callers(ClientOptions options, Plan.Clients clients, int share) {
+    Callers(Tidetable cluster, ClientOptions options, Credentials portReaders, Plan.Clients clients, int share) {
         int threads = Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4);
         loops = new MultiThreadIoEventLoopGroup(
                 threads, new DefaultThreadFactory("bench-callers", true), NioIoHandler.newFactory());
         readers = (int) clients.ofShare(clients.readers(), share).count();
         long moderators = clients.ofShare(clients.moderators(), share).count();
         try {
-            while (seats.size() < readers + moderators) {
+            while (portSeats.size() < Math.round(readers * (clients.redisShare() + clients.httpShare()))) {
+                Dialect dialect = portSeats.size() < Math.round(readers * clients.redisShare()) ? new RespDialect(portReaders) : new HttpDialect(portReaders);
+                List<Reply.Endpoint> nodes = cluster.map().nodes();
+                String node = nodes.get((share + portSeats.size() * clients.shares()) % nodes.size()).address();
+                EventLoop loop = loops.next();
+                portSeats.add(new PortSeat(new PortClient(dialect, side -> cluster.table(side.table()), Link.parse(node), options.tls(), loop), loop));
+            }
+            while (portSeats.size() + seats.size() < readers + moderators) {
                 EventLoop loop = loops.next();
                 seats.add(new Seat(Tidetable.connect(options.withEventLoops(loop)), loop));
             }
@@ -51,14 +68,15 @@ final class Callers implements AutoCloseable {
      */
     CompletableFuture<Void> start(Run run, String token) {
         Map<EventLoop, List<Caller>> byLoop = new HashMap<>();
-        for (int i = 0; i < seats.size(); i++) {
-            Seat seat = seats.get(i);
+        int index = 0;
+        for (PortSeat seat : portSeats)
+            byLoop.computeIfAbsent(seat.loop, _ -> new ArrayList<>()).add(new Reader(run, RowSource.of(seat.port), index++, readers));
+        int moderators = portSeats.size() + seats.size() - readers;
+        for (Seat seat : seats) {
             Session session = seat.client.session(token);
-            byLoop.computeIfAbsent(seat.loop, loop -> new ArrayList<>())
-                    .add(
-                            i < readers
-                                    ? new Reader(run, session, i, readers)
-                                    : new Moderator(run, session, seat.loop, i - readers, seats.size() - readers));
+            byLoop.computeIfAbsent(seat.loop, _ -> new ArrayList<>())
+                    .add(index < readers ? new Reader(run, RowSource.of(session), index, readers) : new Moderator(run, session, seat.loop, index - readers, moderators));
+            index++;
         }
         return CompletableFuture.allOf(byLoop.entrySet().stream()
                 .map(entry -> pace(entry.getKey(), entry.getValue()))
@@ -92,6 +110,7 @@ final class Callers implements AutoCloseable {
     @Override
     public void close() {
         seats.forEach(seat -> seat.client.close());
+        portSeats.forEach(seat -> seat.port.close());
         loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 }

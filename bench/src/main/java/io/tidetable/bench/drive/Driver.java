@@ -1,5 +1,6 @@
 package io.tidetable.bench.drive;
 
+import io.tidetable.client.Credentials;
 import io.tidetable.bench.check.Evidence;
 import io.tidetable.bench.check.Findings;
 import io.tidetable.bench.load.Plan;
@@ -22,9 +23,9 @@ public final class Driver implements AutoCloseable {
     private final Callers callers;
 
     /** @param client carries the events, on a thread that no timed request shares */
-    public Driver(Tidetable client, ClientOptions options, Plan plan, int share) {
+    public Driver(Tidetable client, ClientOptions options, Credentials portReaders, Plan plan, int share) {
         this.client = client;
-        this.callers = new Callers(options, plan.clients(), share);
+        this.callers = new Callers(client, options, portReaders, plan.clients(), share);
     }
 
     /**

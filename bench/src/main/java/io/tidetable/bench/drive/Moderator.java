@@ -25,10 +25,12 @@ final class Moderator extends Caller {
     private static final int RETRY_PAUSE_MILLIS = 200;
     private static final long GIVE_UP_NANOS = TimeUnit.MINUTES.toNanos(3);
 
+    private final Session session;
     private final ScheduledExecutorService loop;
 
     Moderator(Run run, Session session, ScheduledExecutorService loop, int index, int moderators) {
-        super(run, session, run.plan().updateSchedule(), index, moderators);
+        super(run, run.plan().updateSchedule(), index, moderators);
+        this.session = session;
         this.loop = loop;
     }
 

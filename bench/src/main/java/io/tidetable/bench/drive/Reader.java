@@ -1,21 +1,23 @@
 package io.tidetable.bench.drive;
 
+import io.tidetable.bench.gateway.Dialect;
 import io.tidetable.bench.load.Dice;
 import io.tidetable.bench.load.Target;
 import io.tidetable.bench.measure.Count;
 import io.tidetable.bench.measure.Meter;
 import io.tidetable.bench.measure.Timing;
 import io.tidetable.client.RowKey;
-import io.tidetable.client.Session;
 
 /** A service that only reads. */
 final class Reader extends Caller {
     private static final long SAMPLES_PER_SHARE = 500_000;
 
+    private final RowSource rows;
     private final long sampleOneIn;
 
-    Reader(Run run, Session session, int index, int readers) {
-        super(run, session, run.plan().readSchedule(), index, readers);
+    Reader(Run run, RowSource rows, int index, int readers) {
+        super(run, run.plan().readSchedule(), index, readers);
+        this.rows = rows;
         sampleOneIn = 1 + run.plan().readSchedule().total() / SAMPLES_PER_SHARE;
     }
 
@@ -28,7 +30,8 @@ final class Reader extends Caller {
         long sentMillis = run.clock.millis();
         long sinceEpoch = dueNanos / 1_000_000 - run.watch.newest().seenMillis();
         int tenth = Math.floorMod(sinceEpoch, run.intervalMillis) * Meter.TENTHS / run.intervalMillis;
-        session.getAsync(row).whenComplete((result, failure) -> {
+        boolean checked = Dice.roll(0, number) % sampleOneIn == 0;
+        rows.get(target, row, checked).whenComplete((result, failure) -> {
             finished();
             long took = judgeRead(target, result, leastEpoch, dueNanos, sentMillis);
             run.meter.time(Timing.READ, dueNanos, took);
@@ -37,7 +40,13 @@ final class Reader extends Caller {
             run.meter.count(failure == null ? Count.READS : Count.FAILED_READS, dueNanos);
             if (failure != null) return;
             if (result.stale()) run.meter.count(Count.STALE_READS, dueNanos);
-            if (result.row() == null || Dice.roll(0, number) % sampleOneIn == 0) sample(target, result);
+            if (result.row() == null && result.epoch() == Dialect.NO_EPOCH) run.brokenPromises.add(() -> "a read found no row " + target);
+            else if (result.row() == null || checked) sample(target, result);
         });
+    }
+
+    @Override
+    void flush() {
+        rows.flush();
     }
 }

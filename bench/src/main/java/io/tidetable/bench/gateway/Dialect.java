@@ -7,22 +7,33 @@ import java.util.Optional;
 
 /** How a whole row is asked of a node's gateway, and how the reply is read. */
 public interface Dialect {
-    /** @param fields each value as text, by name; empty if there is no row */
-    record Sample(long epoch, Map<String, String> fields) {}
+    /** The epoch of an answer that states none. */
+    long NO_EPOCH = -1;
+
+    /** @param fields each value as text, by name; empty unless the read is checked */
+    record Answer(long epoch, boolean stale, boolean found, Map<String, String> fields) {}
+
+    /** From a node's base port. */
+    int portOffset();
+
+    /** Of one reader. */
+    int connections();
+
+    default boolean pipelines() {
+        return connections() == 1;
+    }
 
     /** A request that a connection sends before its reads. */
     Optional<String> greeting();
 
-    /** @param sampled whether the reply will go to {@link #sample} */
-    String request(Target target, boolean sampled);
+    /** @param checked whether the row's values are needed */
+    String request(Target target, boolean checked);
 
     /** The index after the reply that starts at {@code from}, or -1 if not all of it has arrived. */
     int endOfReply(ByteBuf in, int from);
 
-    boolean isFreshRow(ByteBuf reply, boolean sampled);
-
     /** Empty for an error. */
-    Optional<Sample> sample(ByteBuf reply);
+    Optional<Answer> answer(ByteBuf reply, boolean checked);
 
     /** The index after the next line feed, or -1. */
     static int endOfLine(ByteBuf in, int from) {

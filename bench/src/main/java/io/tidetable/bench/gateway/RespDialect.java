@@ -1,5 +1,6 @@
 package io.tidetable.bench.gateway;
 
+import io.tidetable.gateway.request.Answer;
 import io.netty.buffer.ByteBuf;
 import io.tidetable.bench.load.Target;
 import io.tidetable.client.Credentials;
@@ -21,8 +22,8 @@ public record RespDialect(Credentials credentials) implements Dialect {
     }
 
     @Override
-    public String request(Target target, boolean sampled) {
-        return "*2\r\n" + bulk(sampled ? "TT.GET" : "HGETALL")
+    public String request(Target target, boolean checked) {
+        return "*2\r\n" + bulk(checked ? "TT.GET" : "HGETALL")
                 + bulk(target.side().table() + ":" + target.key());
     }
 
@@ -41,19 +42,24 @@ public record RespDialect(Credentials credentials) implements Dialect {
     }
 
     @Override
-    public boolean isFreshRow(ByteBuf reply, boolean sampled) {
-        if (!sampled) return reply.getByte(0) == '*' && reply.getByte(1) != '0';
-        String[] lines = lines(reply);
-        return lines.length > FIRST_FIELD_LINE && lines[2].equals(":0");
-    }
-
-    @Override
-    public Optional<Sample> sample(ByteBuf reply) {
-        if (reply.getByte(0) != '*') return Optional.empty();
+    public Optional<Answer> answer(ByteBuf reply, boolean checked) {
+        if (reply.getByte(0) != '*')
+            return lines(reply)[0].startsWith("-STALE") ? Optional.of(new Answer(NO_EPOCH, true, true, Map.of())) : Optional.empty();
+        if (!checked) return Optional.of(new Answer(NO_EPOCH, false, reply.getByte(1) != '0', Map.of()));
         String[] lines = lines(reply);
         Map<String, String> fields = new HashMap<>();
         for (int i = FIRST_FIELD_LINE; i + 3 < lines.length; i += 4) fields.put(lines[i + 1], lines[i + 3]);
-        return Optional.of(new Sample(Long.parseLong(lines[1].substring(1)), fields));
+        return Optional.of(new Answer(Long.parseLong(lines[1].substring(1)), !lines[2].equals(":0"), !fields.isEmpty(), fields));
+    }
+
+    @Override
+    public int portOffset() {
+        return 2;
+    }
+
+    @Override
+    public int connections() {
+        return 1;
     }
 
     /** No value of the job's holds a line break. */
