@@ -1,6 +1,5 @@
 package io.tidetable.bench;
 
-import io.tidetable.client.Credentials;
 import io.tidetable.bench.check.Checker;
 import io.tidetable.bench.check.Evidence;
 import io.tidetable.bench.check.Findings;
@@ -15,6 +14,7 @@ import io.tidetable.bench.load.Workload;
 import io.tidetable.bench.measure.Judge;
 import io.tidetable.bench.measure.Report;
 import io.tidetable.client.ClientOptions;
+import io.tidetable.client.Credentials;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package io.tidetable.bench;
 
-import io.tidetable.client.Credentials;
-import java.nio.file.Path;
 import io.tidetable.bench.drive.Rows;
 import io.tidetable.bench.load.Load;
 import io.tidetable.bench.load.Plan;
 import io.tidetable.client.ClientOptions;
+import io.tidetable.client.Credentials;
 import io.tidetable.client.Tidetable;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -91,13 +91,23 @@ public final class PlanOptions {
     @Option(names = "--readers", paramLabel = "N", description = "Reading clients. Default: ${DEFAULT-VALUE}.")
     private int readers = Plan.Clients.DEFAULTS.readers();
 
-    @Option(names = "--redis-share", paramLabel = "X", description = "The share of the readers, from 0 to 1, that use the Redis protocol.")
+    @Option(
+            names = "--redis-share",
+            paramLabel = "X",
+            description = "The share of the readers, from 0 to 1, that use the Redis protocol.")
     private double redisShare;
 
-    @Option(names = "--http-share", paramLabel = "X", description = "The share that use HTTP. The others use the Java client.")
+    @Option(
+            names = "--http-share",
+            paramLabel = "X",
+            description = "The share that use HTTP. The others use the Java client.")
     private double httpShare;
 
-    @Option(names = "--reader-credentials", paramLabel = "FILE", description = "With TLS: the account of those readers. A Redis read waits for its own account's updates of the row, so give one that only reads.")
+    @Option(
+            names = "--reader-credentials",
+            paramLabel = "FILE",
+            description =
+                    "With TLS: the account of those readers. A Redis read waits for its own account's updates of the row, so give one that only reads.")
     private @Nullable Path readerCredentials;
 
     @Option(names = "--moderators", paramLabel = "N", description = "Updating clients. Default: ${DEFAULT-VALUE}.")
@@ -116,7 +126,8 @@ public final class PlanOptions {
     /** For the readers that use the Redis protocol or HTTP. Without TLS they need none. */
     public Credentials readerCredentials(ClientOptions cluster) {
         if (readerCredentials != null) return Credentials.read(readerCredentials);
-        if (cluster.tls() != null && redisShare > 0) throw new IllegalArgumentException("with TLS, --redis-share needs --reader-credentials");
+        if (cluster.tls() != null && redisShare > 0)
+            throw new IllegalArgumentException("with TLS, --redis-share needs --reader-credentials");
         return cluster.tls() == null ? Credentials.NONE : cluster.credentials();
     }
 

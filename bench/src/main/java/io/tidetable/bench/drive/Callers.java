@@ -1,21 +1,21 @@
 package io.tidetable.bench.drive;
 
-import io.tidetable.client.Credentials;
-import io.tidetable.bench.gateway.HttpDialect;
-import io.tidetable.bench.gateway.PortClient;
-import io.tidetable.wire.Reply;
-import io.tidetable.bench.gateway.RespDialect;
-import io.tidetable.client.internal.net.Link;
-import io.tidetable.bench.gateway.Dialect;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidetable.bench.gateway.Dialect;
+import io.tidetable.bench.gateway.HttpDialect;
+import io.tidetable.bench.gateway.PortClient;
+import io.tidetable.bench.gateway.RespDialect;
 import io.tidetable.bench.load.Plan;
 import io.tidetable.client.ClientOptions;
+import io.tidetable.client.Credentials;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.internal.net.Link;
+import io.tidetable.wire.Reply;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,11 +45,17 @@ final class Callers implements AutoCloseable {
         long moderators = clients.ofShare(clients.moderators(), share).count();
         try {
             while (portSeats.size() < Math.round(readers * (clients.redisShare() + clients.httpShare()))) {
-                Dialect dialect = portSeats.size() < Math.round(readers * clients.redisShare()) ? new RespDialect(portReaders) : new HttpDialect(portReaders);
+                Dialect dialect = portSeats.size() < Math.round(readers * clients.redisShare())
+                        ? new RespDialect(portReaders)
+                        : new HttpDialect(portReaders);
                 List<Reply.Endpoint> nodes = cluster.map().nodes();
-                String node = nodes.get((share + portSeats.size() * clients.shares()) % nodes.size()).address();
+                String node = nodes.get((share + portSeats.size() * clients.shares()) % nodes.size())
+                        .address();
                 EventLoop loop = loops.next();
-                portSeats.add(new PortSeat(new PortClient(dialect, side -> cluster.table(side.table()), Link.parse(node), options.tls(), loop), loop));
+                portSeats.add(new PortSeat(
+                        new PortClient(
+                                dialect, side -> cluster.table(side.table()), Link.parse(node), options.tls(), loop),
+                        loop));
             }
             while (portSeats.size() + seats.size() < readers + moderators) {
                 EventLoop loop = loops.next();
@@ -70,12 +76,16 @@ final class Callers implements AutoCloseable {
         Map<EventLoop, List<Caller>> byLoop = new HashMap<>();
         int index = 0;
         for (PortSeat seat : portSeats)
-            byLoop.computeIfAbsent(seat.loop, _ -> new ArrayList<>()).add(new Reader(run, RowSource.of(seat.port), index++, readers));
+            byLoop.computeIfAbsent(seat.loop, _ -> new ArrayList<>())
+                    .add(new Reader(run, RowSource.of(seat.port), index++, readers));
         int moderators = portSeats.size() + seats.size() - readers;
         for (Seat seat : seats) {
             Session session = seat.client.session(token);
             byLoop.computeIfAbsent(seat.loop, _ -> new ArrayList<>())
-                    .add(index < readers ? new Reader(run, RowSource.of(session), index, readers) : new Moderator(run, session, seat.loop, index - readers, moderators));
+                    .add(
+                            index < readers
+                                    ? new Reader(run, RowSource.of(session), index, readers)
+                                    : new Moderator(run, session, seat.loop, index - readers, moderators));
             index++;
         }
         return CompletableFuture.allOf(byLoop.entrySet().stream()

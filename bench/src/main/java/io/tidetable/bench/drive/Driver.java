@@ -1,11 +1,11 @@
 package io.tidetable.bench.drive;
 
-import io.tidetable.client.Credentials;
 import io.tidetable.bench.check.Evidence;
 import io.tidetable.bench.check.Findings;
 import io.tidetable.bench.load.Plan;
 import io.tidetable.bench.measure.Freshness;
 import io.tidetable.client.ClientOptions;
+import io.tidetable.client.Credentials;
 import io.tidetable.client.Tidetable;
 import java.time.Duration;
 import java.util.ArrayList;

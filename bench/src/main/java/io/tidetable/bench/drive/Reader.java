@@ -40,7 +40,8 @@ final class Reader extends Caller {
             run.meter.count(failure == null ? Count.READS : Count.FAILED_READS, dueNanos);
             if (failure != null) return;
             if (result.stale()) run.meter.count(Count.STALE_READS, dueNanos);
-            if (result.row() == null && result.epoch() == Dialect.NO_EPOCH) run.brokenPromises.add(() -> "a read found no row " + target);
+            if (result.row() == null && result.epoch() == Dialect.NO_EPOCH)
+                run.brokenPromises.add(() -> "a read found no row " + target);
             else if (result.row() == null || checked) sample(target, result);
         });
     }

@@ -1,11 +1,12 @@
 package io.tidetable.bench.drive;
 
-import java.util.concurrent.CompletableFuture;
 import io.tidetable.bench.gateway.PortClient;
+import io.tidetable.bench.load.Target;
 import io.tidetable.client.ReadResult;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Session;
-import io.tidetable.bench.load.Target;
+import java.util.concurrent.CompletableFuture;
+
 /** The way by which one reader gets its rows. Event loop only. */
 interface RowSource {
     /** @param checked whether the row's values are needed */

@@ -1,17 +1,17 @@
 package io.tidetable.bench.gateway;
 
-import io.tidetable.gateway.request.Answer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import io.netty.buffer.ByteBuf;
 import io.tidetable.bench.Json;
 import io.tidetable.bench.load.Target;
 import io.tidetable.client.Credentials;
+import io.tidetable.gateway.request.Answer;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Reads by GET, as one client: it sends back the session's token of the newest epoch that it has seen. */
 public final class HttpDialect implements Dialect {
@@ -53,21 +53,28 @@ public final class HttpDialect implements Dialect {
     @Override
     public Optional<Answer> answer(ByteBuf reply, boolean checked) {
         int body = reply.indexOf(0, reply.writerIndex(), (byte) '{');
-        Matcher start = ANSWER.matcher(reply.toString(body, Math.min(ANSWER_BYTES, reply.writerIndex() - body), StandardCharsets.ISO_8859_1));
+        Matcher start = ANSWER.matcher(
+                reply.toString(body, Math.min(ANSWER_BYTES, reply.writerIndex() - body), StandardCharsets.ISO_8859_1));
         if (!start.lookingAt()) return Optional.empty();
-        Map<String, String> fields = checked ? fields(reply.toString(body, reply.writerIndex() - body, StandardCharsets.UTF_8)) : Map.of();
+        Map<String, String> fields =
+                checked ? fields(reply.toString(body, reply.writerIndex() - body, StandardCharsets.UTF_8)) : Map.of();
         long epoch = Long.parseLong(start.group(1));
         if (epoch > newestEpoch) {
             newestEpoch = epoch;
             Matcher session = SESSION.matcher(reply.toString(0, body, StandardCharsets.ISO_8859_1));
             if (session.find()) afterPath = headers + session.group() + "\r\n";
         }
-        return Optional.of(new Answer(epoch, start.group(2).equals("true"), start.group(3).equals("{"), fields));
+        return Optional.of(
+                new Answer(epoch, start.group(2).equals("true"), start.group(3).equals("{"), fields));
     }
 
     private static Map<String, String> fields(String body) {
         Map<String, String> fields = new HashMap<>();
-        Json.MAPPER.readTree(body).path("row").forEachEntry((name, value) -> fields.put(name, value.isString() ? value.asString() : value.toString()));
+        Json.MAPPER
+                .readTree(body)
+                .path("row")
+                .forEachEntry(
+                        (name, value) -> fields.put(name, value.isString() ? value.asString() : value.toString()));
         return fields;
     }
 

@@ -1,26 +1,27 @@
 package io.tidetable.bench.gateway;
 
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.ArrayDeque;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.ChannelInitializer;
-import java.util.concurrent.CompletableFuture;
-import io.netty.channel.group.DefaultChannelGroup;
-import java.util.Deque;
 import io.netty.channel.EventLoop;
-import java.util.function.Function;
-import java.net.InetSocketAddress;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
+import io.netty.handler.ssl.SslContext;
+import io.tidetable.bench.load.Side;
+import io.tidetable.bench.load.Target;
 import io.tidetable.client.ReadResult;
 import io.tidetable.client.Schema;
-import io.tidetable.bench.load.Side;
-import io.netty.handler.ssl.SslContext;
-import io.tidetable.bench.load.Target;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One reader's connections to a node's Redis or HTTP port. As stock clients do, it pipelines Redis reads on one connection, and
  * gives each HTTP read a connection of a pool, or has it wait for one. Event loop only, once it is connected.
@@ -41,7 +42,12 @@ public final class PortClient implements AutoCloseable {
 
     private final ChannelGroup channels;
 
-    public PortClient(Dialect dialect, Function<Side, Schema> tables, InetSocketAddress node, @Nullable SslContext tls, EventLoop loop) {
+    public PortClient(
+            Dialect dialect,
+            Function<Side, Schema> tables,
+            InetSocketAddress node,
+            @Nullable SslContext tls,
+            EventLoop loop) {
         this.dialect = dialect;
         this.tables = tables;
         this.tls = tls;
@@ -60,7 +66,8 @@ public final class PortClient implements AutoCloseable {
 
     public void flush() {
         while (!unsent.isEmpty() && !free.isEmpty()) {
-            if (dialect.pipelines() || free.getFirst().isClosed()) free.getFirst().send(unsent, unsent.size());
+            if (dialect.pipelines() || free.getFirst().isClosed())
+                free.getFirst().send(unsent, unsent.size());
             else free.removeFirst().send(unsent, 1);
         }
     }
@@ -72,16 +79,22 @@ public final class PortClient implements AutoCloseable {
 
     private ChannelFuture connect() {
         var connection = new PortConnection(dialect, tables, this::onIdle);
-        return bootstrap.clone().handler(new ChannelInitializer<>() {
-            @Override
-            protected void initChannel(Channel opened) {
-                if (tls != null) opened.pipeline().addLast(tls.newHandler(opened.alloc(), address.getHostString(), address.getPort()));
-                opened.pipeline().addLast(connection);
-                channels.add(opened);
-                free.addLast(connection);
-                var _ = opened.closeFuture().addListener(_ -> onClosed(connection));
-            }
-        }).connect(address);
+        return bootstrap
+                .clone()
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel opened) {
+                        if (tls != null)
+                            opened.pipeline()
+                                    .addLast(
+                                            tls.newHandler(opened.alloc(), address.getHostString(), address.getPort()));
+                        opened.pipeline().addLast(connection);
+                        channels.add(opened);
+                        free.addLast(connection);
+                        var _ = opened.closeFuture().addListener(_ -> onClosed(connection));
+                    }
+                })
+                .connect(address);
     }
 
     private void onIdle(PortConnection connection) {

@@ -1,25 +1,26 @@
 package io.tidetable.bench.gateway;
 
-import java.util.ArrayDeque;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Queue;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.tidetable.bench.load.Side;
 import io.tidetable.client.ReadResult;
 import io.tidetable.client.Row;
 import io.tidetable.client.Schema;
-import io.tidetable.bench.load.Side;
 import io.tidetable.client.Values;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /** One connection of a {@link PortClient}. Replies come in the order of the reads. */
 final class PortConnection extends ByteToMessageDecoder {
     private static final Exception FAILED = new IOException("the read was refused, or its connection has closed");
@@ -99,8 +100,10 @@ final class PortConnection extends ByteToMessageDecoder {
     }
 
     private static Row row(Schema table, Map<String, String> texts) {
-        return Row.of(table, table.fields().stream()
-                .map(field -> Values.parse(field, Objects.requireNonNull(texts.get(field.name()))))
-                .toList());
+        return Row.of(
+                table,
+                table.fields().stream()
+                        .map(field -> Values.parse(field, Objects.requireNonNull(texts.get(field.name()))))
+                        .toList());
     }
 }

@@ -1,9 +1,9 @@
 package io.tidetable.bench.gateway;
 
-import io.tidetable.gateway.request.Answer;
 import io.netty.buffer.ByteBuf;
 import io.tidetable.bench.load.Target;
 import io.tidetable.client.Credentials;
+import io.tidetable.gateway.request.Answer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
@@ -44,12 +44,15 @@ public record RespDialect(Credentials credentials) implements Dialect {
     @Override
     public Optional<Answer> answer(ByteBuf reply, boolean checked) {
         if (reply.getByte(0) != '*')
-            return lines(reply)[0].startsWith("-STALE") ? Optional.of(new Answer(NO_EPOCH, true, true, Map.of())) : Optional.empty();
+            return lines(reply)[0].startsWith("-STALE")
+                    ? Optional.of(new Answer(NO_EPOCH, true, true, Map.of()))
+                    : Optional.empty();
         if (!checked) return Optional.of(new Answer(NO_EPOCH, false, reply.getByte(1) != '0', Map.of()));
         String[] lines = lines(reply);
         Map<String, String> fields = new HashMap<>();
         for (int i = FIRST_FIELD_LINE; i + 3 < lines.length; i += 4) fields.put(lines[i + 1], lines[i + 3]);
-        return Optional.of(new Answer(Long.parseLong(lines[1].substring(1)), !lines[2].equals(":0"), !fields.isEmpty(), fields));
+        return Optional.of(
+                new Answer(Long.parseLong(lines[1].substring(1)), !lines[2].equals(":0"), !fields.isEmpty(), fields));
     }
 
     @Override

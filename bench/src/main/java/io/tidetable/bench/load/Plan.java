@@ -62,7 +62,8 @@ public record Plan(
      * @param redisShare the share of the readers, and so of the reads, that go through the Redis protocol
      * @param httpShare the same for HTTP; the other readers are Java clients
      */
-    public record Clients(int streams, int readers, int moderators, int turn, int shares, double redisShare, double httpShare) {
+    public record Clients(
+            int streams, int readers, int moderators, int turn, int shares, double redisShare, double httpShare) {
         public static final Clients DEFAULTS = new Clients(20, 64, 16, 1, 1);
 
         public Clients(int streams, int readers, int moderators, int turn, int shares) {
@@ -70,7 +71,9 @@ public record Plan(
         }
 
         public Clients {
-            require(redisShare >= 0 && httpShare >= 0 && redisShare + httpShare <= 1, "the shares of Redis and HTTP must be 0 or more, and at most 1 together");
+            require(
+                    redisShare >= 0 && httpShare >= 0 && redisShare + httpShare <= 1,
+                    "the shares of Redis and HTTP must be 0 or more, and at most 1 together");
             require(shares >= 1 && turn >= 1, "shares and turn must be 1 or more");
             require(
                     Math.min(streams, Math.min(readers, moderators)) >= shares,

@@ -2,7 +2,8 @@ package io.tidetable.bench.scenario;
 
 /** The main job, with every read through the nodes' Redis or HTTP ports. */
 final class GatewayScenario {
-    static final Scenario RESP = Scenario.of("redis-reads", "Every read of 1x Tidewater comes through the Redis protocol.")
+    static final Scenario RESP = Scenario.of(
+                    "redis-reads", "Every read of 1x Tidewater comes through the Redis protocol.")
             .withLoad("scale", 1)
             .withLoad("redis-share", 1);
 

@@ -1,26 +1,30 @@
 package io.tidetable.bench.gateway;
 
-import java.util.ArrayDeque;
-import io.tidetable.wire.Catalog;
-import java.util.concurrent.CompletableFuture;
-import io.tidetable.client.Credentials;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.tidetable.wire.FieldType;
-import java.util.List;
-import io.tidetable.client.ReadResult;
-import io.tidetable.client.Schema;
-import io.tidetable.bench.load.Side;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import io.tidetable.bench.load.Target;
-import org.junit.jupiter.api.Test;
-import io.netty.buffer.Unpooled;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.tidetable.bench.load.Side;
+import io.tidetable.bench.load.Target;
+import io.tidetable.client.Credentials;
+import io.tidetable.client.ReadResult;
+import io.tidetable.client.Schema;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 class DialectTest {
-    private static final Schema TABLE = new Schema("videos", 1, List.of(
-            new Catalog.Field("a", FieldType.INTEGER, 0, List.of(), 0, false),
-            new Catalog.Field("b", FieldType.STRING, 8, List.of(), 0, false)));
+    private static final Schema TABLE = new Schema(
+            "videos",
+            1,
+            List.of(
+                    new Catalog.Field("a", FieldType.INTEGER, 0, List.of(), 0, false),
+                    new Catalog.Field("b", FieldType.STRING, 8, List.of(), 0, false)));
 
     @Test
     void aPlainRedisReadIsARowOrStaleOrMissingOrFailed() {
@@ -42,8 +46,8 @@ class DialectTest {
     void anHttpReadAlwaysHasItsEpoch() {
         String reply = "HTTP/1.1 %d X\r\ncontent-type: application/json\r\n\r\n{\"epoch\":7,\"stale\":%b,\"row\":%s}\n";
         String row = "{\"a\":5,\"b\":\"x\"}";
-        String replies = reply.formatted(200, false, row) + reply.formatted(200, true, row) + reply.formatted(404, false, "null")
-                + "HTTP/1.1 503 X\r\n\r\n{\"error\":\"busy\"}\n";
+        String replies = reply.formatted(200, false, row) + reply.formatted(200, true, row)
+                + reply.formatted(404, false, "null") + "HTTP/1.1 503 X\r\n\r\n{\"error\":\"busy\"}\n";
         assertThat(receive(new HttpDialect(Credentials.NONE), true, 4, replies))
                 .containsExactly("7 false [5, x]", "7 true [5, x]", "7 false null", "failed");
         assertThat(receive(new HttpDialect(Credentials.NONE), false, 4, replies))
@@ -54,16 +58,24 @@ class DialectTest {
     private static List<String> receive(Dialect dialect, boolean checked, int count, String replies) {
         var connection = new PortConnection(dialect, _ -> TABLE, _ -> {});
         var channel = new EmbeddedChannel(connection);
-        List<PortClient.Asked> reads = Stream.generate(() -> new PortClient.Asked(new Target(Side.VIDEOS, 1), checked, new CompletableFuture<>()))
-                .limit(count).toList();
+        List<PortClient.Asked> reads = Stream.generate(
+                        () -> new PortClient.Asked(new Target(Side.VIDEOS, 1), checked, new CompletableFuture<>()))
+                .limit(count)
+                .toList();
         connection.send(new ArrayDeque<>(reads), count);
-        for (byte next : replies.getBytes(StandardCharsets.UTF_8)) channel.writeInbound(Unpooled.wrappedBuffer(new byte[] {next}));
+        for (byte next : replies.getBytes(StandardCharsets.UTF_8))
+            channel.writeInbound(Unpooled.wrappedBuffer(new byte[] {next}));
         channel.finishAndReleaseAll();
-        return reads.stream().map(read -> read.answer().handle((result, _) -> describe(result, checked)).getNow("unanswered")).toList();
+        return reads.stream()
+                .map(read -> read.answer()
+                        .handle((result, _) -> describe(result, checked))
+                        .getNow("unanswered"))
+                .toList();
     }
 
     private static String describe(ReadResult result, boolean checked) {
         if (result == null) return "failed";
-        return result.epoch() + " " + result.stale() + " " + (result.row() == null ? null : checked ? result.row().values() : "found");
+        return result.epoch() + " " + result.stale() + " "
+                + (result.row() == null ? null : checked ? result.row().values() : "found");
     }
 }

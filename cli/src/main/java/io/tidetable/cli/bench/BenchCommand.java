@@ -93,7 +93,8 @@ public final class BenchCommand implements Callable<Integer> {
         int shares = Integer.parseInt(parts.group(2));
         Share own = shares == 1 ? Share.ONLY : new Share(Integer.parseInt(parts.group(1)), collectorAddress());
         ClientOptions client = cluster.clientOptions();
-        Bench bench = new Bench(client, load.plan(client, shares), own, OutputOptions.progress(command)).readingAs(load.readerCredentials(client));
+        Bench bench = new Bench(client, load.plan(client, shares), own, OutputOptions.progress(command))
+                .readingAs(load.readerCredentials(client));
         if (only != Step.RUN) bench.preload();
         if (only == Step.ROWS) return 0;
         return output.present(bench.run(beside.addTo(script(own), client)), cluster.json(), command);

@@ -90,7 +90,8 @@ public final class ScenarioCommand implements Callable<Integer> {
         try (ScratchCluster scratch = new ScratchCluster(scratchParent, serverCores)) {
             progress.accept("Starting the nodes in " + scratch.dir());
             ClientOptions client = scratch.start(options).clientOptions();
-            Bench bench = new Bench(client, planOptions.plan(client, 1), Share.ONLY, progress).readingAs(planOptions.readerCredentials(client));
+            Bench bench = new Bench(client, planOptions.plan(client, 1), Share.ONLY, progress)
+                    .readingAs(planOptions.readerCredentials(client));
             scenario.arrange().arrange(scratch, bench);
             return output.present(bench.run(stage -> scenario.act().act(stage, scratch)), json, command);
         }

@@ -21,7 +21,7 @@ final class ServerFacts {
             new Entry("hkeys", 2, "readonly", 1),
             new Entry("hvals", 2, "readonly", 1),
             new Entry("exists", -2, "readonly", -1),
-            new Entry("tt.get", -2, "readonly", -1),
+            new Entry("tt.get", -2, "readonly", 1),
             new Entry("tt.mget", -7, "readonly", 1),
             new Entry("cluster", -2, "fast", 0),
             new Entry("tt.update", -4, "write", 1),

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -41,9 +42,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.RedisClusterClient;
 import redis.clients.jedis.RedisProtocol;
 import redis.clients.jedis.exceptions.JedisAccessControlException;
 import redis.clients.jedis.exceptions.JedisDataException;
@@ -336,6 +339,55 @@ class GatewayOnClusterTest {
                         .map(match -> match.group(1)))
                 .hasSize(nodes.size())
                 .doesNotContain("0");
+    }
+
+    @Test
+    void chosenFieldsOfTenThousandRowsComeAtOneEpoch() {
+        List<String> keys =
+                IntStream.range(0, 10_000).mapToObj(i -> "many-" + i).toList();
+        String events = IntStream.range(1, keys.size())
+                .mapToObj(i ->
+                        "{\"viewer\": \"many-%1$d\", \"video\": \"v%1$d\", \"type\": \"watch\", \"watch_ms\": %1$d, \"ts\": 1}\n"
+                                .formatted(i))
+                .collect(Collectors.joining());
+        String token = token(call(0, "/v1/sources/events/events?stream=many&offset=0", events));
+
+        assertThat(json(call(1, VIEWERS + "many-7?fields=last_video,watches", null, SESSION, token))
+                        .get("row"))
+                .hasToString("{\"watches\":1,\"last_video\":\"v7\"}");
+        try (Jedis jedis = redis(2)) {
+            send(jedis, "TT.UPDATE", "viewers:many-9", "own", "SET", "last_video", "mine");
+            List<String> arguments =
+                    new ArrayList<>(List.of("viewers", "FIELDS", "2", "last_video", "watch_ms", "KEYS"));
+            arguments.addAll(keys);
+            List<?> values = (List<?>) ((List<?>) send(jedis, "TT.MGET", arguments.toArray(String[]::new))).get(2);
+            List<String> expected = new ArrayList<>(Collections.nCopies(2, null));
+            for (int i = 1; i < keys.size(); i++)
+                expected.addAll(List.of(i == 9 ? "mine" : "v" + i, Integer.toString(i)));
+            assertThat(values)
+                    .map(value -> value == null ? null : new String((byte[]) value, StandardCharsets.UTF_8))
+                    .isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void clientsInClusterModeFindEveryNodeAndSeeTheirOwnUpdates() {
+        Address seed = nodes.getFirst().address().resp();
+        try (var jedis = RedisClusterClient.create(new HostAndPort(seed.host(), seed.port()));
+                var lettuce = io.lettuce.core.cluster.RedisClusterClient.create("redis://" + seed)) {
+            var commands = lettuce.connect().sync();
+            assertThat(jedis.getClusterNodes()).hasSameSizeAs(nodes);
+            assertThat(lettuce.getPartitions()).hasSameSizeAs(nodes);
+            List<String> rows =
+                    IntStream.range(0, 20).mapToObj(i -> "viewers:slotted-" + i).toList();
+            for (String row : rows)
+                jedis.executeCommand(new CommandArguments(() -> "TT.UPDATE".getBytes(StandardCharsets.UTF_8))
+                        .key(row)
+                        .addObjects("1", "SET", "last_video", row));
+            for (String row : rows)
+                assertThat(commands.hmget(row, "_epoch", "last_video").getLast().getValue())
+                        .isEqualTo(row);
+        }
     }
 
     @Test
