@@ -3,7 +3,6 @@ package io.tidetable.client.json;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
-import io.tidetable.wire.Catalog;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +22,9 @@ public final class EventJson {
 
     private final @Nullable Consumer<String> ignored;
     private final NestingListener nesting;
+
+    /** Of the schema that was last read. Threads may race on it. */
+    private @Nullable MemberNames lastNames;
 
     private EventJson(@Nullable Consumer<String> ignored, NestingListener nesting) {
         this.ignored = ignored;
@@ -122,32 +124,30 @@ public final class EventJson {
 
     /** Reads an object whose fields are those of {@code names}, which stand {@code shift} later in the batch. */
     void readFields(PlainJson in, Schema names, int shift) {
-        List<Catalog.Field> fields = names.fields();
-        int next = 0;
-        for (boolean more = in.firstMember(); more; more = in.nextMember()) {
-            int number = next < fields.size() && in.nameIs(fields.get(next).name()) ? next : names.find(in.name());
-            if (number >= 0) {
-                in.readValue(number + shift);
-                next = number + 1;
-            } else readOther(in, in.name(), names, shift);
+        MemberNames members = lastNames;
+        if (members == null || !members.schema.equals(names)) lastNames = members = new MemberNames(names, "");
+        readMembers(in, in.firstMember(), members, shift);
+    }
+
+    private void readMembers(PlainJson in, boolean hasAny, MemberNames names, int shift) {
+        for (boolean more = hasAny; more; more = in.nextMember()) {
+            MemberNames.Member member = in.member(names);
+            if (member.field() >= 0) in.readValue(member, shift);
+            else readOther(in, member, shift);
         }
     }
 
-    private void readOther(PlainJson in, String path, Schema names, int shift) {
-        if (names.fieldsUnder(path).isEmpty()) {
+    private void readOther(PlainJson in, MemberNames.Member member, int shift) {
+        MemberNames nested = member.nested();
+        if (nested == null) {
             if (ignored == null) throw PlainJson.giveUp();
-            ignored.accept(path);
+            ignored.accept(member.path());
             in.skipValue();
             return;
         }
-        boolean more = in.firstMember();
-        nesting.onObject(path, false);
-        for (; more; more = in.nextMember()) {
-            String member = path + "." + in.name();
-            int number = names.find(member);
-            if (number >= 0) in.readValue(number + shift);
-            else readOther(in, member, names, shift);
-        }
+        boolean hasAny = in.firstMember();
+        nesting.onObject(member.path(), false);
+        readMembers(in, hasAny, nested, shift);
     }
 
     /** The same, for an object that the parser has entered. */

@@ -8,6 +8,7 @@ import io.tidetable.wire.FieldType;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
@@ -22,6 +23,9 @@ import tools.jackson.core.json.JsonFactory;
 final class PlainJson {
     /** Fewer digits than can overflow a long. */
     private static final int PLAIN_DIGITS = 18;
+
+    private static final long[] POWERS_OF_TEN =
+            LongStream.iterate(1, power -> 10 * power).limit(Long.BYTES + 1).toArray();
 
     private static final int PLAIN_NUMBER_BYTES = 32;
 
@@ -100,8 +104,14 @@ final class PlainJson {
         return true;
     }
 
-    String name() {
-        return new String(text, nameFrom, nameTo - nameFrom, StandardCharsets.UTF_8);
+    MemberNames.Member member(MemberNames names) {
+        return names.find(text, nameFrom, nameTo);
+    }
+
+    /** @param shift by how much later the member's field stands in the batch */
+    void readValue(MemberNames.Member member, int shift) {
+        if (member.choices().length == 0 || !readChoice(member.field() + shift, member.choices()))
+            readValue(member.field() + shift);
     }
 
     void readValue(int number) {
@@ -131,11 +141,29 @@ final class PlainJson {
 
     void skipValue() {
         byte first = peek();
+        if (first == '{' || first == '[') {
+            skipContainer(first == '{');
+            return;
+        }
         int from = at;
         if (first == '"' ? skipString() : skipNumber() || takeWord("null") || takeWord("true") || takeWord("false"))
             return;
         at = from;
-        delegate(in -> first == '"' ? in.getString() : in.skipChildren());
+        delegate(JsonParser::getString);
+    }
+
+    private void skipContainer(boolean isObject) {
+        char close = isObject ? '}' : ']';
+        require(++objects <= MAX_OBJECTS);
+        at++;
+        if (!take(close)) {
+            do {
+                if (isObject) readName();
+                skipValue();
+            } while (take(','));
+            require(take(close));
+        }
+        objects--;
     }
 
     /** Has Jackson read the value at the cursor. */
@@ -168,11 +196,33 @@ final class PlainJson {
         return true;
     }
 
+    /** Leaves the cursor where it was unless the value is one of them. */
+    private boolean readChoice(int number, MemberNames.Token[] choices) {
+        if (peek() != '"') return false;
+        int from = at + 1;
+        if (skipString()) {
+            long head = Words.head(text, from, at - 1);
+            for (int i = 0; i < choices.length; i++) {
+                if (!choices[i].is(text, from, at - 1, head)) continue;
+                batch.setChoice(number, i);
+                return true;
+            }
+        }
+        at = from - 1;
+        return false;
+    }
+
     private boolean readInteger(int number) {
         boolean negative = take('-');
         int from = at;
         long value = 0;
-        for (; isDigit(); at++) value = value * 10 + (text[at] - '0');
+        int run;
+        do {
+            long word = Words.at(text, at);
+            run = Math.min(Words.leadingDigits(word), end - at);
+            if (run > 0) value = value * POWERS_OF_TEN[run] + Words.decimal(word, run);
+            at += run;
+        } while (run == Long.BYTES);
         int digits = at - from;
         if (digits == 0 || digits > PLAIN_DIGITS || (digits > 1 && text[from] == '0') || continuesNumber())
             return false;
@@ -224,14 +274,21 @@ final class PlainJson {
     private boolean skipString() {
         int from = at + 1;
         int to = from;
-        boolean ascii = true;
+        int run;
+        while ((run = Words.leadingPlain(Words.at(text, to))) == Long.BYTES && to < end) to += Long.BYTES;
+        to += run;
+        if (to >= end || text[to] != '"') return skipRestOfString(to);
+        at = to + 1;
+        return true;
+    }
+
+    private boolean skipRestOfString(int from) {
+        int to = from;
         for (byte next; to < end && (next = text[to]) != '"'; to++) {
-            if (next >= ' ' && next != '\\') continue;
-            if (next >= 0) return false;
-            ascii = false;
+            if (next == '\\' || (next >= 0 && next < ' ')) return false;
         }
         at = to + 1;
-        return to < end && (ascii || Json.isUtf8(text, from, to - from));
+        return to < end && Json.isUtf8(text, from, to - from);
     }
 
     /** Whether a number starts here. One that is malformed ends the reading. */

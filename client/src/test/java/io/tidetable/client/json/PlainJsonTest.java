@@ -49,12 +49,13 @@ class PlainJsonTest {
     private static final List<String> OTHERS = words(
             "NaN -Infinity [Infinity,1] null true false nul truex 01 1. .5 +1 - 1e [] [1] [1,2,3] [0.0,0.0,] [\"NaN\",1] [null,1]",
             "{} {\"a\":[1,{\"b\":\"}\"}]} [[1]] \"view\" \"like\" \"\\x\"",
+            "{\"a\":1,} {\"a\"} {\"a\":1] [1,[2}] {\"a\":1,\"a\":[true,\"\\n\"]} {\"\\u0061\":{}}",
             nested(Json.NESTING - 2),
             nested(Json.NESTING - 1),
             nested(Json.NESTING),
             "9".repeat(1001));
     private static final List<String> NAMES =
-            words("count score banned name sketch model type extra in in.count é co\\u0075nt");
+            words("count score banned name sketch model type extra in in.count in.count1 in.count2 é co\\u0075nt");
     private static final byte[] NOISE = "{}[]\",:\\ \t\n\0-.e0é\uFEFF".getBytes(UTF_8);
 
     private final Random random = new Random(Long.getLong("seed", 1));

@@ -57,6 +57,7 @@ record PostedEvents(
     /** @throws RefusedException for the first event that breaks a rule, after that many that need not meet them */
     private void checkAfter(long resent, Schema source) {
         EventBatch scratch = new EventBatch(source);
+        EventJson json = EventJson.strict();
         long[] seen = {0};
         Lines.forEach(
                 lines,
@@ -64,7 +65,7 @@ record PostedEvents(
                 lines.length,
                 (from, to) -> {
                     scratch.clear();
-                    if (seen[0]++ >= resent) EventJson.strict().add(lines, from, to, scratch);
+                    if (seen[0]++ >= resent) json.add(lines, from, to, scratch);
                 },
                 (line, cause) -> {
                     throw Lines.atLine(line + 1L, cause);

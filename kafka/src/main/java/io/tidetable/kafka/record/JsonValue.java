@@ -6,6 +6,8 @@ import io.tidetable.client.Schema;
 import io.tidetable.client.json.EventJson;
 import io.tidetable.kafka.common.RecordFormat;
 import io.tidetable.wire.KafkaEntry;
+import java.util.HashSet;
+import java.util.Set;
 
 /** Reads a record's value as JSON, in the forms that Kafka's producers give it. One thread. */
 final class JsonValue {
@@ -24,12 +26,17 @@ final class JsonValue {
     /** A schema registry's serializers start a value with a zero and the schema's id. No JSON starts with a zero. */
     private static final int REGISTRY_FRAME_BYTES = 5;
 
+    private static final int MAX_REPORTED = 256;
+
     private final RecordFormat format;
     private final Schema paths;
     private final FieldCensus census;
     private final EventJson json;
     private final EventBatch batch;
     private final EventBatch elements;
+
+    /** Paths that the census has been told of. */
+    private final Set<String> reported = new HashSet<>();
 
     // The members of the present record that the source does not declare.
     private int unread;
@@ -109,6 +116,8 @@ final class JsonValue {
     private void onUnread(String path) {
         unread++;
         if (format.envelope().isEmpty() && (path.equals("schema") || path.equals("payload"))) unreadOfConnect++;
+        if (reported.contains(path)) return;
+        if (reported.size() < MAX_REPORTED) reported.add(path);
         String name = path.startsWith(format.envelope())
                 ? path.substring(format.envelope().length())
                 : path;
