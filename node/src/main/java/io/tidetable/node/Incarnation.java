@@ -24,6 +24,7 @@ import io.tidetable.node.link.TcpLinks;
 import io.tidetable.node.memory.MemoryAccount;
 import io.tidetable.node.port.ClientPolicy;
 import io.tidetable.node.port.ClientPort;
+import io.tidetable.node.threads.FreeTime;
 import io.tidetable.node.threads.ProcessUsage;
 import io.tidetable.node.threads.ProtocolThread;
 import io.tidetable.node.threads.WorkerPool;
@@ -57,6 +58,7 @@ final class Incarnation implements AutoCloseable {
             DamageLog damage,
             MemoryAccount memory,
             Gathering gathering,
+            FreeTime freeTime,
             Stopwatch stopwatch) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
@@ -84,7 +86,7 @@ final class Incarnation implements AutoCloseable {
         engine = new OffHeapEngine(around.role.loadGuard());
         around.memory.follow(engine);
         self = new Peer(config.id(), host.randomLong() | 1, config.advertised().toString());
-        workers = new WorkerPool(host, threads.workers(), threads.steadyWorkers(), threads.workerPriority());
+        workers = new WorkerPool(host, threads.workers(), threads.workerPriority(), around.freeTime::crowded);
         links = new TcpLinks(
                 self,
                 around.trust,
@@ -124,7 +126,7 @@ final class Incarnation implements AutoCloseable {
                     host::execute,
                     host::fail,
                     around.damage,
-                    around.config.threads().workerPriority().forReaders()::applyToThisThread);
+                    around.config.threads().workerPriority().unrelieved()::applyToThisThread);
         } catch (IOException | RuntimeException e) {
             host.close();
             throw e;

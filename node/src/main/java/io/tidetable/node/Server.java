@@ -97,7 +97,8 @@ public final class Server {
                         .map(outline -> outline.job().catalog()));
         try (FileChannel lock = config.folder().lock();
                 MemoryAccount memory = new MemoryAccount(config.protocol().memory(), registry);
-                FreeTime freeTime = new FreeTime(gathering, config.threads().sharing());
+                FreeTime freeTime = new FreeTime(
+                        gathering, config.threads().sharing(), config.threads().placed());
                 AccountsWatcher watcher = new AccountsWatcher(accounts, secrets.accounts(), damage);
                 Acceptor acceptor = Acceptor.open(
                         config.bound(config.advertised()),
@@ -130,6 +131,7 @@ public final class Server {
                     damage,
                     memory,
                     gathering,
+                    freeTime,
                     UptimeStopwatch.ofThisMachine(config.folder().stopwatch()));
             supervisor = Optional.of(new Supervisor(around, acceptor, stopped, registry));
             supervisor.get().run();

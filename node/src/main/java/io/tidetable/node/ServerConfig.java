@@ -34,13 +34,14 @@ public record ServerConfig(
         Protocol protocol) {
 
     /**
-     * @param steadyWorkers how many workers run while they keep up
+     * @param sharing how many nodes share the machine
+     * @param placed whether threads may be confined to some of the cores
      * @param network the threads that serve clients, and as many again for the gateway and for bulk traffic between nodes
      */
     public record Threads(
             int sharing,
             int workers,
-            int steadyWorkers,
+            boolean placed,
             WorkerPriority workerPriority,
             int network,
             Duration gatewayRound) {

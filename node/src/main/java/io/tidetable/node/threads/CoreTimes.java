@@ -2,68 +2,66 @@ package io.tidetable.node.threads;
 
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.function.DoubleSupplier;
+import java.util.Map;
 import java.util.stream.Collectors;
 
-/** The share of some cores' time that all programs together have left since the last call. Linux only. */
-final class CoreTimes implements DoubleSupplier {
-    private static final Path STAT = Path.of("/proc/stat");
+/** How all programs together have used each core, as Linux counts it in /proc/stat. */
+final class CoreTimes {
+    static final CoreTimes NONE = new CoreTimes(Map.of());
 
-    /** Columns of a core's line, after its name. */
-    private static final int NICE = 2;
+    /** Columns of a core's line, after its name. The later columns count some of the time again. */
+    private static final int COLUMNS = 8;
 
-    private static final int IDLE = 4;
-    private static final int IO_WAIT = 5;
-    private static final int STEAL = 8;
+    private static final int NICE = 1;
+    private static final int IDLE = 3;
+    private static final int IO_WAIT = 4;
 
-    private final Path stat;
-    private final Set<String> cores;
-    private final boolean niceIsLeft;
-    private long left;
-    private long all;
+    private final Map<String, long[]> ticks;
 
-    CoreTimes(Path stat, List<Integer> cores, boolean niceIsLeft) {
-        this.stat = stat;
-        this.cores = cores.stream().map(core -> "cpu" + core).collect(Collectors.toSet());
-        this.niceIsLeft = niceIsLeft;
-        var _ = getAsDouble();
+    private CoreTimes(Map<String, long[]> ticks) {
+        this.ticks = ticks;
     }
 
-    static CoreTimes idle(List<Integer> cores) {
-        return new CoreTimes(STAT, cores, false);
-    }
-
-    /** Counts the time of threads that yield as left, too. */
-    static CoreTimes leftByNormalThreads(List<Integer> cores) {
-        return new CoreTimes(STAT, cores, true);
-    }
-
-    /** A system that counts no time leaves none. */
-    @Override
-    public double getAsDouble() {
-        long leftBefore = left;
-        long allBefore = all;
-        left = all = 0;
-        try (BufferedReader lines = Files.newBufferedReader(stat)) {
-            lines.lines().takeWhile(line -> line.startsWith("cpu")).forEach(this::add);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    static CoreTimes read(Path stat) throws IOException {
+        try (BufferedReader text = Files.newBufferedReader(stat)) {
+            return new CoreTimes(text.lines()
+                    .takeWhile(line -> line.startsWith("cpu"))
+                    .map(line -> line.split(" +", -1))
+                    .collect(Collectors.toMap(
+                            line -> line[0],
+                            line -> Arrays.stream(line, 1, 1 + COLUMNS)
+                                    .mapToLong(Long::parseLong)
+                                    .toArray())));
         }
-        return (double) (left - leftBefore) / Math.max(1, all - allBefore);
     }
 
-    private void add(String line) {
-        String[] columns = line.split(" ", -1);
-        if (!cores.contains(columns[0])) return;
-        for (int column = 1; column <= STEAL; column++) {
-            long ticks = Long.parseLong(columns[column]);
-            all += ticks;
-            if (column == IDLE || column == IO_WAIT || (column == NICE && niceIsLeft)) left += ticks;
+    /** The share of those cores' time that was idle. Cores of which nothing is known count as idle. */
+    double idleSince(CoreTimes before, List<Integer> cores) {
+        return share(before, cores, List.of(IDLE, IO_WAIT));
+    }
+
+    /** The share that was idle, or went to threads that yield. */
+    double leftSince(CoreTimes before, List<Integer> cores) {
+        return share(before, cores, List.of(IDLE, IO_WAIT, NICE));
+    }
+
+    private double share(CoreTimes before, List<Integer> cores, List<Integer> columns) {
+        long part = 0;
+        long all = 0;
+        for (int core : cores) {
+            long[] from = before.of(core);
+            long[] to = of(core);
+            for (int column = 0; column < COLUMNS; column++) all += to[column] - from[column];
+            for (int column : columns) part += to[column] - from[column];
         }
+        return all == 0 ? 1 : (double) part / all;
+    }
+
+    private long[] of(int core) {
+        return ticks.getOrDefault("cpu" + core, new long[COLUMNS]);
     }
 }

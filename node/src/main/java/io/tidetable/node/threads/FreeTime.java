@@ -2,50 +2,92 @@ package io.tidetable.node.threads;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.tidetable.net.transport.Gathering;
+import io.tidetable.net.transport.SparseLog;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.DoubleSupplier;
 
-/** Measures how much processor time a node has free, and tells {@link Gathering}. */
+/** Measures each second how much processor time a node has free. {@link Gathering}, {@link ThreadPlacement} and {@link Starvation} go by that. */
 public final class FreeTime implements AutoCloseable {
-    /** Two epochs at the default interval, so that a sample does not depend on where in an epoch it begins. */
-    private static final long PERIOD_MILLIS = 1000;
-
+    private static final SparseLog LOG = new SparseLog(FreeTime.class);
     private static final OperatingSystemMXBean SYSTEM =
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private static final Path CLAIMS =
+            Path.of(System.getProperty("java.io.tmpdir"), "tidetable-cores-" + System.getProperty("user.name"));
 
-    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("free-time").daemon().factory());
+    /** Two epochs at the default interval, so that a sample does not depend on where in an epoch it begins. */
+    private static final Duration PERIOD = Duration.ofSeconds(1);
+
+    /** Cores are crowded if threads of normal priority leave less than this share of them. */
+    private static final double MIN_LEFT = 0.2;
+
+    /** Request threads never fill their own cores this far. Some other program is there too. */
+    private static final double MIN_LEFT_BESIDE_REQUESTS = 0.05;
+
     private final Gathering gathering;
-    private final double cores;
-    private final DoubleSupplier idleShare;
-    private final double usableCores;
+    private final List<Integer> allowed = Scheduler.allowedCores();
+    private final int available = Runtime.getRuntime().availableProcessors();
+    /** Under a container's limit, idle cores are not the node's to use, and neither is any one core. */
+    private final boolean limited = allowed.size() != available;
+
+    private final double share;
+    private final CountDownLatch closed = new CountDownLatch(1);
     private long sampledNanos = System.nanoTime();
     private long usedNanos = SYSTEM.getProcessCpuTime();
+    private CoreTimes times = CoreTimes.NONE;
+    private volatile boolean crowded;
 
-    /** @param sharing how many nodes share the machine */
-    public FreeTime(Gathering gathering, int sharing) {
+    /**
+     * @param sharing how many nodes share the machine
+     * @param placeThreads whether threads may be confined to some of the cores
+     */
+    public FreeTime(Gathering gathering, int sharing, boolean placeThreads) {
         this.gathering = gathering;
-        int available = Runtime.getRuntime().availableProcessors();
-        cores = (double) available / sharing;
-        // Under a container's limit, idle cores are not the node's to use.
-        usableCores = Scheduler.allowedCores().size() == available ? available : cores;
-        idleShare = Scheduler.IS_LINUX ? CoreTimes.idle(Scheduler.allowedCores()) : () -> 1;
-        var _ = thread.scheduleWithFixedDelay(this::sample, PERIOD_MILLIS, PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+        share = (double) available / sharing;
+        Thread.ofPlatform().name("free-time").daemon().start(() -> watch(placeThreads && !limited));
     }
 
-    private void sample() {
-        long elapsed = System.nanoTime() - sampledNanos;
-        long used = SYSTEM.getProcessCpuTime() - usedNanos;
-        sampledNanos += elapsed;
-        usedNanos += used;
-        gathering.review(Math.min(idleShare.getAsDouble(), 1 - used / (usableCores * elapsed)), cores, elapsed);
+    /** Whether threads of normal priority, of any program, fill the node's cores. */
+    public boolean crowded() {
+        return crowded;
     }
 
     @Override
     public void close() {
-        thread.shutdownNow();
+        closed.countDown();
+    }
+
+    private void watch(boolean placeThreads) {
+        try (CoreClaims claims = new CoreClaims(CLAIMS, placeThreads ? allowed : List.of())) {
+            ThreadPlacement placement = new ThreadPlacement(claims, allowed, share);
+            while (!closed.await(PERIOD.toMillis(), TimeUnit.MILLISECONDS)) {
+                try {
+                    sample(placement);
+                } catch (IOException e) {
+                    LOG.warn("threads stay where they are, since a file cannot be used: {}", e.toString());
+                }
+            }
+        } catch (IOException | InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private void sample(ThreadPlacement placement) throws IOException {
+        long elapsed = System.nanoTime() - sampledNanos;
+        long used = SYSTEM.getProcessCpuTime() - usedNanos;
+        sampledNanos += elapsed;
+        usedNanos += used;
+        CoreTimes before = times;
+        if (Scheduler.IS_LINUX) times = CoreTimes.read(Path.of("/proc/stat"));
+        double unused = 1 - used / ((limited ? share : available) * elapsed);
+        gathering.review(Math.min(times.idleSince(before, allowed), unused), share, elapsed);
+        crowded = times.leftSince(before, allowed) < MIN_LEFT;
+        boolean contested = times.leftSince(before, placement.requestCores()) < MIN_LEFT_BESIDE_REQUESTS;
+        double requestCores = (double) placement.requestNanos() / elapsed;
+        placement.place(gathering.pays() && !crowded && !contested ? requestCores : 0);
     }
 }

@@ -9,21 +9,55 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 
-/** Linux's scheduler, through the C library. Java has no call for a thread's cores, and its priorities do nothing on Linux. */
+/**
+ * Linux's scheduler, through the C library. Java has no call for a thread's cores, and its priorities do nothing on Linux.
+ * Threads go by the system's ids. On other systems nothing changes.
+ */
 final class Scheduler {
+    enum Policy {
+        NORMAL(0),
+        /** Waking up puts no other thread off its core. */
+        BATCH(3),
+        IDLE(5);
+
+        private final int number;
+
+        Policy(int number) {
+            this.number = number;
+        }
+    }
+
     static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
     static final int THIS_THREAD = 0;
 
     /** Room for 8,192 cores, the most that Linux can be built for. */
     private static final int MASK_WORDS = 128;
 
+    /** By number, since glibc has a function for it only from 2.41 on. No call has the number -1. */
+    private static final long SCHED_SETATTR =
+            Map.of("amd64", 314L, "aarch64", 274L).getOrDefault(System.getProperty("os.arch"), -1L);
+
+    private static final int PRIO_PROCESS = 0;
+    private static final int MAX_NICE = 19;
+
+    /** The size of {@code struct sched_attr}, and the offsets of its fields. */
+    private static final int ATTRIBUTE_BYTES = 48;
+
+    private static final int POLICY = 4;
+    private static final int NICE = 16;
+    private static final int RUNTIME = 24;
+
     private Scheduler() {}
 
     /** The cores on which this thread may run, in ascending order. The list is empty if the system does not say. */
     static List<Integer> allowedCores() {
+        if (!IS_LINUX) return List.of();
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORDS);
             call("sched_getaffinity", List.of(JAVA_INT, JAVA_LONG, ADDRESS), THIS_THREAD, mask.byteSize(), mask);
@@ -31,15 +65,49 @@ final class Scheduler {
         }
     }
 
-    /** Whether the call succeeded. */
-    private static boolean call(String name, List<MemoryLayout> parameters, Object... arguments) {
-        if (!IS_LINUX) return false;
+    /** The thread may have ended, so a refusal is no error. */
+    static void confine(int thread, Collection<Integer> cores) {
+        BitSet bits = new BitSet();
+        cores.forEach(bits::set);
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment mask = arena.allocateFrom(JAVA_LONG, bits.toLongArray());
+            call("sched_setaffinity", List.of(JAVA_INT, JAVA_LONG, ADDRESS), thread, mask.byteSize(), mask);
+        }
+    }
+
+    /**
+     * Returns whether the system agreed.
+     *
+     * @param nicer what is added to the thread's nice value. Without privileges that cannot be undone.
+     * @param slice how long the thread runs at a time, or zero for the default. From Linux 6.12 on, a thread that wakes up
+     *     goes before a thread with a longer slice. Earlier versions ignore the slice.
+     */
+    static boolean schedule(int thread, Policy policy, int nicer, Duration slice) {
+        if (!IS_LINUX) return true;
+        int nice = call("getpriority", List.of(JAVA_INT, JAVA_INT), PRIO_PROCESS, thread);
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
+            attributes.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
+            attributes.set(JAVA_INT, POLICY, policy.number);
+            attributes.set(JAVA_INT, NICE, Math.min(MAX_NICE, nice + nicer));
+            attributes.set(JAVA_LONG, RUNTIME, slice.toNanos());
+            return call(
+                            "syscall",
+                            List.of(JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
+                            SCHED_SETATTR,
+                            (long) thread,
+                            attributes,
+                            0L)
+                    == 0;
+        }
+    }
+
+    private static int call(String name, List<MemoryLayout> parameters, Object... arguments) {
         Linker linker = Linker.nativeLinker();
         FunctionDescriptor signature = FunctionDescriptor.of(JAVA_INT, parameters.toArray(MemoryLayout[]::new));
         try {
             return (int) linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature)
-                            .invokeWithArguments(arguments)
-                    == 0;
+                    .invokeWithArguments(arguments);
         } catch (Throwable e) {
             throw new InternalError(e);
         }

@@ -1,83 +1,55 @@
 package io.tidetable.node.threads;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
-import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandle;
-import java.nio.file.Path;
-import java.util.function.DoubleSupplier;
+import io.tidetable.node.threads.Scheduler.Policy;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** How far batch work yields to reads and updates. Java's own priorities do nothing on Linux, so this calls libc. */
+/** How far batch work yields to reads and updates. Linux only. */
 public enum WorkerPriority {
     /** Workers compete as equals. */
-    NORMAL,
+    NORMAL(Policy.BATCH, 0),
     /** Workers get a tenth of a contested core. */
-    LOW,
-    /** Workers get only what no other thread wants, and are put off their core at once. */
-    IDLE;
+    LOW(Policy.BATCH, 10),
+    /**
+     * Workers get only what no other thread wants. That takes half a millisecond off the p99 of reads. It is not the default, since
+     * the node then uses 4% more processor time. It suits a machine with cores to spare. See journal/placed-threads.md.
+     */
+    IDLE(Policy.IDLE, 10);
 
     private static final Logger LOG = LoggerFactory.getLogger(WorkerPriority.class);
-    private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
-    private static final int THIS_THREAD = 0;
-    private static final int PRIO_PROCESS = 0;
-    private static final int SCHED_IDLE = 5;
-    private static final int NICE = 10;
 
-    /** For the threads that read a recovery's chunks. They are many and all wake at once, and nothing relieves them. */
-    public WorkerPriority forReaders() {
+    /** Longer than any other thread's, so that any other thread may go first when it wakes up. */
+    private static final Duration SLICE = Duration.ofMillis(20);
+
+    private final Policy policy;
+    private final int nicer;
+
+    WorkerPriority(Policy policy, int nicer) {
+        this.policy = policy;
+        this.nicer = nicer;
+    }
+
+    /** For threads that nothing relieves if they starve. */
+    public WorkerPriority unrelieved() {
         return this == IDLE ? LOW : this;
     }
 
     public void applyToThisThread() {
-        if (this == NORMAL || !LINUX) return;
-        try {
-            lower();
-        } catch (Throwable e) {
-            throw new InternalError(e);
-        }
+        applyTo(Scheduler.THIS_THREAD);
     }
 
     /**
-     * Has the optimising compiler yield as low workers do. After a start or a failover it has seconds of work, none of which
-     * is as urgent as the requests and the recovery that it would take the cores from.
+     * Has the optimising compiler yield. After a start or a failover it has seconds of work, none of which is as urgent as the
+     * requests and the recovery. The JVM's own option for that would lower the quick compiler's priority too.
      */
     public void applyToCompiler() {
-        if (this == NORMAL || !LINUX) return;
-        try {
-            for (int thread : OptimisingCompiler.threads()) renice(thread);
-        } catch (Throwable e) {
-            throw new InternalError(e);
-        }
+        for (SystemThread thread : SystemThread.all())
+            if (thread.name().startsWith("C2 Compiler")) unrelieved().applyTo(thread.id());
     }
 
-    private static int renice(int thread) throws Throwable {
-        return (int) libc("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
-                .invokeExact(PRIO_PROCESS, thread, NICE);
-    }
-
-    private void lower() throws Throwable {
-        int result = renice(THIS_THREAD);
-        if (this == IDLE) {
-            try (Arena arena = Arena.ofConfined()) {
-                result |= (int) libc("sched_setscheduler", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS))
-                        .invokeExact(THIS_THREAD, SCHED_IDLE, arena.allocate(JAVA_INT));
-            }
-        }
-        if (result != 0) LOG.warn("the system refused to lower a worker's priority; reads may wait behind batches");
-    }
-
-    /** The share of the cores that such workers could have had since it was last asked. */
-    DoubleSupplier headroom() {
-        return this != NORMAL && LINUX ? new Headroom(Path.of("/proc"))::share : () -> 1;
-    }
-
-    private static MethodHandle libc(String name, FunctionDescriptor signature) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+    private void applyTo(int thread) {
+        if (!Scheduler.schedule(thread, policy, nicer, SLICE))
+            LOG.warn("the system refused to lower a worker's priority; reads may wait behind batches");
     }
 }

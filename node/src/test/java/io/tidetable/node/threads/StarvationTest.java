@@ -10,8 +10,8 @@ class StarvationTest {
     private static final long MILLI = 1_000_000;
 
     private final AtomicLong now = new AtomicLong();
-    private double headroom = 1;
-    private final Starvation starvation = new Starvation(now::get, WorkerPriority.IDLE, () -> headroom);
+    private boolean crowded = true;
+    private final Starvation starvation = new Starvation(now::get, () -> crowded);
 
     @Test
     void workersThatShareTheirCoresGoOnYielding() {
@@ -21,49 +21,15 @@ class StarvationTest {
     }
 
     @Test
-    void workersStopYieldingOnCrowdedCoresBeforeTheyStarve() {
-        headroom = 0.05;
-        now.addAndGet(1000 * MILLI);
+    void workersAreRelievedOnlyIfItIsNotOtherWorkersThatHaveTheCores() {
+        crowded = false;
+        starvation.record(400 * MILLI, MILLI);
+        assertThat(starvation.needsRelief()).isFalse();
+
+        crowded = true;
+        assertThat(starvation.needsRelief()).isFalse();
+        starvation.record(400 * MILLI, MILLI);
         assertThat(starvation.needsRelief()).isTrue();
-        headroom = 0.5;
-        now.addAndGet(1000 * MILLI);
-        assertThat(starvation.needsRelief()).isFalse();
-    }
-
-    @Test
-    void niceWorkersAreRelievedOnlyIfItIsNotOtherWorkersThatHaveTheCores() {
-        var nice = new Starvation(now::get, WorkerPriority.LOW, () -> headroom);
-        nice.record(400 * MILLI, MILLI);
-        assertThat(nice.needsRelief()).isFalse();
-
-        headroom = 0.05;
-        now.addAndGet(1000 * MILLI);
-        assertThat(nice.needsRelief()).isFalse();
-        nice.record(400 * MILLI, MILLI);
-        assertThat(nice.needsRelief()).isTrue();
-    }
-
-    @Test
-    void nodesThatStarveOneAnotherReturnTogetherAndCallNoSpares() {
-        var neighbour = new Starvation(now::get, WorkerPriority.IDLE, () -> headroom);
-        starvation.record(1200 * MILLI, MILLI);
-        now.addAndGet(4000 * MILLI);
-        neighbour.record(1200 * MILLI, MILLI);
-        assertThat(neighbour.needsRelief()).isTrue();
-        assertThat(neighbour.needsAllWorkers()).isFalse();
-
-        now.addAndGet(1000 * MILLI);
-        assertThat(starvation.needsRelief()).isFalse();
-        assertThat(neighbour.needsRelief()).isFalse();
-    }
-
-    @Test
-    void aWorkerThatLosesItsCoreNowAndThenIsNotRelieved() {
-        for (int i = 0; i < 10; i++) {
-            starvation.record(400 * MILLI, MILLI);
-            starvation.record(400 * MILLI, 200 * MILLI);
-        }
-        assertThat(starvation.needsRelief()).isFalse();
     }
 
     @Test

@@ -28,7 +28,7 @@ class WorkerPoolTest {
     private static final int POLICY = 38;
 
     private final ProtocolThread host = new ProtocolThread(_ -> {}, _ -> 0, new Gathering(Duration.ZERO));
-    private final WorkerPool pool = new WorkerPool(host, 1, 1, WorkerPriority.LOW, _ -> () -> 0);
+    private final WorkerPool pool = new WorkerPool(host, 1, WorkerPriority.LOW, () -> true);
     private final CompletableFuture<Void> release = new CompletableFuture<>();
 
     @AfterEach
@@ -41,7 +41,7 @@ class WorkerPoolTest {
     @Test
     void theMostUrgentWorkRunsFirstAndItsResultReachesTheProtocolThread() throws InterruptedException {
         BlockingQueue<Urgency> done = new LinkedBlockingQueue<>();
-        WorkerPool oneThread = new WorkerPool(host, 1, 1, WorkerPriority.NORMAL);
+        WorkerPool oneThread = new WorkerPool(host, 1, WorkerPriority.NORMAL, () -> false);
         occupy(oneThread);
         for (Urgency urgency : List.of(Urgency.values()).reversed())
             oneThread.run(urgency, () -> urgency, result -> {
@@ -55,7 +55,7 @@ class WorkerPoolTest {
     @Test
     void aCheckpointGetsATurnHoweverManyPagesWait() throws InterruptedException {
         BlockingQueue<Urgency> done = new LinkedBlockingQueue<>();
-        WorkerPool oneThread = new WorkerPool(host, 1, 1, WorkerPriority.NORMAL);
+        WorkerPool oneThread = new WorkerPool(host, 1, WorkerPriority.NORMAL, () -> false);
         occupy(oneThread);
         oneThread.run(Urgency.BACKGROUND, () -> Urgency.BACKGROUND, done::add);
         for (int page = 0; page < 100; page++) oneThread.run(Urgency.SCAN, () -> Urgency.SCAN, done::add);
@@ -132,7 +132,7 @@ class WorkerPoolTest {
     }
 
     @Test
-    void workGoesToTheReliefTierOnceAWorkerGetsNoProcessorOnCrowdedCores() {
+    void workGoesToTheReliefCrewOnceAWorkerGetsNoProcessorOnCrowdedCores() {
         CompletableFuture<String> next = new CompletableFuture<>();
         Supplier<Boolean> offTheCore = () -> new CompletableFuture<Boolean>()
                 .completeOnTimeout(true, 1, TimeUnit.SECONDS)
@@ -143,37 +143,22 @@ class WorkerPoolTest {
     }
 
     @Test
-    void aSpareWorkerTakesWhatWaitsBehindAHungOne() {
-        WorkerPool withSpare = new WorkerPool(host, 2, 1, WorkerPriority.LOW);
+    void aSecondWorkerTakesWhatWaitsBehindAHungOne() {
+        WorkerPool ofTwo = new WorkerPool(host, 2, WorkerPriority.LOW, () -> false);
         CompletableFuture<Boolean> next = new CompletableFuture<>();
-        withSpare.run(Urgency.BARRIER, release::join, _ -> {});
-        withSpare.run(Urgency.BACKGROUND, release::isDone, next::complete);
+        ofTwo.run(Urgency.BARRIER, release::join, _ -> {});
+        ofTwo.run(Urgency.BACKGROUND, release::isDone, next::complete);
         assertThat(next.join()).isFalse();
         release.complete(null);
-        withSpare.stop().join();
-    }
-
-    @Test
-    void aNodeThatHasJustStartedDoesNotUseTheIdleClass() {
-        WorkerPool idle = new WorkerPool(host, 1, 1, WorkerPriority.IDLE);
-        CompletableFuture<String> worker = new CompletableFuture<>();
-        idle.run(Urgency.BARRIER, () -> Thread.currentThread().getName(), worker::complete);
-        assertThat(worker.join()).startsWith("relief");
-        idle.stop().join();
+        ofTwo.stop().join();
     }
 
     @Test
     @EnabledOnOs(OS.LINUX)
-    void theLongestTaskRunsOutsideTheIdleClassWhicheverTierIsOnDuty() throws InterruptedException {
-        WorkerPool idle = new WorkerPool(host, 1, 1, WorkerPriority.IDLE);
-        BlockingQueue<String> policies = new LinkedBlockingQueue<>();
-        // Until the relief of its start has passed.
-        for (int second = 0; second < 7; second++) {
-            idle.runLongest(() -> statField(POLICY), policies::add);
-            assertThat(policies.take()).isEqualTo("0");
-            Thread.sleep(1000);
-        }
-        idle.stop().join();
+    void theLongestTaskYieldsToNothing() {
+        CompletableFuture<String> worker = new CompletableFuture<>();
+        pool.runLongest(WorkerPoolTest::niceness, worker::complete);
+        assertThat(worker.join()).isEqualTo(niceness());
     }
 
     private void occupy(WorkerPool pool) {

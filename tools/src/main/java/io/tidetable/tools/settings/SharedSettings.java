@@ -60,7 +60,14 @@ public final class SharedSettings {
             names = "--worker-priority",
             paramLabel = "normal|low|idle",
             description = "How far workers yield to reads and updates.")
-    WorkerPriority workerPriority = WorkerPriority.IDLE;
+    WorkerPriority workerPriority = WorkerPriority.LOW;
+
+    @Option(
+            names = "--place-threads",
+            arity = "1",
+            paramLabel = "true|false",
+            description = "Whether a busy node keeps its request threads on cores of their own. Default: true.")
+    boolean placeThreads = true;
 
     @Option(
             names = "--network-threads",
@@ -120,11 +127,11 @@ public final class SharedSettings {
     }
 
     public ServerConfig.Threads threads() {
-        // Nodes that share a machine get twice their share of workers: they are not all busy at once.
+        // One long task must not hold up all others, so a node has two workers wherever it can use two cores.
         return new ServerConfig.Threads(
                 sharing,
-                workers.orElse(Math.min(CORES, Math.ceilDiv(2 * CORES, sharing))),
-                Math.max(1, CORES * 3 / 4 / sharing),
+                workers.orElse(Math.min(CORES, Math.max(2, Math.ceilDiv(CORES, sharing)))),
+                placeThreads,
                 workerPriority,
                 networkThreads.orElse(Math.ceilDiv(CORES, 4 * sharing)),
                 gatewayRound);

@@ -31,10 +31,7 @@ public interface Workers {
     /** Runs {@code work} on a worker, the most urgent first, and then {@code then} on the protocol thread. */
     <T> void run(Urgency urgency, Supplier<T> work, Consumer<T> then);
 
-    /**
-     * For some seconds, keeps the workers from waiting for cores that nobody else wants. After a loss there are none, since
-     * the compiler takes them all.
-     */
+    /** Keeps the workers from yielding for a moment. After a loss, they would share what is left with the compiler. */
     default void hurry() {}
 
     /** The same as {@link #run}, for the one task of a round that will take far longer than the others. */
