@@ -3,6 +3,7 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.spi.storage.ChunkBatch;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.HistoryChunk;
 import io.tidetable.simulator.world.Server;
@@ -18,7 +19,8 @@ class OldControlLogTest extends Script {
         Server follower = world.serverAt(state.placement(partition).standby().address());
         long from = state.head(partition) + epochsPastHead;
         var id = new ChunkId(partition, 1, ChunkId.Kind.LINEAGE, from, from + 1, 0, true);
-        follower.incarnation().chunks().put(List.of(new HistoryChunk(id, List.of(new byte[1]))), () -> {});
+        var batch = ChunkBatch.of(List.of(new HistoryChunk(id, List.of(new byte[1]))));
+        follower.incarnation().chunks().put(List.of(batch), () -> {});
         world.timeline.runFor(SECOND / 10);
         world.servers.forEach(Server::cutPower);
         world.servers.forEach(Server::start);

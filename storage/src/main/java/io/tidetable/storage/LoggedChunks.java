@@ -1,5 +1,6 @@
 package io.tidetable.storage;
 
+import io.tidetable.core.spi.storage.ChunkBatch;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.ChunkStore;
 import io.tidetable.core.spi.storage.HistoryChunk;
@@ -53,17 +54,15 @@ final class LoggedChunks implements ChunkStore {
     }
 
     @Override
-    public void put(List<HistoryChunk> chunks, Runnable synced) {
-        if (chunks.isEmpty()) {
+    public void put(List<ChunkBatch> batches, Runnable synced) {
+        if (batches.isEmpty()) {
             folder.tasks().post(synced);
             return;
         }
-        ChunkId.Kind kind = chunks.getFirst().id().kind();
-        for (HistoryChunk chunk : chunks) {
-            if (chunk.id().kind() != kind) throw new IllegalArgumentException("one put mixes lineage and checkpoints");
-            if (chunk.id().partition() < 0) throw new IllegalArgumentException("no such partition: " + chunk.id());
-        }
-        log(kind).put(chunks, synced);
+        ChunkId.Kind kind = batches.getFirst().kind();
+        for (ChunkBatch batch : batches)
+            if (batch.kind() != kind) throw new IllegalArgumentException("one put mixes lineage and checkpoints");
+        log(kind).put(batches, synced);
     }
 
     @Override

@@ -59,9 +59,7 @@ class BlockSizeTest {
     private static NavigableMap<String, byte[]> written(int chunks, int chunkBytes, int groupBytes) throws IOException {
         var rig = new Rig(1, WRITTEN_BLOCK_BYTES, SIZES);
         for (int epoch = 1; epoch <= chunks; epoch++) {
-            rig.storage
-                    .chunks()
-                    .put(List.of(new HistoryChunk(Rig.lineage(0, epoch), List.of(new byte[chunkBytes]))), () -> {});
+            rig.put(List.of(new HistoryChunk(Rig.lineage(0, epoch), List.of(new byte[chunkBytes]))), () -> {});
             rig.settle();
         }
         assertThat(rig.disk.contents().lastEntry().getValue()).hasSize(chunks * groupBytes);

@@ -49,7 +49,7 @@ class ChunkStoreTest {
             List<String> texts = chunks.stream().map(Rig::text).toList();
             everPut.addAll(texts);
             unsynced.addAll(texts);
-            rig.storage.chunks().put(chunks, () -> chunks.forEach(chunk -> synced.put(chunk.id(), Rig.text(chunk))));
+            rig.put(chunks, () -> chunks.forEach(chunk -> synced.put(chunk.id(), Rig.text(chunk))));
         }
 
         void drop(Rig rig) {
@@ -120,7 +120,7 @@ class ChunkStoreTest {
         List<HistoryChunk> all = new ArrayList<>();
         for (int epoch = 1; epoch <= epochs; epoch++) {
             List<HistoryChunk> chunks = List.of(rig.chunk(Rig.lineage(0, epoch)), rig.chunk(Rig.lineage(1, epoch)));
-            rig.storage.chunks().put(chunks, () -> all.addAll(chunks));
+            rig.put(chunks, () -> all.addAll(chunks));
             rig.settle();
         }
         return all;
@@ -165,9 +165,7 @@ class ChunkStoreTest {
     void aChunkDamagedWhileOpenIsLeftOutAndForgotten() throws IOException {
         var rig = new Rig(3);
         List<ChunkId> ids = List.of(Rig.lineage(0, 1), Rig.lineage(0, 2));
-        rig.storage
-                .chunks()
-                .put(
+        rig.put(
                         ids.stream()
                                 .map(id -> new HistoryChunk(id, List.of(new byte[500])))
                                 .toList(),
@@ -187,7 +185,7 @@ class ChunkStoreTest {
             List<HistoryChunk> chunks =
                     new ArrayList<>(List.of(new HistoryChunk(Rig.lineage(0, epoch), List.of(new byte[900]))));
             if (epoch % 5 == 0) chunks.add(new HistoryChunk(Rig.lineage(1, epoch), List.of(new byte[100])));
-            rig.storage.chunks().put(chunks, () -> {});
+            rig.put(chunks, () -> {});
             rig.storage.chunks().drop(0, id -> id.to() < now - 20);
             rig.settle();
         }

@@ -93,14 +93,14 @@ class PurgeTest {
     private static void putAndDrop(Rig rig, long epoch, String content) {
         ChunkStore store = rig.storage.chunks();
         ChunkId id = Rig.lineage(0, epoch);
-        store.put(
+        rig.put(
                 List.of(new HistoryChunk(id, List.of(bytes(content), rig.bytes(200)))),
                 () -> store.drop(0, id::equals));
     }
 
     private static void putAndKeep(Rig rig, long epoch, List<HistoryChunk> kept) {
         kept.add(rig.chunk(Rig.lineage(1, epoch)));
-        rig.storage.chunks().put(List.of(kept.getLast()), () -> {});
+        rig.put(List.of(kept.getLast()), () -> {});
     }
 
     private static void cutPowerAndOpen(Rig rig) throws IOException {

@@ -85,7 +85,7 @@ class RealFolderTest {
         try (Storage storage = open(writing)) {
             var synced = new AtomicInteger();
             storage.clusterIdFile().claim(9);
-            storage.chunks().put(chunks, synced::incrementAndGet);
+            storage.chunks().put(Rig.batches(chunks), synced::incrementAndGet);
             storage.journal().snapshot(record);
             storage.journal().append(new byte[] {7}, synced::incrementAndGet);
             await(() -> synced.get() == 2);

@@ -1,5 +1,7 @@
 package io.tidetable.storage;
 
+import io.tidetable.core.history.Batches;
+import io.tidetable.core.spi.storage.ChunkBatch;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.ChunkStore;
 import io.tidetable.core.spi.storage.DamageLog;
@@ -129,5 +131,14 @@ public final class Rig {
                         .toList()
                         .toString()
                 + chunk.sections().size();
+    }
+
+    public void put(List<HistoryChunk> chunks, Runnable synced) {
+        storage.chunks().put(batches(chunks), synced);
+    }
+
+    /** Of up to three chunks each. */
+    public static List<ChunkBatch> batches(List<HistoryChunk> chunks) {
+        return Batches.of(chunks, _ -> 1, 3).stream().map(ChunkBatch::of).toList();
     }
 }

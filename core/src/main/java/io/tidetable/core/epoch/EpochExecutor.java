@@ -10,7 +10,6 @@ import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.Layout;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
-import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.StoredBatch;
 import io.tidetable.core.replica.Replica;
 import io.tidetable.core.replica.Replicas;
@@ -24,16 +23,13 @@ import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.core.spi.engine.Workers;
-import io.tidetable.core.spi.storage.HistoryChunk;
 import io.tidetable.core.wal.Cut;
 import io.tidetable.core.wal.Updates;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,8 +52,8 @@ public final class EpochExecutor {
         final List<Replica> replicas;
         final Cut updates;
         final EpochRun work;
-        final EarlyLineage early;
-        final List<Runnable> onCommit = new ArrayList<>();
+        final LineageSender sender;
+        final EpochLineage lineage;
         RoundInput input;
         long firstInputBytes;
         long pieceBytes;
@@ -77,10 +73,10 @@ public final class EpochExecutor {
                 Context context,
                 ToExecutor.Open open,
                 int rounds,
-                List<Replica> replicas,
+                PartitionGroups groups,
                 Cut updates,
                 EpochRun work,
-                EarlyLineage early) {
+                HistoryReplicator replicator) {
             routingVersion = context.state().routingVersion();
             jobVersion = context.state().job().number();
             firstRowBytes = context.ports().engine().memoryBytes();
@@ -88,11 +84,12 @@ public final class EpochExecutor {
             input = RoundInput.first(context, grid, open);
             this.open = open;
             this.rounds = rounds;
-            this.replicas = replicas;
+            replicas = groups.replicas();
             this.updates = updates;
             this.work = work;
-            this.early = early;
-            work.listen(early);
+            sender = new LineageSender(context, replicator, groups.count());
+            lineage = new EpochLineage(context, open.epoch(), updates, groups, sender);
+            work.listen(lineage);
             work.inform(open.time());
             work.succeed(context.state().recent(1).getFirst().timeMillis());
             work.limit(open.shuffleBudget());
@@ -122,6 +119,7 @@ public final class EpochExecutor {
     /** For how long the epoch under way waited for that, which must not count as this node being slow. */
     private long takeoverNanos;
 
+    private @Nullable PartitionGroups groups;
     private @Nullable Run run;
 
     /**
@@ -177,7 +175,7 @@ public final class EpochExecutor {
         Run ending = run;
         if (ending == null) return;
         if (state.recentlyCommitted(ending.epoch())) {
-            ending.onCommit.forEach(Runnable::run);
+            ending.lineage.committed(context.now());
             release(ending);
             staging.dropOvertaken(state);
         } else if (ending.routingVersion != routingVersion) {
@@ -275,13 +273,7 @@ public final class EpochExecutor {
         if (open.shuffleBudget().work() == ShuffleBudget.Work.PIECE) cut = Cut.none(state.partitions());
         List<Replica> owned = replicas.serving();
         Layout layout = state.layout();
-        int self = layout.owners().indexOf(context.self());
-        if (IntStream.of(layout.routing().nodeOfPartition())
-                        .filter(node -> node == self)
-                        .count()
-                != owned.size()) {
-            throw new IllegalStateException("epoch " + epoch + " opened before this node had all its partitions");
-        }
+        if (groups == null || !groups.isOf(layout, owned)) groups = new PartitionGroups(context, owned);
         List<Program.Task> tasks = new ArrayList<>(owned.size());
         for (Replica replica : owned) {
             tasks.add(new Program.Task(replica.rows(), cut.bodies(replica.partition())));
@@ -293,10 +285,10 @@ public final class EpochExecutor {
                 context,
                 open,
                 program.rounds(),
-                owned,
+                groups,
                 cut,
                 program.begin(epoch, open.epoch().timeMillis(), tasks, layout.routing(), context.workers()),
-                new EarlyLineage(context, replicator, epoch));
+                replicator);
     }
 
     private void ran(Run current, List<byte[]> output) {
@@ -314,37 +306,17 @@ public final class EpochExecutor {
         }
         current.input = current.input.next();
         sender.shuffle(current.grid, current.epoch(), current.round, output);
+        // After the blocks, which share the links with it, and which the other owners wait for.
+        current.sender.flush();
         advance();
     }
 
     private void prepare(Run current) {
         EpochRun.Result result = current.work.result();
-        List<EpochLineage.Change> changes = new ArrayList<>();
-        List<ToController.Touched> touched = new ArrayList<>();
-        List<Decision.Applied> applied = new ArrayList<>();
-        long taken = 0;
-        for (EpochRun.Outcome outcome : result.outcomes()) {
-            int partition = outcome.partition();
-            taken += outcome.updates();
-            if (outcome.updates() > 0 && current.open.shuffleBudget().mayLeaveWork())
-                applied.add(new Decision.Applied(
-                        partition,
-                        current.updates
-                                .entries(partition)
-                                .get(outcome.updates() - 1)
-                                .position()));
-            Replica replica = Objects.requireNonNull(replicas.serving(partition));
-            changes.add(new EpochLineage.Change(
-                    replica,
-                    state.placement(partition).assigned().term(),
-                    replica.head(),
-                    current.early.sent(partition) ? 1 : 0,
-                    outcome));
-            touched.add(new ToController.Touched(partition, outcome.records()));
-        }
+        long taken = current.lineage.takenUpdates();
         var prepared = new ToController.Prepared(
                 current.epoch(),
-                touched,
+                current.lineage.touched(),
                 taken,
                 result.deadLetters(),
                 result.timers(),
@@ -353,11 +325,13 @@ public final class EpochExecutor {
                 peakBytes(current),
                 taken < current.updates.size(),
                 result.dueLeft(),
-                applied,
+                current.open.shuffleBudget().mayLeaveWork() ? current.lineage.lastUpdates() : List.of(),
                 outputDeadlines(current.open.epoch()));
-        var lineage = new EpochLineage(current.open.epoch(), current.jobVersion, current.updates);
-        context.workers().run(Workers.Urgency.BARRIER, () -> lineage.write(changes), written -> {
-            if (!current.aborting) save(current, written, prepared);
+        current.sender.finish(() -> {
+            if (current.aborting) return;
+            onPrepared.run();
+            context.tellController(prepared);
+            replicas.prepared();
         });
     }
 
@@ -372,22 +346,5 @@ public final class EpochExecutor {
     /** Waiting records may take as much memory as they leave free. The rest is for input under way, and for the slow streams' rows. */
     private boolean crowded(EpochRun.Waiting waiting) {
         return waiting.keyCrowded() || (waiting.bytes() > 0 && context.host().memoryPressureWith(waiting.bytes()) >= 1);
-    }
-
-    private void save(Run current, List<EpochLineage.Written> written, ToController.Prepared prepared) {
-        List<HistoryChunk> pieces = new ArrayList<>(written.size());
-        for (EpochLineage.Written one : written) {
-            pieces.add(one.chunk());
-            current.onCommit.add(() -> one.replica()
-                    .committed(current.epoch(), one.updates(), one.busyNanos(), one.bytes(), context.now()));
-        }
-        replicator.replicate(
-                pieces,
-                () -> current.early.whenSynced(() -> {
-                    if (current.aborting) return;
-                    onPrepared.run();
-                    context.tellController(prepared);
-                    replicas.prepared();
-                }));
     }
 }

@@ -2,53 +2,97 @@ package io.tidetable.core.epoch;
 
 import io.tidetable.core.idempotency.IdempotencyTable;
 import io.tidetable.core.lineage.Lineage;
+import io.tidetable.core.member.Context;
 import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.message.ToController;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
-import io.tidetable.core.replica.Replica;
+import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.HistoryChunk;
 import io.tidetable.core.wal.Cut;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** One node's lineage for one epoch. It is put together on a worker, since updates would wait for the protocol thread. */
-record EpochLineage(CommittedEpoch epoch, int jobVersion, Cut updates) {
+/**
+ * One node's lineage for one epoch. The worker that has run a partition writes its chunk at once, and notes in flat arrays
+ * what the protocol thread needs to know after the last round.
+ */
+final class EpochLineage implements EpochRun.Listener {
     /** Each chunk takes a read of its own, which under light load is most of a replay. */
     private static final long CHUNK_NANOS = 30_000;
 
-    /** A partition that the epoch changed, as it stood before, and how many of its inputs have gone ahead as parts. */
-    record Change(Replica replica, long term, long head, int earlyParts, EpochRun.Outcome outcome) {}
+    /** The least input that goes ahead in a chunk of its own, as a part of {@code chunkBytes}. */
+    private static final int EARLY_DIVISOR = 1024;
 
-    /** @param busyNanos what replaying it is likely to take */
-    record Written(Replica replica, HistoryChunk chunk, IdempotencyTable.Applied updates, long busyNanos, long bytes) {}
+    private final CommittedEpoch epoch;
+    private final int jobVersion;
+    private final int earlyBytes;
+    private final Cut updates;
+    private final PartitionGroups groups;
+    private final LineageSender sender;
 
-    List<Written> write(List<Change> changes) {
-        double nanosPerRecord = nanosPerRecord(changes);
-        List<Written> written = new ArrayList<>(changes.size());
-        for (Change change : changes) {
-            EpochRun.Outcome outcome = change.outcome;
-            List<LogEntry> applied = withVerdicts(outcome);
-            var id = new ChunkId(
-                    outcome.partition(),
-                    change.term,
-                    ChunkId.Kind.LINEAGE,
-                    change.head,
-                    epoch.epoch(),
-                    change.earlyParts,
-                    true);
-            HistoryChunk chunk = new Lineage(jobVersion, epoch.timeMillis(), applied, outcome.digests())
-                    .toChunk(
-                            id,
-                            outcome.inputs()
-                                    .subList(change.earlyParts, outcome.inputs().size()));
-            long bytes = chunk.bytes()
-                    + (change.earlyParts == 0 ? 0 : outcome.inputs().getFirst().length);
-            long busyNanos = (1 + change.earlyParts) * CHUNK_NANOS + (long) (nanosPerRecord * (outcome.records() + 1));
-            written.add(new Written(
-                    change.replica, chunk, IdempotencyTable.Applied.of(applied, epoch.timeMillis()), busyNanos, bytes));
-        }
-        return written;
+    // By the partition's place. The request ids are null for a partition that the epoch has not changed.
+    private final IdempotencyTable.@Nullable Applied[] requestIds;
+    private final int[] partitions;
+    private final int[] earlyParts;
+    private final int[] takenUpdates;
+    private final long[] records;
+    private final long[] busyNanos;
+    private final long[] bytes;
+
+    EpochLineage(Context context, CommittedEpoch epoch, Cut updates, PartitionGroups groups, LineageSender sender) {
+        this.epoch = epoch;
+        this.updates = updates;
+        this.groups = groups;
+        this.sender = sender;
+        jobVersion = context.state().job().number();
+        earlyBytes = context.tuning().chunkBytes() / EARLY_DIVISOR;
+        int places = groups.replicas().size();
+        requestIds = new IdempotencyTable.Applied[places];
+        partitions = new int[places];
+        earlyParts = new int[places];
+        takenUpdates = new int[places];
+        records = new long[places];
+        busyNanos = new long[places];
+        bytes = new long[places];
+    }
+
+    /** The first round's input is most of the lineage, so it is written while the later rounds run. */
+    @Override
+    public void ranFirstRound(int partition, byte[] input) {
+        if (input.length <= earlyBytes) return;
+        int place = groups.placeOf(partition);
+        send(place, new HistoryChunk(nextId(partition, place, false), List.of(input)));
+        earlyParts[place]++;
+    }
+
+    @Override
+    public void finished(EpochRun.Outcome outcome) {
+        int place = groups.placeOf(outcome.partition());
+        List<LogEntry> applied = withVerdicts(outcome);
+        List<byte[]> unsent =
+                outcome.inputs().subList(earlyParts[place], outcome.inputs().size());
+        var lineage = new Lineage(jobVersion, epoch.timeMillis(), applied, outcome.digests());
+        send(place, lineage.toChunk(nextId(outcome.partition(), place, true), unsent));
+        requestIds[place] = IdempotencyTable.Applied.of(applied, epoch.timeMillis());
+        partitions[place] = outcome.partition();
+        takenUpdates[place] = outcome.updates();
+        records[place] = outcome.records();
+        busyNanos[place] = outcome.busyNanos();
+    }
+
+    private ChunkId nextId(int partition, int place, boolean last) {
+        long head = groups.replicas().get(place).head();
+        return new ChunkId(
+                partition, groups.term(place), ChunkId.Kind.LINEAGE, head, epoch.epoch(), earlyParts[place], last);
+    }
+
+    private void send(int place, HistoryChunk chunk) {
+        bytes[place] += chunk.bytes();
+        sender.add(groups.group(place), chunk);
     }
 
     /** R7: lineage says which updates did not apply, so that whoever inherits the partition gives the same answers. */
@@ -61,12 +105,47 @@ record EpochLineage(CommittedEpoch epoch, int jobVersion, Cut updates) {
         return judged;
     }
 
+    /** The partitions that the epoch has changed. */
+    List<ToController.Touched> touched() {
+        List<ToController.Touched> touched = new ArrayList<>(partitions.length);
+        for (int place = 0; place < partitions.length; place++)
+            if (requestIds[place] != null) touched.add(new ToController.Touched(partitions[place], records[place]));
+        return touched;
+    }
+
+    long takenUpdates() {
+        return Arrays.stream(takenUpdates).sum();
+    }
+
+    /** The last update that each partition has taken. */
+    List<Decision.Applied> lastUpdates() {
+        List<Decision.Applied> last = new ArrayList<>();
+        for (int place = 0; place < partitions.length; place++) {
+            if (takenUpdates[place] == 0) continue;
+            LogEntry entry = updates.entries(partitions[place]).get(takenUpdates[place] - 1);
+            last.add(new Decision.Applied(partitions[place], entry.position()));
+        }
+        return last;
+    }
+
+    /** Call when the epoch has committed. It moves the heads of the replicas that it changed. */
+    void committed(long now) {
+        double nanosPerRecord = nanosPerRecord();
+        for (int place = 0; place < partitions.length; place++) {
+            IdempotencyTable.Applied ids = requestIds[place];
+            if (ids == null) continue;
+            long replayNanos = (1 + earlyParts[place]) * CHUNK_NANOS + (long) (nanosPerRecord * (records[place] + 1));
+            groups.replicas().get(place).committed(epoch.epoch(), ids, replayNanos, bytes[place], now);
+        }
+    }
+
     /** The median over the partitions, because a task that lost its core for a while says nothing of what a replay would take. */
-    private static double nanosPerRecord(List<Change> changes) {
-        double[] rates = changes.stream()
-                .mapToDouble(c -> c.outcome.busyNanos() / (c.outcome.records() + 1.0))
-                .sorted()
-                .toArray();
-        return rates.length == 0 ? 0 : rates[(rates.length - 1) / 2];
+    private double nanosPerRecord() {
+        double[] rates = new double[partitions.length];
+        int count = 0;
+        for (int place = 0; place < partitions.length; place++)
+            if (requestIds[place] != null) rates[count++] = busyNanos[place] / (records[place] + 1.0);
+        Arrays.sort(rates, 0, count);
+        return count == 0 ? 0 : rates[(count - 1) / 2];
     }
 }

@@ -3,7 +3,7 @@ package io.tidetable.core.history;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.metadata.TemporaryReplica;
 import io.tidetable.core.spi.cluster.Peer;
-import io.tidetable.core.spi.storage.HistoryChunk;
+import io.tidetable.core.spi.storage.ChunkBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,7 +18,7 @@ final class FencedReplicaCopies {
     private static final int MAX_UNCONFIRMED_CHUNKS = 64;
 
     interface Sender {
-        void store(Peer peer, List<HistoryChunk> chunks, Runnable synced);
+        void store(Peer peer, List<ChunkBatch> batches, Runnable synced);
     }
 
     private final Context context;
@@ -30,23 +30,28 @@ final class FencedReplicaCopies {
         this.sender = sender;
     }
 
-    void send(List<HistoryChunk> chunks) {
-        Map<Peer, List<HistoryChunk>> byPeer = new LinkedHashMap<>();
-        for (HistoryChunk chunk : chunks) {
-            for (TemporaryReplica temporaryReplica :
-                    context.state().temporaryReplicas(chunk.id().partition()))
-                byPeer.computeIfAbsent(temporaryReplica.fencedReplica(), _ -> new ArrayList<>())
-                        .add(chunk);
-        }
+    void send(List<ChunkBatch> batches) {
         unconfirmedBytes.keySet().removeIf(peer -> !context.state().isMember(peer));
+        if (context.state().withTemporaryReplicas().isEmpty()) return;
+        Map<Peer, List<ChunkBatch>> byPeer = new LinkedHashMap<>();
+        for (ChunkBatch batch : batches) {
+            Map<Peer, ChunkBatch.Builder> shares = new LinkedHashMap<>();
+            for (int chunk = 0; chunk < batch.size(); chunk++) {
+                for (TemporaryReplica temporaryReplica : context.state().temporaryReplicas(batch.partition(chunk)))
+                    shares.computeIfAbsent(temporaryReplica.fencedReplica(), _ -> new ChunkBatch.Builder(batch.kind()))
+                            .add(batch.chunk(chunk));
+            }
+            shares.forEach((peer, share) ->
+                    byPeer.computeIfAbsent(peer, _ -> new ArrayList<>()).add(share.build()));
+        }
         byPeer.forEach(this::send);
     }
 
-    private void send(Peer fencedReplica, List<HistoryChunk> chunks) {
+    private void send(Peer fencedReplica, List<ChunkBatch> batches) {
         long limit = (long) MAX_UNCONFIRMED_CHUNKS * context.tuning().chunkBytes();
         if (unconfirmedBytes.getOrDefault(fencedReplica, 0L) > limit) return;
-        long bytes = chunks.stream().mapToLong(HistoryChunk::bytes).sum();
+        long bytes = batches.stream().mapToLong(ChunkBatch::bytes).sum();
         unconfirmedBytes.merge(fencedReplica, bytes, Long::sum);
-        sender.store(fencedReplica, chunks, () -> unconfirmedBytes.merge(fencedReplica, -bytes, Long::sum));
+        sender.store(fencedReplica, batches, () -> unconfirmedBytes.merge(fencedReplica, -bytes, Long::sum));
     }
 }

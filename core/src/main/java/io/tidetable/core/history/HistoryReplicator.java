@@ -8,6 +8,7 @@ import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.Placement;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.cluster.TrafficClass;
+import io.tidetable.core.spi.storage.ChunkBatch;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.ChunkStore;
 import io.tidetable.core.spi.storage.HistoryChunk;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps lineage and checkpoints on this node's disk, for itself and for others, and asks others to do the same. */
 public final class HistoryReplicator {
-    private static final int MESSAGE_BYTES = 1 << 20;
+    private static final int MESSAGE_BYTES = 2 << 20;
 
     /** @param abandonable whether it ends when its peer is fenced, since another node may have what it asks for */
     private record Call(Peer peer, boolean abandonable, Consumer<Optional<ToReplicator.Response>> then) {}
@@ -39,7 +40,7 @@ public final class HistoryReplicator {
     private final Checkpoints[] cleanedFor;
     private final @Nullable Placement[] cleanedIn;
     private final BitSet emptied = new BitSet();
-    private Consumer<List<HistoryChunk>> lineageArrived = _ -> {};
+    private Consumer<List<ChunkBatch>> lineageArrived = _ -> {};
     private long nextTicket;
 
     public HistoryReplicator(Context context) {
@@ -54,35 +55,42 @@ public final class HistoryReplicator {
     }
 
     /** @param arrived gets lineage as it comes, before it is synced and before its epoch commits */
-    public void onLineage(Consumer<List<HistoryChunk>> arrived) {
+    public void onLineage(Consumer<List<ChunkBatch>> arrived) {
         lineageArrived = lineageArrived.andThen(arrived);
     }
 
-    /** Sends each chunk to its partition's replica set. It calls back once all are synced, and never if a member is lost first. */
-    public void replicate(List<HistoryChunk> chunks, Runnable synced) {
-        Map<Peer, List<HistoryChunk>> byPeer = new LinkedHashMap<>();
-        for (HistoryChunk chunk : chunks) {
-            for (Peer peer : state.placement(chunk.id().partition()).assigned().peers())
-                byPeer.computeIfAbsent(peer, _ -> new ArrayList<>()).add(chunk);
+    /**
+     * Sends each batch to the replica set that its partitions share. It calls back once all are synced, and never if a member
+     * is lost first.
+     */
+    public void replicate(List<ChunkBatch> batches, Runnable synced) {
+        Map<Peer, List<ChunkBatch>> byPeer = new LinkedHashMap<>();
+        for (ChunkBatch batch : batches) {
+            for (Peer peer : state.placement(batch.partition(0)).assigned().peers())
+                byPeer.computeIfAbsent(peer, _ -> new ArrayList<>()).add(batch);
         }
         Runnable oneSynced = afterAll(byPeer.size() + 1, synced);
         byPeer.forEach((peer, share) -> store(peer, share, oneSynced));
-        fencedReplicaCopies.send(chunks);
+        fencedReplicaCopies.send(batches);
         oneSynced.run();
     }
 
-    private void store(Peer peer, List<HistoryChunk> chunks, Runnable synced) {
-        List<List<HistoryChunk>> batches = Batches.of(chunks, HistoryChunk::bytes, MESSAGE_BYTES);
-        Runnable oneSynced = afterAll(batches.size(), synced);
-        for (List<HistoryChunk> batch : batches) {
-            TrafficClass trafficClass =
-                    batch.getFirst().id().kind() == ChunkId.Kind.LINEAGE ? TrafficClass.EPOCH : TrafficClass.BULK;
+    private void store(Peer peer, List<ChunkBatch> batches, Runnable synced) {
+        TrafficClass trafficClass = isLineage(batches) ? TrafficClass.EPOCH : TrafficClass.BULK;
+        List<List<ChunkBatch>> messages =
+                peer.equals(context.self()) ? List.of(batches) : Batches.of(batches, ChunkBatch::bytes, MESSAGE_BYTES);
+        Runnable oneSynced = afterAll(messages.size(), synced);
+        for (List<ChunkBatch> message : messages) {
             call(
                     peer,
                     trafficClass,
-                    ticket -> new ToReplicator.Store(ticket, batch),
+                    ticket -> new ToReplicator.Store(ticket, message),
                     response -> response.ifPresent(_ -> oneSynced.run()));
         }
+    }
+
+    private static boolean isLineage(List<ChunkBatch> batches) {
+        return batches.getFirst().kind() == ChunkId.Kind.LINEAGE;
     }
 
     private static Runnable afterAll(int count, Runnable then) {
@@ -133,15 +141,7 @@ public final class HistoryReplicator {
 
     public void receive(Peer from, ToReplicator message) {
         switch (message) {
-            case ToReplicator.Store(long ticket, List<HistoryChunk> chunks) -> {
-                chunks.forEach(chunk -> noLongerEmpty(chunk.id().partition()));
-                DiskWatch disk = chunks.getFirst().id().kind() == ChunkId.Kind.LINEAGE ? lineageDisk : checkpointDisk;
-                store.put(unpurged(chunks), disk.watching(() -> {
-                    chunks.forEach(chunk -> stored(chunk.id()));
-                    context.send(from, TrafficClass.PROMPT, new ToReplicator.Stored(ticket));
-                }));
-                if (chunks.getFirst().id().kind() == ChunkId.Kind.LINEAGE) lineageArrived.accept(chunks);
-            }
+            case ToReplicator.Store(long ticket, List<ChunkBatch> batches) -> keep(from, ticket, batches);
             case ToReplicator.ListChunks(long ticket, int partition) ->
                 context.send(from, TrafficClass.BULK, new ToReplicator.Inventory(ticket, store.inventory(partition)));
             case ToReplicator.Fetch(long ticket, List<ChunkId> ids) ->
@@ -152,6 +152,17 @@ public final class HistoryReplicator {
                 if (call != null) call.then.accept(Optional.of(response));
             }
         }
+    }
+
+    private void keep(Peer from, long ticket, List<ChunkBatch> batches) {
+        for (ChunkBatch batch : batches)
+            for (int chunk = 0; chunk < batch.size(); chunk++) noLongerEmpty(batch.partition(chunk));
+        DiskWatch disk = isLineage(batches) ? lineageDisk : checkpointDisk;
+        store.put(unpurged(batches), disk.watching(() -> {
+            for (ChunkBatch batch : batches) for (int chunk = 0; chunk < batch.size(); chunk++) stored(batch.id(chunk));
+            context.send(from, TrafficClass.PROMPT, new ToReplicator.Stored(ticket));
+        }));
+        if (isLineage(batches)) lineageArrived.accept(batches);
     }
 
     /** A deposed owner's chunk may arrive after the last cleaning that its partition will ever have. */
@@ -165,9 +176,12 @@ public final class HistoryReplicator {
     }
 
     /** A chunk that comes late would bring back the bytes that a purge has removed. */
-    private List<HistoryChunk> unpurged(List<HistoryChunk> chunks) {
-        if (state.purges().rebased() == 0) return chunks;
-        return chunks.stream().filter(chunk -> !purged(chunk.id())).toList();
+    private List<ChunkBatch> unpurged(List<ChunkBatch> batches) {
+        if (state.purges().rebased() == 0) return batches;
+        return batches.stream()
+                .map(batch -> batch.anyMatch(this::purged) ? batch.filter(id -> !purged(id)) : batch)
+                .filter(batch -> batch.size() > 0)
+                .toList();
     }
 
     /** The lineage of an aborted epoch may lie beyond its partition's head, where no checkpoint covers it. */
@@ -183,7 +197,8 @@ public final class HistoryReplicator {
     }
 
     private void noLongerEmpty(int partition) {
-        if (emptied.get(partition)) cleanedIn[partition] = null;
+        if (!emptied.get(partition)) return;
+        cleanedIn[partition] = null;
         emptied.clear(partition);
     }
 

@@ -1,5 +1,6 @@
 package io.tidetable.core.lineage;
 
+import io.tidetable.core.spi.storage.ChunkBatch;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.HistoryChunk;
 import java.util.ArrayList;
@@ -8,30 +9,40 @@ import java.util.function.LongPredicate;
 
 /** The lineage that has reached a standby and is not folded yet. An epoch's parts come in order, over one link. */
 public final class Arrivals {
+    /** A chunk that stays in its batch, so that the worker which folds it is the first to fetch it from memory. */
+    public record Part(ChunkId id, int bytes, ChunkBatch batch, int index) {
+        public static Part of(ChunkBatch batch, int index) {
+            return new Part(batch.id(index), batch.bytes(index), batch, index);
+        }
 
-    private final List<HistoryChunk> chunks = new ArrayList<>(2);
+        public HistoryChunk chunk() {
+            return batch.chunk(index);
+        }
+    }
 
-    public void add(HistoryChunk chunk) {
-        chunks.add(chunk);
+    private final List<Part> parts = new ArrayList<>(2);
+
+    public void add(Part part) {
+        parts.add(part);
     }
 
     /** Forgets the lineage of those epochs, and returns its bytes. */
     public long drop(LongPredicate epochs) {
         long bytes = 0;
-        for (int i = chunks.size() - 1; i >= 0; i--) {
-            if (epochs.test(chunks.get(i).id().to())) bytes += chunks.remove(i).bytes();
+        for (int i = parts.size() - 1; i >= 0; i--) {
+            if (epochs.test(parts.get(i).id().to())) bytes += parts.remove(i).bytes();
         }
         return bytes;
     }
 
     /** All parts of an epoch that follows that head, or none. */
-    public List<HistoryChunk> after(long head) {
-        for (HistoryChunk last : chunks) {
+    public List<Part> after(long head) {
+        for (Part last : parts) {
             ChunkId id = last.id();
             if (!id.last() || id.from() != head) continue;
-            List<HistoryChunk> parts = new ArrayList<>(id.part() + 1);
-            for (HistoryChunk part : chunks) if (part.id().to() == id.to()) parts.add(part);
-            if (parts.size() == id.part() + 1) return parts;
+            List<Part> ofEpoch = new ArrayList<>(id.part() + 1);
+            for (Part part : parts) if (part.id().to() == id.to()) ofEpoch.add(part);
+            if (ofEpoch.size() == id.part() + 1) return ofEpoch;
         }
         return List.of();
     }

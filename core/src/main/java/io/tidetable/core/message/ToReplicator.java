@@ -1,5 +1,6 @@
 package io.tidetable.core.message;
 
+import io.tidetable.core.spi.storage.ChunkBatch;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.ChunkStore;
 import io.tidetable.core.spi.storage.HistoryChunk;
@@ -13,7 +14,7 @@ public sealed interface ToReplicator extends Message {
     }
 
     @Tag(0x08c1)
-    record Store(long ticket, List<HistoryChunk> chunks) implements ToReplicator {}
+    record Store(long ticket, List<ChunkBatch> batches) implements ToReplicator {}
 
     @Tag(0x0fc3)
     record Stored(long ticket) implements Response {}

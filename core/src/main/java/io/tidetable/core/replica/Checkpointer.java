@@ -10,6 +10,7 @@ import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.Placement;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.spi.engine.Workers;
+import io.tidetable.core.spi.storage.ChunkBatch;
 import io.tidetable.core.spi.storage.HistoryChunk;
 import io.tidetable.wire.Status;
 import java.util.LinkedHashMap;
@@ -229,7 +230,8 @@ public final class Checkpointer {
             pacer.add(chunk.bytes(), speed.bytesPerSecond(), () -> waitsForEpoch(job), () -> {
                 if (current(job))
                     replicator.replicate(
-                            List.of(chunk), () -> stored(job, chunk.id().last()));
+                            List.of(ChunkBatch.of(List.of(chunk))),
+                            () -> stored(job, chunk.id().last()));
             });
         });
     }

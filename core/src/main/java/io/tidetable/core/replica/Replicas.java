@@ -3,6 +3,7 @@ package io.tidetable.core.replica;
 import io.tidetable.core.history.Batches;
 import io.tidetable.core.history.HistoryReplicator;
 import io.tidetable.core.idempotency.FingerprintBudget;
+import io.tidetable.core.lineage.Arrivals;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
@@ -12,7 +13,7 @@ import io.tidetable.core.metadata.Placement;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.Workers;
-import io.tidetable.core.spi.storage.HistoryChunk;
+import io.tidetable.core.spi.storage.ChunkBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -112,12 +113,15 @@ public final class Replicas {
                 && (replica == null || (replica.serving && replica.head == state.head(partition)));
     }
 
-    private void arrived(List<HistoryChunk> lineage) {
-        for (HistoryChunk chunk : lineage) {
-            Replica replica = replicas[chunk.id().partition()];
-            if (replica == null || replica.serving || replica.spoiled) continue;
-            standbyApplier.arrived(replica, chunk);
-            if (chunk.id().last()) lifecycle.step(replica);
+    private void arrived(List<ChunkBatch> lineage) {
+        for (ChunkBatch batch : lineage) {
+            for (int chunk = 0; chunk < batch.size(); chunk++) {
+                Replica replica = replicas[batch.partition(chunk)];
+                if (replica == null || replica.serving || replica.spoiled) continue;
+                var part = Arrivals.Part.of(batch, chunk);
+                standbyApplier.arrived(replica, part);
+                if (part.id().last()) lifecycle.step(replica);
+            }
         }
         standbyApplier.start();
     }

@@ -1,6 +1,7 @@
 package io.tidetable.core.replica;
 
 import io.tidetable.core.history.Batches;
+import io.tidetable.core.lineage.Arrivals;
 import io.tidetable.core.lineage.Lineage;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Programs;
@@ -8,7 +9,9 @@ import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.spi.engine.Workers;
 import io.tidetable.core.spi.storage.HistoryChunk;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +38,13 @@ final class StandbyApplier {
     }
 
     /** @param lineage what to fold; if there is none, the epoch that the replica is ahead by is taken back */
-    private record Step(Replica replica, List<HistoryChunk> lineage, long bytes) {}
+    private record Step(Replica replica, List<Arrivals.Part> lineage, long bytes) {
+        List<HistoryChunk> chunks() {
+            List<HistoryChunk> chunks = new ArrayList<>(lineage.size());
+            for (Arrivals.Part part : lineage) chunks.add(part.chunk());
+            return chunks;
+        }
+    }
 
     private final Context context;
     private final ClusterState state;
@@ -43,7 +52,13 @@ final class StandbyApplier {
     private final Consumer<List<Replica>> stepped;
     private final List<Step> forOwners = new ArrayList<>();
     private final List<Step> forStandbys = new ArrayList<>();
+
+    /** The epochs that the steps for standbys fold or take back. */
+    private final Set<Long> plannedEpochs = new HashSet<>();
+
     private long heldBytes;
+    private long jobEpoch = Replica.NO_EPOCH;
+    private int jobVersion;
     private long ownEpoch = Replica.NO_EPOCH;
 
     /** @param stepped gets replicas that a worker has finished with */
@@ -55,10 +70,10 @@ final class StandbyApplier {
     }
 
     /** What does not fit is on the disk all the same, and a load finds it there. */
-    void arrived(Replica replica, HistoryChunk chunk) {
+    void arrived(Replica replica, Arrivals.Part part) {
         if (heldBytes >= context.tuning().backlogBytes()) return;
-        heldBytes += chunk.bytes();
-        replica.arrivals.add(chunk);
+        heldBytes += part.bytes();
+        replica.arrivals.add(part);
     }
 
     void forget(Replica replica) {
@@ -89,16 +104,23 @@ final class StandbyApplier {
             }
         }
         if (replica.ahead != null || replica.spoiled) return true;
-        List<HistoryChunk> next = replica.arrivals.after(replica.head);
+        List<Arrivals.Part> next = replica.arrivals.after(replica.head);
         if (!next.isEmpty()) {
             // Lineage can come before this node has loaded its job, or has even heard of the deploy.
-            if (programs.has(Lineage.jobVersion(next.getLast()))) fold(replica, next, owned);
+            if (programs.has(jobVersion(next.getLast()))) fold(replica, next, owned);
             return true;
         }
         if (replica.head == state.head(replica.partition())) return true;
         // The load will end at the head, and the open epoch's lineage is then needed from memory.
         heldBytes -= replica.arrivals.drop(epoch -> fate(epoch) != Fate.OPEN);
         return false;
+    }
+
+    /** All partitions run an epoch with the same job, so only one chunk of each epoch is read. */
+    private int jobVersion(Arrivals.Part last) {
+        if (jobEpoch != last.id().to()) jobVersion = Lineage.jobVersion(last.chunk());
+        jobEpoch = last.id().to();
+        return jobVersion;
     }
 
     private Fate fate(long epoch) {
@@ -122,7 +144,7 @@ final class StandbyApplier {
         replica.debt.add(folded.nanos(), folded.bytes(), context.now());
     }
 
-    private void fold(Replica replica, List<HistoryChunk> lineage, boolean owned) {
+    private void fold(Replica replica, List<Arrivals.Part> lineage, boolean owned) {
         long epoch = lineage.getFirst().id().to();
         long bytes = replica.arrivals.drop(other -> other == epoch);
         heldBytes -= bytes;
@@ -133,6 +155,7 @@ final class StandbyApplier {
     private void plan(Step step, boolean owned) {
         step.replica.folding = true;
         (owned ? forOwners : forStandbys).add(step);
+        if (!owned) plannedEpochs.add(step.replica.unsettledEpoch);
     }
 
     /**
@@ -149,8 +172,9 @@ final class StandbyApplier {
     /** Hands the planned steps to the workers, many partitions to a task. */
     void start() {
         start(forOwners, Workers.Urgency.BARRIER);
-        if (forStandbys.stream().anyMatch(step -> step.replica.unsettledEpoch != ownEpoch))
-            start(forStandbys, Workers.Urgency.STANDBY);
+        if (plannedEpochs.stream().allMatch(epoch -> epoch == ownEpoch)) return;
+        plannedEpochs.clear();
+        start(forStandbys, Workers.Urgency.STANDBY);
     }
 
     private void start(List<Step> steps, Workers.Urgency urgency) {
@@ -168,7 +192,7 @@ final class StandbyApplier {
         for (Step step : batch) {
             Replay.Folded ahead = step.replica.ahead;
             if (ahead != null) step.replica.rows.abort(ahead.epoch());
-            results.add(ahead != null ? null : replay.fold(step.replica, step.lineage, true));
+            results.add(ahead != null ? null : replay.fold(step.replica, step.chunks(), true));
         }
         return results;
     }

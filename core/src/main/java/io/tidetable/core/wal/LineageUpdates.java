@@ -2,59 +2,65 @@ package io.tidetable.core.wal;
 
 import io.tidetable.core.lineage.Lineage;
 import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.spi.storage.ChunkBatch;
 import io.tidetable.core.spi.storage.HistoryChunk;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * The updates in lineage that has reached this node, of epochs that it does not know to have committed. A commit
  * acknowledges them too, so a caller may have its answer while the append and the commit are both still on their way here.
  */
 final class LineageUpdates {
-    private static final class Arrived {
-        final long epoch;
-        private final Supplier<List<LogEntry>> encoded;
-        private @Nullable List<LogEntry> decoded;
+    /** Each batch is of one epoch. Few reads ask, so they search the batches' directories, and there is no index. */
+    private final List<ChunkBatch> arrived = new ArrayList<>();
 
-        Arrived(HistoryChunk chunk) {
-            epoch = chunk.id().to();
-            encoded = Lineage.updatesOf(chunk);
-        }
+    /** The same without the inputs, for epochs that have ended. Any number may end before one is readable. */
+    private final List<ChunkBatch> ended = new ArrayList<>();
 
-        List<LogEntry> updates() {
-            if (decoded == null) decoded = encoded.get();
-            return decoded;
-        }
-    }
-
-    private final Map<Integer, List<Arrived>> byPartition = new HashMap<>();
-
-    void arrived(List<HistoryChunk> lineage) {
-        for (HistoryChunk chunk : lineage) {
-            if (chunk.id().last())
-                byPartition
-                        .computeIfAbsent(chunk.id().partition(), _ -> new ArrayList<>(1))
-                        .add(new Arrived(chunk));
-        }
+    void arrived(List<ChunkBatch> lineage) {
+        arrived.addAll(lineage);
     }
 
     /** The highest stamp among the partition's updates that pass the test, or 0. */
     long lastStamp(int partition, Predicate<LogEntry> wanted) {
-        return byPartition.getOrDefault(partition, List.of()).stream()
-                .flatMap(arrived -> arrived.updates().stream())
-                .filter(wanted)
-                .mapToLong(LogEntry::stamp)
-                .max()
-                .orElse(0);
+        return Math.max(lastStamp(arrived, partition, wanted), lastStamp(ended, partition, wanted));
     }
 
-    /** Forgets the lineage of epochs up to that one. */
-    void dropUpTo(long epoch) {
-        byPartition.values().removeIf(held -> held.removeIf(arrived -> arrived.epoch <= epoch) && held.isEmpty());
+    private static long lastStamp(List<ChunkBatch> batches, int partition, Predicate<LogEntry> wanted) {
+        long last = 0;
+        for (ChunkBatch batch : batches) {
+            for (int chunk = 0; chunk < batch.size(); chunk++) {
+                if (batch.partition(chunk) != partition || !batch.id(chunk).last()) continue;
+                for (LogEntry entry : Lineage.of(batch.chunk(chunk)).updates())
+                    if (wanted.test(entry)) last = Math.max(last, entry.stamp());
+            }
+        }
+        return last;
+    }
+
+    /** Forgets the lineage of the epochs up to the newest readable one, and the inputs of all that have ended. */
+    void follow(ClusterState state) {
+        for (ChunkBatch batch : arrived)
+            if (epochOf(batch) > state.wholeEpoch() && epochOf(batch) < state.nextEpoch()) keepUpdates(batch);
+        arrived.removeIf(batch -> epochOf(batch) < state.nextEpoch());
+        ended.removeIf(batch -> epochOf(batch) <= state.wholeEpoch());
+    }
+
+    private void keepUpdates(ChunkBatch batch) {
+        List<HistoryChunk> kept = IntStream.range(0, batch.size())
+                .mapToObj(batch::chunk)
+                .filter(chunk -> chunk.id().last())
+                .map(chunk ->
+                        new HistoryChunk(chunk.id(), List.of(chunk.sections().getFirst())))
+                .toList();
+        if (!kept.isEmpty()) ended.add(ChunkBatch.of(kept));
+    }
+
+    private static long epochOf(ChunkBatch batch) {
+        return batch.id(0).to();
     }
 }

@@ -10,7 +10,7 @@ import io.tidetable.core.metadata.Layout;
 import io.tidetable.core.metadata.Placement;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.cluster.TrafficClass;
-import io.tidetable.core.spi.storage.HistoryChunk;
+import io.tidetable.core.spi.storage.ChunkBatch;
 import io.tidetable.core.spi.storage.Journal;
 import io.tidetable.wire.RowUpdate;
 import java.util.ArrayDeque;
@@ -191,7 +191,7 @@ public final class LogCopies {
     }
 
     /** Call with all lineage that reaches this node. */
-    public void lineageArrived(List<HistoryChunk> lineage) {
+    public void lineageArrived(List<ChunkBatch> lineage) {
         inLineage.arrived(lineage);
     }
 
@@ -217,11 +217,11 @@ public final class LogCopies {
                     .removeIf(id ->
                             id.term < state.placement(id.partition).active().term());
         }
+        inLineage.follow(state);
         long committed = state.wholeEpoch();
         if (trimmedFor == committed) return;
         trimmedFor = committed;
         unsorted.removeIf(append -> append.newestStamp() <= committed);
-        inLineage.dropUpTo(committed);
         // Just after a commit the tails are at their shortest.
         if (journal.wantsSnapshot() && !state.spares(context.self().name())) snapshot();
     }

@@ -1,5 +1,8 @@
 package io.tidetable.engine.exec;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Arrays;
 import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.core.spi.engine.Routing;
 import io.tidetable.core.spi.engine.ShuffleBudget;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**
@@ -42,7 +46,12 @@ final class RunningEpoch implements EpochRun {
     private final HotKeys hotKeys;
     private final EpochTimers timers;
     private final List<Runnable> waitingForAbort = new ArrayList<>();
-    private InputListener listener = (_, _) -> {};
+    
+/** By partition. The workers fill it in the last round. */
+private final @Nullable Outcome[] outcomes;
+
+    private final LongAdder deadLetters = new LongAdder();
+    private Listener listener = new Listener() {};
     private ShuffleBudget shuffleBudget = ShuffleBudget.UNLIMITED;
     private RoundBudget latest = RoundBudget.unlimited();
     private long peakBytes;
@@ -57,13 +66,14 @@ final class RunningEpoch implements EpochRun {
         this.routing = routing;
         this.workers = workers;
         for (TaskState task : tasks) partitions.set(task.partition.partition());
-        timers = new EpochTimers(program.plan, tasks.size());
+        outcomes = new Outcome[program.partitions];
+timers = new EpochTimers(program.plan, tasks.size());
         slices = Slices.of(tasks, workers.count());
         hotKeys = new HotKeys(program.plan.tables().size());
     }
 
     @Override
-    public void listen(InputListener listener) {
+    public void listen(Listener listener) {
         this.listener = listener;
     }
 
@@ -134,26 +144,10 @@ final class RunningEpoch implements EpochRun {
     public Result result() {
         if (aborted || running > 0 || rounds < program.rounds())
             throw new IllegalStateException("the epoch has not finished");
-        List<Outcome> outcomes = new ArrayList<>();
-        long deadLetters = 0;
-        for (TaskState task : tasks) {
-            task.partition.noteRecords(task.records);
-            deadLetters += task.deadLetters;
-            if (task.records > 0 || task.takenUpdates > 0)
-                outcomes.add(new Outcome(
-                        task.partition.partition(),
-                        task.inputs,
-                        task.digests(),
-                        task.takenUpdates,
-                        task.unapplied,
-                        task.records,
-                        task.busyNanos));
-        }
         Timers timed = timers.report(tasks.isEmpty() ? 0 : tasks.getFirst().timeMillis);
         program.timerCounts.add(timed);
-        return new Result(
-                outcomes,
-                deadLetters,
+        return new Result(Arrays.stream(outcomes).filter(Objects::nonNull).toList(),
+                deadLetters.sum(),
                 timed,
                 hotKeys.report(program.plan, (double) tasks.size() / program.partitions),
                 timers.dueKeys.heldAnyBack() || timers.sequenced.heldAnyBack());
@@ -176,6 +170,9 @@ final class RunningEpoch implements EpochRun {
             Slices.Slice slice = waiting.poll();
             if (slice == null) break;
             for (TaskState task : slice.tasks()) run(scratch, task, round, runs);
+            // An overflow cuts a task short, and its lineage would not replay.
+            if (budget.overflowed()) break;
+            for (TaskState task : slice.tasks()) report(task, round);
         }
         HotKeys found = new HotKeys(program.plan.tables().size());
         scratch.hotKeys.moveTo(found);
@@ -196,7 +193,28 @@ final class RunningEpoch implements EpochRun {
             if (round + 1 == program.rounds()) timers.finish(task);
         });
         task.busyNanos += System.nanoTime() - start;
-        if (round == 0 && task.records > 0) listener.ran(task.partition.partition(), task.inputs.getFirst());
+    }
+
+    /** Tells the listener what the task has done in the round. */
+    private void report(TaskState task, int round) {
+        int partition = task.partition.partition();
+        if (round + 1 < program.rounds()) {
+            if (round == 0 && task.records > 0) listener.ranFirstRound(partition, task.inputs.getFirst());
+            return;
+        }
+        task.partition.noteRecords(task.records);
+        if (task.deadLetters > 0) deadLetters.add(task.deadLetters);
+        if (task.records == 0 && task.takenUpdates == 0) return;
+        var outcome = new Outcome(
+                partition,
+                task.inputs,
+                task.digests(),
+                task.takenUpdates,
+                task.unapplied,
+                task.records,
+                task.busyNanos);
+        outcomes[partition] = outcome;
+        listener.finished(outcome);
     }
 
     /** One block for each node, out of every worker's segments. */

@@ -179,8 +179,18 @@ final class SteadyEngine implements Engine {
 
     private record SteadyRun(EpochRun real) implements EpochRun {
         @Override
-        public void listen(InputListener listener) {
-            real.listen(listener);
+        public void listen(Listener listener) {
+            real.listen(new Listener() {
+                @Override
+                public void ranFirstRound(int partition, byte[] input) {
+                    listener.ranFirstRound(partition, input);
+                }
+
+                @Override
+                public void finished(Outcome outcome) {
+                    listener.finished(steady(outcome));
+                }
+            });
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.tidetable.storage.segment;
 
+import io.tidetable.core.spi.storage.ChunkBatch;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.DamageLog;
 import io.tidetable.core.spi.storage.HistoryChunk;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +33,7 @@ public final class ChunkLog {
     /** Bounds how long the first put of a round waits for the others. */
     private static final int STEPS_PER_ROUND = 8;
 
-    private record Put(List<HistoryChunk> chunks, long bytes, Runnable synced) {}
+    private record Put(List<ChunkBatch> batches, long bytes, Runnable synced) {}
 
     private final Folder folder;
     private final ChunkId.Kind kind;
@@ -127,10 +127,10 @@ public final class ChunkLog {
         return segments;
     }
 
-    public void put(List<HistoryChunk> chunks, Runnable synced) {
+    public void put(List<ChunkBatch> batches, Runnable synced) {
         long bytes = 0;
-        for (HistoryChunk chunk : chunks) bytes += chunk.bytes();
-        queue.add(new Put(List.copyOf(chunks), bytes, synced));
+        for (ChunkBatch batch : batches) bytes += batch.bytes();
+        queue.add(new Put(List.copyOf(batches), bytes, synced));
         queuedBytes += bytes;
         putsTaken++;
         folder.checkQueue(queuedBytes);
@@ -186,7 +186,10 @@ public final class ChunkLog {
         private final List<Put> puts;
         private final Segment target;
         private final Map<Place, Place> moved = new HashMap<>();
-        private final List<Place> added = new ArrayList<>();
+
+        /** For each batch of the puts: where each of its frames starts, and where the last one ends. */
+        private final Deque<long[]> offsets = new ArrayDeque<>();
+
         private long end;
 
         Round(List<Place> moves, List<Put> puts, Segment target) {
@@ -220,7 +223,7 @@ public final class ChunkLog {
                     moved.put(survivor.getKey(), Place.write(survivor.getValue(), target, frames));
                 }
                 for (Put put : puts) {
-                    for (HistoryChunk chunk : put.chunks()) added.add(Place.write(chunk, target, frames));
+                    for (ChunkBatch batch : put.batches()) offsets.add(write(batch, frames));
                 }
                 end = frames.endGroup();
                 frames.sync();
@@ -228,9 +231,25 @@ public final class ChunkLog {
             folder.tasks().post(this::publish);
         }
 
+        private long[] write(ChunkBatch batch, FrameWriter frames) throws IOException {
+            long[] starts = new long[batch.size() + 1];
+            for (int chunk = 0; chunk < batch.size(); chunk++)
+                starts[chunk] = Place.write(batch.chunk(chunk), target, frames).offset();
+            starts[batch.size()] = frames.offset();
+            return starts;
+        }
+
+        private void index(ChunkBatch batch, long[] starts) {
+            target.frames += batch.size();
+            for (int chunk = 0; chunk < batch.size(); chunk++) {
+                int length = (int) (starts[chunk + 1] - starts[chunk]);
+                index.put(new Place(batch.id(chunk), target, starts[chunk], length, batch.bytes(chunk)));
+            }
+        }
+
         private void publish() {
             target.end = end;
-            target.frames += moved.size() + added.size();
+            target.frames += moved.size();
             target.diskBytes = Math.max(target.diskBytes, end);
             for (Place old : moves) {
                 Place fresh = moved.get(old);
@@ -239,9 +258,8 @@ public final class ChunkLog {
                 else target.dropped(old.id());
             }
             // Each put appears only with its own callback, so an earlier callback's drop cannot take it.
-            Iterator<Place> places = added.iterator();
             for (Put put : puts) {
-                for (int i = 0; i < put.chunks().size(); i++) index.put(places.next());
+                for (ChunkBatch batch : put.batches()) index(batch, offsets.remove());
                 target.dense = false;
                 putsWritten++;
                 put.synced().run();

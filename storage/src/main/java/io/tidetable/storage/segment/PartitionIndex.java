@@ -68,7 +68,8 @@ public final class PartitionIndex {
             release(row);
         } else {
             row = -row - 1;
-            if (size == segments.length) resize(Math.max(MIN_ROWS, size + size / 2));
+            // By a half to a whole, or all partitions would copy their rows in the same epoch.
+            if (size == segments.length) resize(Math.max(MIN_ROWS, size + size * (32 + partition % 32) / 64));
             move(row, row + 1, size - row);
             size++;
         }

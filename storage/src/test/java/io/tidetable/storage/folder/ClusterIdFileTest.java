@@ -15,7 +15,7 @@ class ClusterIdFileTest {
     private static Rig used(long seed) throws IOException {
         var rig = new Rig(seed);
         rig.storage.journal().append(new byte[] {1}, () -> {});
-        rig.storage.chunks().put(List.of(rig.chunk(Rig.lineage(0, 1))), () -> {});
+        rig.put(List.of(rig.chunk(Rig.lineage(0, 1))), () -> {});
         rig.settle();
         return rig;
     }
@@ -65,7 +65,7 @@ class ClusterIdFileTest {
         rig.reopenAfter(files -> files.remove(ClusterIdFile.FILE));
         rig.storage.clusterIdFile().claim(Rig.CLUSTER);
         rig.storage.journal().append(new byte[] {2}, () -> {});
-        rig.storage.chunks().put(List.of(rig.chunk(Rig.lineage(0, 2))), () -> {});
+        rig.put(List.of(rig.chunk(Rig.lineage(0, 2))), () -> {});
 
         rig.reopenAfter(files -> files.put(ClusterIdFile.FILE, clusterIdFile));
 

@@ -156,7 +156,7 @@ class LargeFilesTest {
                 .mapToObj(partition -> new HistoryChunk(
                         new ChunkId(partition, 1, kind, epoch - 1, epoch, 0, true), List.of(new byte[SECTION_BYTES])))
                 .toList();
-        rig.storage.chunks().put(chunks, () -> {});
+        rig.put(chunks, () -> {});
         rig.settle();
     }
 

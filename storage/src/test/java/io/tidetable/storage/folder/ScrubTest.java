@@ -22,8 +22,8 @@ class ScrubTest {
         var rig = new Rig(1, 64, new Sizes(1 << 12, 1 << 20, 128));
         for (int epoch = 1; epoch <= CHUNKS; epoch++) {
             var checkpoint = new ChunkId(1, 1, ChunkId.Kind.CHECKPOINT, epoch - 1, epoch, 0, true);
-            rig.storage.chunks().put(List.of(rig.chunk(Rig.lineage(0, epoch))), () -> {});
-            rig.storage.chunks().put(List.of(rig.chunk(checkpoint)), () -> {});
+            rig.put(List.of(rig.chunk(Rig.lineage(0, epoch))), () -> {});
+            rig.put(List.of(rig.chunk(checkpoint)), () -> {});
             rig.storage.journal().append(new byte[] {1}, () -> {});
             rig.settle();
         }
@@ -68,7 +68,7 @@ class ScrubTest {
 
         pass(rig);
         assertThat(rig.storage.chunks().inventory(0)).isEmpty();
-        rig.storage.chunks().put(List.of(rig.chunk(Rig.lineage(0, 99))), () -> {});
+        rig.put(List.of(rig.chunk(Rig.lineage(0, 99))), () -> {});
 
         rig.reopenAfter(_ -> {});
         assertThat(rig.held(1)).containsExactly(Rig.lineage(0, 99));
@@ -119,7 +119,7 @@ class ScrubTest {
             scrubForEver(rig);
             for (int epoch = 1; epoch <= 300; epoch++) {
                 long oldest = epoch - 10L;
-                rig.storage.chunks().put(List.of(rig.chunk(Rig.lineage(epoch % 3, epoch))), () -> {});
+                rig.put(List.of(rig.chunk(Rig.lineage(epoch % 3, epoch))), () -> {});
                 rig.storage.chunks().drop(epoch % 2, id -> id.to() < oldest);
                 rig.storage.journal().append(rig.bytes(50), () -> {});
                 if (rig.random.nextInt(4) == 0) rig.storage.journal().snapshot(rig.bytes(50));

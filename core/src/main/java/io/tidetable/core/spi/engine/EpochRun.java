@@ -70,13 +70,17 @@ public interface EpochRun {
         }
     }
 
-    interface InputListener {
-        /** On a worker, before the round's own callback: the first of the partition's {@link Outcome#inputs}. */
-        void ran(int partition, byte[] input);
+    /** Hears of each partition from the worker that has just run it, before the round's own callback. */
+    interface Listener {
+        /** The first of the partition's {@link Outcome#inputs}, if more rounds are to come. */
+        default void ranFirstRound(int partition, byte[] input) {}
+
+        /** The partition has run the last round, and has changed. The epoch may still overflow. */
+        default void finished(Outcome outcome) {}
     }
 
     /** Before the first round. */
-    void listen(InputListener listener);
+    void listen(Listener listener);
 
     /** Before the first round. Without this call there is no limit. */
     void limit(ShuffleBudget shuffleBudget);

@@ -9,7 +9,7 @@ public interface ChunkStore {
     record Held(ChunkId id, int bytes) {}
 
     /** Lineage never waits behind checkpoints. All chunks of one call are of one kind. A chunk already held is replaced. */
-    void put(List<HistoryChunk> chunks, Runnable synced);
+    void put(List<ChunkBatch> batches, Runnable synced);
 
     /** The synced chunks of a partition, less those dropped or found damaged. Opening the store verifies them all. */
     List<Held> inventory(int partition);
