@@ -166,10 +166,10 @@ class ChunkStoreTest {
         var rig = new Rig(3);
         List<ChunkId> ids = List.of(Rig.lineage(0, 1), Rig.lineage(0, 2));
         rig.put(
-                        ids.stream()
-                                .map(id -> new HistoryChunk(id, List.of(new byte[500])))
-                                .toList(),
-                        () -> {});
+                ids.stream()
+                        .map(id -> new HistoryChunk(id, List.of(new byte[500])))
+                        .toList(),
+                () -> {});
         rig.settle();
         rig.disk.open(rig.disk.list().getLast()).write(rig.disk.allocate(rig.disk.blockBytes()), 0);
 

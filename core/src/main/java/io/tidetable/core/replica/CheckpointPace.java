@@ -60,7 +60,7 @@ final class CheckpointPace {
         seenNanos = now;
         List<Replica> serving = replicas.serving();
         double pressure = Math.max(
-                ReplayDebt.total(serving, now).pressure(tuning),
+                replicas.totals().debt().pressure(tuning),
                 new ReplayDebt.Total(0, 0, writingAgeNanos).pressure(tuning));
         double haste = Math.clamp((pressure - 1) / (FULL_PACE_PRESSURE - 1), 0, 1);
         forDebt = Math.max(MIN_PACE, haste * haste);

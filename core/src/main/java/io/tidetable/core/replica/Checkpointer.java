@@ -1,6 +1,5 @@
 package io.tidetable.core.replica;
 
-import io.tidetable.core.config.Tuning;
 import io.tidetable.core.history.HistoryReplicator;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
@@ -26,9 +25,6 @@ import java.util.concurrent.TimeUnit;
 public final class Checkpointer {
     private static final int MAX_WRITING = 4;
 
-    /** Every node holds the old jars several times over. Past this size, the lineage that names them is checkpointed at once. */
-    private static final long MAX_OLD_JAR_BYTES = 32 << 20;
-
     private static final class Job {
         final Replica replica;
         final Decision.Checkpoint checkpoint;
@@ -47,6 +43,7 @@ public final class Checkpointer {
             this.checkpoint = checkpoint;
             writer = new CheckpointWriter(replica, checkpoint, since);
             covered = replica.debt.clear();
+            replica.coveredNanos = covered.nanos();
         }
     }
 
@@ -57,9 +54,8 @@ public final class Checkpointer {
     private final Map<Integer, Job> jobs = new LinkedHashMap<>();
     private final CheckpointPace pace;
     private final Pacer pacer;
+    private final Survey<CheckpointQueue> queue;
     private long toldTakeover;
-    private long noneDueAt = -1;
-    private long noneDueNanos;
     private long written;
     private long writtenBytes;
 
@@ -71,6 +67,8 @@ public final class Checkpointer {
         toldTakeover = state.takeovers();
         pacer = new Pacer(context);
         pace = new CheckpointPace(context, lease, replicas);
+        queue = new Survey<>(
+                context, serving -> new CheckpointQueue(context, serving, this::isWriting, this::hasShrunk));
     }
 
     /** Call before the replicas look at a new state, since an accepted replay moves a head. */
@@ -92,6 +90,7 @@ public final class Checkpointer {
                 && (!job.checkpoint.base() || recorded.base() == job.checkpoint.epoch());
         if (!done && state.placement(replica.partition()).assigned().term() == job.checkpoint.term()) return false;
         replica.pinned = 0;
+        replica.coveredNanos = 0;
         replica.deltaFrom = done && !replica.diverged && !job.partial ? job.checkpoint.epoch() : 0;
         if (!done) {
             replica.debt.owe(job.covered);
@@ -112,16 +111,10 @@ public final class Checkpointer {
         pace.watch(writingAgeNanos());
         pacer.keepAtLeast(pace.ofRepair());
         pacer.advance();
-        // Between decisions, only the passing of time makes one due.
-        if (state.version() == noneDueAt && context.now() - noneDueNanos < state.intervalNanos()) return;
         int most = pace.shortOfMemory() ? 1 : MAX_WRITING;
         while (jobs.values().stream().filter(job -> !job.written).count() < most) {
             Optional<Replica> due = mostDue();
-            if (due.isEmpty()) {
-                noneDueAt = pace.calm() && state.acceptedEpoch() <= state.committed() ? state.version() : -1;
-                noneDueNanos = context.now();
-                return;
-            }
+            if (due.isEmpty()) return;
             start(due.get());
         }
     }
@@ -131,48 +124,11 @@ public final class Checkpointer {
             Optional<Replica> accepted = replicas.all().filter(this::accepted).findFirst();
             if (accepted.isPresent()) return accepted;
         }
-        if (pace.givesWay()) return Optional.empty();
-        Tuning tuning = context.tuning();
-        long now = context.now();
-        boolean settled = state.layout().settled();
-        long lastOldJarEpoch =
-                state.oldJarBytes() > MAX_OLD_JAR_BYTES ? state.job().firstEpoch() - 1 : 0;
-        Replica costliest = null;
-        Replica largest = null;
-        Replica aged = null;
-        Replica unpurged = null;
-        Replica shrunk = null;
-        for (Replica replica : replicas.serving()) {
-            int partition = replica.partition();
-            Placement placement = state.placement(partition);
-            // An accepted replay's head is above every committed epoch, and has its base already.
-            if (replica.head == 0 || replica.head > state.committed() || jobs.containsKey(partition)) continue;
-            if (state.needsRepair(partition) && state.settled(partition)) return Optional.of(replica);
-            // Whoever loads a partial epoch's checkpoint has no rows for the one epoch that can be read.
-            if (!settled || replica.head > state.wholeEpoch()) continue;
-            if (state.purgeAwaits(partition)
-                    && !placement.hasTransferTarget()
-                    && (unpurged == null || replica.debt.nanos() > unpurged.debt.nanos())) unpurged = replica;
-            if (hasShrunk(replica) && !placement.hasTransferTarget()) shrunk = replica;
-            long newest = state.checkpoints(partition).newest();
-            if (replica.head == newest) continue;
-            if (placement.hasTransferTarget()) {
-                // A transfer target that is loading needs the lineage that a checkpoint would cover, unless that may
-                // replay
-                // to other rows.
-                if (newest < state.acceptedEpoch()) return Optional.of(replica);
-                continue;
-            }
-            if (replica.debt.ageNanos(now) > tuning.checkpointAge().toNanos() || newest < lastOldJarEpoch)
-                aged = replica;
-            if (costliest == null || replica.debt.nanos() > costliest.debt.nanos()) costliest = replica;
-            if (largest == null || replica.debt.bytes() > largest.debt.bytes()) largest = replica;
-        }
-        if (unpurged != null) return Optional.of(unpurged);
-        if (shrunk != null) return Optional.of(shrunk);
-        ReplayDebt.Total debt = ReplayDebt.total(replicas.serving(), now);
-        if (debt.nanos() > tuning.replayDebt().toNanos()) return Optional.ofNullable(costliest);
-        return Optional.ofNullable(debt.bytes() > tuning.lineageBytes() ? largest : aged);
+        return pace.givesWay() ? Optional.empty() : queue.of(replicas.serving()).take();
+    }
+
+    private boolean isWriting(Replica replica) {
+        return jobs.containsKey(replica.partition());
     }
 
     /** Whether a new base is worth writing for the memory that it would spare a load. A head has only one base in a term. */
@@ -267,23 +223,18 @@ public final class Checkpointer {
     }
 
     public Status.NodeLoad load(long backlogBytes) {
-        long now = context.now();
-        long rows = replicas.serving().stream()
-                .mapToLong(replica -> replica.rows.rowCount())
-                .sum();
-        ReplayDebt.Total debt = ReplayDebt.total(replicas.serving(), now);
-        long debtNanos = debt.nanos();
-        for (Job job : jobs.values()) debtNanos += job.covered.nanos();
+        ServingTotals totals = replicas.totals();
+        ReplayDebt.Total debt = totals.debt();
         long oldestNanos = Math.max(debt.oldestNanos(), writingAgeNanos());
         return new Status.NodeLoad(
-                rows,
+                totals.rows(),
                 context.ports().engine().memoryBytes(),
                 context.ports().chunks().diskBytes(),
                 backlogBytes,
-                TimeUnit.NANOSECONDS.toMillis(debtNanos),
+                TimeUnit.NANOSECONDS.toMillis(totals.unrecordedNanos()),
                 written,
                 writtenBytes,
                 TimeUnit.NANOSECONDS.toMillis(oldestNanos),
-                replicas.keysKnownSinceMillis());
+                totals.keysKnownSinceMillis());
     }
 }

@@ -76,6 +76,9 @@ public final class Replica {
     /** The epoch that a checkpoint is reading, or 0. */
     long pinned;
 
+    /** The replay debt that its checkpoint under way is to cover. */
+    long coveredNanos;
+
     /** The epoch that the next delta may start from, or 0 if only a base can follow. */
     long deltaFrom;
 

@@ -49,6 +49,11 @@ public final class Replicas {
     private final @Nullable Replica[] replicas;
     private final @Nullable Placement[] reconciledIn;
     private final List<Replica> unserved = new ArrayList<>();
+
+    /** The unserved ones that a heartbeat may have to tell of: all but the standbys that are in good order. */
+    private final List<Replica> notable = new ArrayList<>();
+
+    private final Survey<ServingTotals> totals;
     private final List<Rows> departed = new ArrayList<>();
     private List<Replica> serving = List.of();
     private List<Replica> standbys = List.of();
@@ -68,6 +73,7 @@ public final class Replicas {
         lifecycle = new Lifecycle(context, loads, standbyApplier, departed::add);
         replicas = new Replica[state.partitions()];
         reconciledIn = new Placement[state.partitions()];
+        totals = new Survey<>(context, surveyed -> ServingTotals.of(context, surveyed));
         replicator.onLineage(this::arrived);
     }
 
@@ -88,13 +94,16 @@ public final class Replicas {
 
     public void reconcile() {
         unserved.clear();
+        notable.clear();
         loads.clear();
         for (int partition = 0; partition < replicas.length; partition++) {
             if (unchanged(partition)) continue;
             reconciledIn[partition] = state.placement(partition);
             Replica replica = lifecycle.next(partition, replicas[partition]);
             replicas[partition] = replica;
-            if (replica != null && !replica.serving) unserved.add(replica);
+            if (replica == null || replica.serving) continue;
+            unserved.add(replica);
+            if (!replica.readable || replica.spoiled || replica.duty(context) != Duty.STANDBY) notable.add(replica);
         }
         if (lifecycle.rolesChanged) {
             serving = all().filter(replica -> replica.serving).toList();
@@ -155,11 +164,7 @@ public final class Replicas {
     public void tend() {
         dropOldFingerprints();
         // Short of room, a node loads one partition at a time, so only the largest excess must fit beside all the rows.
-        context.host()
-                .reserveMemory(serving.stream()
-                        .mapToLong(replica -> replica.peak.excessBytes())
-                        .max()
-                        .orElse(0));
+        context.host().reserveMemory(totals().mostExcessBytes());
         loads.makeRoom();
         loads.start();
         if (!room.isShort()) return;
@@ -186,12 +191,8 @@ public final class Replicas {
                 most);
     }
 
-    /** How far back all the partitions that it serves know callers' keys, or 0 if they have forgotten none. */
-    long keysKnownSinceMillis() {
-        return serving.stream()
-                .mapToLong(replica -> replica.idempotency.knownSinceMillis(context))
-                .max()
-                .orElse(0);
+    ServingTotals totals() {
+        return totals.of(serving);
     }
 
     public RowBudget rowBudget() {
@@ -284,8 +285,9 @@ public final class Replicas {
     public List<Integer> warm() {
         if (!programs.ready()) return List.of();
         long lately = state.recent(3).getFirst().epoch();
-        return standbys.stream()
-                .filter(r -> r.duty(context) == Duty.TRANSFER_TARGET && !r.spoiled && r.readableThrough() >= lately)
+        return notable.stream()
+                .filter(r -> r.duty(context) == Duty.TRANSFER_TARGET)
+                .filter(r -> r.readable && !r.spoiled && r.readableThrough() >= lately)
                 .map(Replica::partition)
                 .toList();
     }
@@ -296,7 +298,7 @@ public final class Replicas {
                         "memory has no room for all its partitions, so epochs wait. Bring lost nodes back, add nodes,"
                                 + " or raise " + (context.host().heapExhausted() ? "-Xmx" : "memory-limit"))
                 : Stream.empty();
-        Stream<String> ofReplicas = unserved.stream()
+        Stream<String> ofReplicas = notable.stream()
                 .filter(replica -> !replica.problem.isEmpty())
                 .limit(8)
                 .map(Replicas::problem);
