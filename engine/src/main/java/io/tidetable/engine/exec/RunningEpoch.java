@@ -1,8 +1,5 @@
 package io.tidetable.engine.exec;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Arrays;
 import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.core.spi.engine.Routing;
 import io.tidetable.core.spi.engine.ShuffleBudget;
@@ -20,13 +17,16 @@ import io.tidetable.engine.task.TaskState;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One epoch on one node. In each round every worker takes slices until none is left, combining over all that it takes.
@@ -46,9 +46,9 @@ final class RunningEpoch implements EpochRun {
     private final HotKeys hotKeys;
     private final EpochTimers timers;
     private final List<Runnable> waitingForAbort = new ArrayList<>();
-    
-/** By partition. The workers fill it in the last round. */
-private final @Nullable Outcome[] outcomes;
+
+    /** By partition. The workers fill it in the last round. */
+    private final @Nullable Outcome[] outcomes;
 
     private final LongAdder deadLetters = new LongAdder();
     private Listener listener = new Listener() {};
@@ -67,7 +67,7 @@ private final @Nullable Outcome[] outcomes;
         this.workers = workers;
         for (TaskState task : tasks) partitions.set(task.partition.partition());
         outcomes = new Outcome[program.partitions];
-timers = new EpochTimers(program.plan, tasks.size());
+        timers = new EpochTimers(program.plan, tasks.size());
         slices = Slices.of(tasks, workers.count());
         hotKeys = new HotKeys(program.plan.tables().size());
     }
@@ -146,7 +146,8 @@ timers = new EpochTimers(program.plan, tasks.size());
             throw new IllegalStateException("the epoch has not finished");
         Timers timed = timers.report(tasks.isEmpty() ? 0 : tasks.getFirst().timeMillis);
         program.timerCounts.add(timed);
-        return new Result(Arrays.stream(outcomes).filter(Objects::nonNull).toList(),
+        return new Result(
+                Arrays.stream(outcomes).filter(Objects::nonNull).toList(),
                 deadLetters.sum(),
                 timed,
                 hotKeys.report(program.plan, (double) tasks.size() / program.partitions),
