@@ -4,6 +4,6 @@ package io.tidetable.api;
 public sealed interface Field permits IntegerField, DoubleField, BooleanField, ChoiceField, FloatsField, BinaryField {
     String name();
 
-    /** The field's number among all that the job declares. */
+    /** A number that no other field of the job has. */
     int id();
 }

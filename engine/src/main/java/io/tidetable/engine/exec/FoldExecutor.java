@@ -209,10 +209,15 @@ final class FoldExecutor {
         ChangeFeed feed = changes.of(task, stage.table());
         boolean checked = !task.replaying && !(stage.fold() instanceof EventTimeBuffer.PagingFold);
         int unrecorded = from;
-        for (int i = from; i < end; i++) {
-            long probe = probes.probe(i);
-            shuffle.order.nextRecord();
-            activity.at(stage.id(), record.point(batch.slots(i)), stage.key());
+        boolean ranked = shuffle.order.needed;
+        int id = stage.id();
+        int keySlot = stage.key();
+        long stride = batch.slotBytes;
+        long slots = batch.slots(from);
+        long probe = probes.probe(from);
+        for (int i = from; i < end; i++, slots += stride, probe += ProbeBatch.PROBE_BYTES) {
+            if (ranked) shuffle.order.nextRecord();
+            activity.at(id, record.point(slots), keySlot);
             long seed = ProbeBatch.hash(probe) + ++task.records * 0xd1342543de82ef95L;
             if (checked && untilCheck-- == 0) check(stage, record, row, context, probe, seed);
             if (feed != null) feed.opening(row, probe, record.address(stage.key()), record.length(stage.key()));

@@ -21,16 +21,11 @@ public final class KeyHash {
 
     public static long of(long at, int length) {
         if (length == 0 || length >= Memory.TWO_WORDS) return Partitioning.hash(ACCESS, at, length, ACCESS);
-        long low = LOW_SEED ^ padded(at, length, 0);
-        long high = HIGH_SEED ^ padded(at, length, Long.BYTES);
+        long low = LOW_SEED ^ Memory.padded(at, length, 0);
+        long high = HIGH_SEED ^ Memory.padded(at, length, Long.BYTES);
         long sum = HIGH_SEED + Math.unsignedMultiplyHigh(low, high);
         long mixed = sum ^ (low * high);
         return (sum + Math.unsignedMultiplyHigh(mixed, sum)) ^ (mixed * sum);
-    }
-
-    private static long padded(long at, int length, int word) {
-        long mask = Memory.mask(length - word);
-        return (Memory.getLong(at + word) & mask) | ((mask ^ Memory.mask(length - word + 1)) & 0x0101010101010101L);
     }
 
     private static final class Access implements ByteAccess<Access> {

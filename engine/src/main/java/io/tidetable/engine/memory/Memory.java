@@ -28,9 +28,11 @@ public final class Memory {
     private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
     private static final Unsafe UNSAFE = unsafe();
 
-    /** Two words of ones end here, and two of zeros start. */
+    /** Two words of ones end here, and two of zeros start. A byte of 1 lies {@link #PAD_DISTANCE} further on, amid zeros. */
     private static final long MASK_EDGE =
-            Arena.global().allocateFrom(JAVA_LONG_UNALIGNED, -1, -1, 0, 0).address() + TWO_WORDS;
+            Arena.global().allocateFrom(JAVA_LONG_UNALIGNED, -1, -1, 0, 0, 1, 0).address() + TWO_WORDS;
+
+    private static final int PAD_DISTANCE = TWO_WORDS;
 
     private static final ThreadLocal<long[]> ALLOCATED = ThreadLocal.withInitial(() -> new long[1]);
 
@@ -152,21 +154,26 @@ public final class Memory {
 
     public static boolean isZero(long at, int length) {
         for (; length > Long.BYTES; length -= Long.BYTES, at += Long.BYTES) if (getLong(at) != 0) return false;
-        return (getLong(at) & mask(length)) == 0;
+        return (getLong(at) & mask(length, 0)) == 0;
     }
 
     /** @param length one or more */
     public static boolean equal(long a, long b, int length) {
         for (; length > TWO_WORDS; length -= Long.BYTES, a += Long.BYTES, b += Long.BYTES)
             if (getLong(a) != getLong(b)) return false;
-        long low = (getLong(a) ^ getLong(b)) & mask(length);
-        long high = (getLong(a + Long.BYTES) ^ getLong(b + Long.BYTES)) & mask(length - Long.BYTES);
+        long low = (getLong(a) ^ getLong(b)) & mask(length, 0);
+        long high = (getLong(a + Long.BYTES) ^ getLong(b + Long.BYTES)) & mask(length, Long.BYTES);
         return (low | high) == 0;
     }
 
-    /** A word whose first bytes are ones: that many, which is from -8 to 16. */
-    static long mask(int bytes) {
-        return getLong(MASK_EDGE - bytes);
+    /** The word at that offset, 0 or 8, of a value of under two words that is followed by a byte of 1 and then zeros. */
+    static long padded(long at, int length, int offset) {
+        return (getLong(at + offset) & mask(length, offset)) | mask(length, offset + PAD_DISTANCE);
+    }
+
+    /** The word at that offset of a run of ones, which is up to two words long and followed by zeros. */
+    private static long mask(int length, int offset) {
+        return getLong(MASK_EDGE - length + offset);
     }
 
     private static void copySixWords(long from, long to, int offset) {

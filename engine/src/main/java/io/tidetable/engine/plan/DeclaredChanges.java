@@ -145,7 +145,7 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
                 !change.job.isDefined(), "before and after give new fields, so call them outside the job's functions");
         return (F) change.copies.computeIfAbsent(new Copy(field.name(), after), copy -> {
             Catalog.Field declared = copy.of(change.table.fields.get(copy.positionIn(change.table.fields)));
-            return change.add(declared, handle(field, declared.name(), change.job.fieldCount));
+            return change.add(declared, handle(field, declared.name(), change.nextId));
         });
     }
 

@@ -23,7 +23,7 @@ final class DeclaredOutput extends DeclaredSchema implements Output {
     DeclaredOutput(Definition job, String name, Duration keepFor) {
         super(job, "output", name);
         Definition.require(keepFor.compareTo(Duration.ofSeconds(1)) >= 0, this + " must be kept for a second or more");
-        key = add(Catalogs.KEY, new StringField(Catalogs.KEY.name(), job.fieldCount));
+        key = add(Catalogs.KEY, new StringField(Catalogs.KEY.name(), nextId));
         table = job.addBuiltIn(new DeclaredTable(job, catalogName()));
         table.expireAfter(keepFor);
         log = new OutputLog(table);

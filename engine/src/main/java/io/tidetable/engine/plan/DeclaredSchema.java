@@ -13,11 +13,11 @@ import io.tidetable.api.Schema;
 import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
+import io.tidetable.engine.tuple.FieldIds;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -32,11 +32,14 @@ class DeclaredSchema implements Schema {
     final List<Catalog.Field> fields = new ArrayList<>();
 
     private final List<Field> handles = new ArrayList<>();
+    private final int firstId;
+    int nextId;
 
     DeclaredSchema(Definition job, String kind, String name) {
         this.job = job;
         this.kind = kind;
         this.name = name;
+        nextId = firstId = FieldIds.firstOf(job.schemaCount++);
     }
 
     static Catalog.Field plain(String name, FieldType type, int size) {
@@ -45,32 +48,32 @@ class DeclaredSchema implements Schema {
 
     @Override
     public IntegerField integer(String name) {
-        return add(plain(name, FieldType.INTEGER, 0), new IntegerField(name, job.fieldCount));
+        return add(plain(name, FieldType.INTEGER, 0), new IntegerField(name, nextId));
     }
 
     @Override
     public DoubleField real(String name) {
-        return add(plain(name, FieldType.DOUBLE, 0), new DoubleField(name, job.fieldCount));
+        return add(plain(name, FieldType.DOUBLE, 0), new DoubleField(name, nextId));
     }
 
     @Override
     public BooleanField bool(String name) {
-        return add(plain(name, FieldType.BOOLEAN, 0), new BooleanField(name, job.fieldCount));
+        return add(plain(name, FieldType.BOOLEAN, 0), new BooleanField(name, nextId));
     }
 
     @Override
     public StringField string(String name, int maxBytes) {
-        return add(sized(name, FieldType.STRING, maxBytes), new StringField(name, job.fieldCount));
+        return add(sized(name, FieldType.STRING, maxBytes), new StringField(name, nextId));
     }
 
     @Override
     public BytesField bytes(String name, int maxBytes) {
-        return add(sized(name, FieldType.BYTES, maxBytes), new BytesField(name, job.fieldCount));
+        return add(sized(name, FieldType.BYTES, maxBytes), new BytesField(name, nextId));
     }
 
     @Override
     public FloatsField floats(String name, int length) {
-        return add(sized(name, FieldType.FLOATS, length), new FloatsField(name, job.fieldCount, length));
+        return add(sized(name, FieldType.FLOATS, length), new FloatsField(name, nextId, length));
     }
 
     @Override
@@ -85,7 +88,7 @@ class DeclaredSchema implements Schema {
                 "field '" + name + "' needs choices, which differ in more than case");
         Catalog.Field field =
                 new Catalog.Field(name, FieldType.CHOICE, 0, choices, Long.MIN_VALUE, this instanceof Source);
-        return add(field, new ChoiceField<>(name, job.fieldCount, constants));
+        return add(field, new ChoiceField<>(name, nextId, constants));
     }
 
     /** Changes the packed order of its fields. Their handles find them by name. */
@@ -99,11 +102,10 @@ class DeclaredSchema implements Schema {
 
     /** Places this schema's handles among the given fields, by name. */
     Shape shape(List<Catalog.Field> placed, Catalog catalog) {
-        int[] positionOfId = new int[job.fieldCount];
-        Arrays.fill(positionOfId, Shape.FOREIGN);
+
         List<String> names = placed.stream().map(Catalog.Field::name).toList();
-        for (Field handle : handles) positionOfId[handle.id()] = names.indexOf(handle.name());
-        return new Shape(name, placed, positionOfId, SourceFields.everDropped(this, catalog));
+        var ids = new FieldIds(firstId, handles, handle -> names.indexOf(handle.name()));
+        return new Shape(name, placed, ids, SourceFields.everDropped(this, catalog));
     }
 
     <F extends Field> F add(Catalog.Field field, F handle) {
@@ -115,8 +117,13 @@ class DeclaredSchema implements Schema {
         require(fields.size() < MAX_FIELDS, this + " has over " + MAX_FIELDS + " fields");
         fields.add(field);
         handles.add(handle);
-        job.fieldCount++;
+        nextId = FieldIds.after(nextId, bytes(field));
         return handle;
+    }
+
+    /** The room that a field takes in this schema's tuples. */
+    int bytes(Catalog.Field field) {
+        return Shape.slotBytes(field);
     }
 
     @Override

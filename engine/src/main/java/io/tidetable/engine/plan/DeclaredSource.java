@@ -27,14 +27,13 @@ final class DeclaredSource extends DeclaredSchema implements Source {
 
     @Override
     public StringField key(String name) {
-        return add(Catalogs.key(name), new StringField(name, job.fieldCount));
+        return add(Catalogs.key(name), new StringField(name, nextId));
     }
 
     @Override
     public IntegerField integer(String name, long least) {
         return add(
-                new Catalog.Field(name, FieldType.INTEGER, 0, List.of(), least, false),
-                new IntegerField(name, job.fieldCount));
+                new Catalog.Field(name, FieldType.INTEGER, 0, List.of(), least, false), new IntegerField(name, nextId));
     }
 
     @Override

@@ -3,6 +3,8 @@ package io.tidetable.engine.plan;
 import io.tidetable.api.Changes;
 import io.tidetable.api.Table;
 import io.tidetable.api.Timer;
+import io.tidetable.engine.store.row.RowLayout;
+import io.tidetable.wire.Catalog;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -36,6 +38,11 @@ final class DeclaredTable extends DeclaredSchema implements Table {
     public Changes changes() {
         if (changes == null) changes = job.mustLeadOn(new DeclaredChanges(this, lastRoundWritten));
         return changes;
+    }
+
+    @Override
+    int bytes(Catalog.Field field) {
+        return RowLayout.width(field);
     }
 
     void noteWriter(String stage, int round) {

@@ -156,7 +156,7 @@ final class DeclaredTiming {
             planned.add(new Timing.Timer(
                     planned.size(),
                     catalog.tableIndex(timer.table.name),
-                    planner.shape(timer.table).positionOfId()[timer.field().id()],
+                    planner.shape(timer.table).ids().position(timer.field()),
                     planner.stageId(timer.stage),
                     timer.inEventTime,
                     timer.builtIn,

@@ -31,7 +31,7 @@ public final class Definition implements JobBuilder {
 
     final List<DeclaredStage> stages = new ArrayList<>();
     final DeclaredTiming timing;
-    int fieldCount;
+    int schemaCount;
 
     private final Map<String, String> parameters = new TreeMap<>();
     private final Set<String> askedFor = new TreeSet<>();

@@ -164,7 +164,7 @@ public final class Planner {
                 stage.round(),
                 catalog.tableIndex(stage.table().name),
                 input,
-                input.slot(input.positionOfId()[stage.key().id()]),
+                input.slot(input.ids().position(stage.key())),
                 stage.merge(),
                 stage.fold(),
                 shape(stage.output().schema),

@@ -53,8 +53,11 @@ public class RowDraft {
     private long deadline = Long.MAX_VALUE;
     private boolean overwrites;
 
-    /** The form of the rows written now, but for the key's length. */
+    /** The form of the rows written now, but for the key's length. The same goes for the offset of their fields. */
     private int newForm;
+
+    private int newFieldsOffset;
+    private int newFixedBytes;
 
     private long key;
     private int keyLength;
@@ -93,6 +96,8 @@ public class RowDraft {
     public final void expireAt(long deadline) {
         this.deadline = deadline;
         newForm = layout.form(deadline);
+        newFieldsOffset = Version.fieldsOffset(newForm);
+        newFixedBytes = layout.offset(layout.count);
     }
 
     /** Shows the rows that were live at that earlier batch time, until the next {@link #bind}. */
@@ -136,14 +141,23 @@ public class RowDraft {
         mode = READING;
         deleted = false;
         head = ProbeBatch.head(probe);
-        if (head == 0 || !probesStand || !Version.hasKey(ProbeBatch.row(probe), key, length)) lookUp(probe);
         long newest = ProbeBatch.row(probe);
-        if (head != 0 && unfired.isLive(newest, Version.form(newest), timeMillis)) {
-            show(newest, ProbeBatch.capacity(probe), Version.form(newest));
+        if (head != 0 && probesStand && isUsual(newest, key, length)) {
+            row = newest;
+            limit = newest + ProbeBatch.capacity(probe);
+            fields = newest + newFieldsOffset + length;
+            fixedBytes = newFixedBytes;
+            exists = true;
         } else {
-            exists = false;
-            fixedBytes = 0;
+            find(probe);
         }
+    }
+
+    /** Whether the version has that key, has the form that is written now, and has not expired. */
+    private boolean isUsual(long version, long key, int length) {
+        return Version.form(version) == (newForm | length)
+                && Memory.equal(version + Version.HEADER_BYTES, key, length)
+                && Version.isUnexpired(version, newForm | length, timeMillis);
     }
 
     /** The key of the row at which it is open. */
@@ -167,18 +181,23 @@ public class RowDraft {
 
     /** Returns the address of bytes at that offset from the fields, ready to be overwritten. */
     final long writable(int offset, int length) {
+        if (mode != WRITING) prepareWrite(offset, length);
+        return fields + offset;
+    }
+
+    private void prepareWrite(int offset, int length) {
         if (mode == READING) startWriting();
         if (mode == WRITING_WIDE) saveWide(fields + offset, length);
-        return fields + offset;
     }
 
     /** Replaces the bytes of a tail field with some that lie outside the row. */
     final void setTail(int offset, long from, int length) {
         long lengthAt = writable(offset, Integer.BYTES);
         long to = tail(offset);
-        if (length <= Memory.TWO_WORDS && offset == layout.lastTailField && to + Memory.TWO_WORDS <= limit) {
+        int spoilt = Math.max(length, Memory.TWO_WORDS);
+        if (offset == layout.lastTailField && to + spoilt <= limit) {
             Memory.putInt(lengthAt, length);
-            Memory.spill(from, writable((int) (to - fields), Memory.TWO_WORDS), length);
+            Memory.spill(from, writable((int) (to - fields), spoilt), length);
         } else {
             Memory.copy(from, resize(offset, length), length);
         }
@@ -186,7 +205,7 @@ public class RowDraft {
 
     /** The address of the bytes of the tail field whose length lies at that offset. */
     final long tail(int offset) {
-        return fields + fixedBytes + layout.tailBytesBefore(fields, offset);
+        return fields + fixedBytes + (offset <= layout.firstTailField ? 0 : layout.tailBytesBefore(fields, offset));
     }
 
     /** Gives a tail field a new length, keeping the bytes that fit, and returns their address, ready to be overwritten. */
@@ -248,9 +267,16 @@ public class RowDraft {
         copy = 0;
     }
 
-    private void lookUp(long probe) {
+    private void find(long probe) {
         head = table.index.find((int) keyHash, key, keyLength);
         ProbeBatch.found(probe, head, heap);
+        long newest = ProbeBatch.row(probe);
+        if (head != 0 && unfired.isLive(newest, Version.form(newest), timeMillis)) {
+            show(newest, ProbeBatch.capacity(probe), Version.form(newest));
+        } else {
+            exists = false;
+            fixedBytes = 0;
+        }
     }
 
     private void startWriting() {
@@ -268,7 +294,9 @@ public class RowDraft {
 
     private void startInPlace() {
         // In whole units of a slot, for which copying is quickest.
-        int bytes = (int) (tail(fixedBytes) - row) + Memory.TWO_WORDS - 1 & -Memory.TWO_WORDS;
+        int bytes =
+                (int) (fields - row) + fixedBytes + layout.tailBytesBefore(fields, fixedBytes) + Memory.TWO_WORDS - 1
+                        & -Memory.TWO_WORDS;
         if (!overwrites && Version.epoch(row) != epoch) {
             saved = log.save(row, bytes);
             undo.relyOn(row, saved, bytes);

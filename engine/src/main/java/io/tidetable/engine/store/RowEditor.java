@@ -16,6 +16,7 @@ import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Varints;
 import io.tidetable.engine.store.row.RowFilling;
+import io.tidetable.engine.tuple.FieldIds;
 import io.tidetable.engine.tuple.RawTuple;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.engine.tuple.Slots;
@@ -41,8 +42,10 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     private final long expiryMillis;
     private final Sums sums;
     private final LargeIntegers largeIntegers;
-    private final int[] offsetOfId;
-    private final int[] sizeOfId;
+    private final int firstId;
+    private final int directLimit;
+    private final int[] offsetOfIndex;
+    private final int[] sizeOfIndex;
     private final Transfer transfer = new Transfer();
     private @Nullable RowFilling filling;
     private @Nullable Shape filled;
@@ -58,8 +61,10 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
         this.table = table;
         this.shape = shape;
         this.expiryMillis = expiryMillis;
-        sizeOfId = shape.sizeOfId();
-        offsetOfId = shape.byId(store.layout(table)::offset);
+        firstId = shape.ids().first;
+        sizeOfIndex = shape.sizeOfIndex();
+        offsetOfIndex = shape.ids().byIndex(store.layout(table)::offset);
+        directLimit = FieldIds.directLimit(offsetOfIndex);
     }
 
     /** Moves to a partition whose writer this thread is, going on from the digest of its earlier rounds. */
@@ -185,7 +190,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     public void append(BytesField field, byte[] bytes) {
         int offset = offset(field.id(), field);
         int had = intAt(offset);
-        Shape.checkFits(field, sizeOfId[field.id()], (long) had + bytes.length);
+        Shape.checkFits(field, sizeOfIndex[field.id() - firstId], (long) had + bytes.length);
         long to = offset == layout.lastTailField
                 ? lengthen(offset, bytes.length)
                 : resize(offset, had + bytes.length) + had;
@@ -234,7 +239,9 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     public void add(IntegerField field, long amount) {
         int offset = offset(field.id(), field);
         long at = writable(offset, Long.BYTES);
-        long sum = sums.add(field, Memory.getLong(at), amount);
+        long value = Memory.getLong(at);
+        if (Sums.overflows(value, amount)) sums.overflowed(field, value, amount);
+        long sum = value + amount;
         if (Engine.isLarge(sum)) largeIntegers.mark(table, layout.positionAt(offset));
         Memory.putLong(at, sum);
         note(offset, sum);
@@ -263,7 +270,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     @Override
     public void setByte(BytesField field, int index, byte value) {
         int offset = offset(field.id(), field);
-        Shape.checkFits(field, sizeOfId[field.id()], Objects.checkIndex(index, Integer.MAX_VALUE) + 1L);
+        Shape.checkFits(field, sizeOfIndex[field.id() - firstId], Objects.checkIndex(index, Integer.MAX_VALUE) + 1L);
         int had = intAt(offset);
         if (index >= had) Memory.zero(resize(offset, index + 1) + had, index + 1 - had);
         writable(offset, 0);
@@ -279,7 +286,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     @Override
     public void setBytes(BinaryField field, long address, int length) {
         int offset = offset(field.id(), field);
-        Shape.checkFits(field, sizeOfId[field.id()], length);
+        Shape.checkFits(field, sizeOfIndex[field.id() - firstId], length);
         putBytes(offset, address, length);
     }
 
@@ -407,9 +414,8 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     }
 
     private int offset(int id, Field field) {
-        int offset = offsetOfId[id];
-        if (offset < 0) throw shape.foreign(field);
-        return offset;
+        int index = id - firstId;
+        return FieldIds.isBelow(index, directLimit) ? index : shape.lookUp(offsetOfIndex, index, field);
     }
 
     private int element(FloatsField field, int index) {

@@ -50,14 +50,16 @@ final class Decoding {
 
     static long integer(long at, long end, long slots, long slot) {
         if (at >= end) return missing(end, slots + slot);
+        long after = Varints.after(at);
         Memory.putLong(slots + slot, Packed.unzigzag(Varints.get(at)));
-        return within(Varints.after(at), end);
+        return within(after, end);
     }
 
     static long small(long at, long end, long slots, long slot) {
         if (at >= end) return missing(end, slots + slot);
+        long after = Varints.afterSmall(at);
         Memory.putLong(slots + slot, Varints.getSmall(at));
-        return within(Varints.afterSmall(at), end);
+        return within(after, end);
     }
 
     static long word(long at, long end, long slots, long slot) {

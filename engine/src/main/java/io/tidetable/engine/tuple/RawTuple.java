@@ -76,8 +76,9 @@ public interface RawTuple extends MutableTuple {
         int length;
         // A record's runs stay where they are, but setting one of a row's fields may move the others.
         if (from instanceof Slots record) {
-            address = record.address(fromField);
-            length = record.length(fromField);
+            long slot = record.slotAddress(fromField);
+            address = Memory.getLong(slot + Slots.ADDRESS);
+            length = Memory.getInt(slot);
         } else {
             length = from.length(fromField);
             address = transfer().aside(((RawTuple) from).address(fromField), length);

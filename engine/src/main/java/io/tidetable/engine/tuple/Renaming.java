@@ -25,8 +25,8 @@ final class Renaming {
 
     /** @param from without rules for events */
     Renaming(Shape from, Shape to) {
-        Set<String> declared = IntStream.of(to.positionOfId())
-                .filter(position -> position != Shape.FOREIGN)
+        Set<String> declared = to.ids()
+                .positions()
                 .mapToObj(position -> to.field(position).name())
                 .collect(Collectors.toSet());
         List<Catalog.Field> old =

@@ -8,18 +8,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of a kind of record, in their packed order: where their {@link Slots} lie, and which a job's handles name. */
 public final class Shape {
-    public static final int FOREIGN = -1;
 
     private final String name;
     private final Catalog.Field[] fields;
     private final int[] slots;
-    private final int[] positionOfId;
+    private final FieldIds ids;
+    final int[] slotOfIndex;
+    private final int[] sizeOfIndex;
     private final Set<String> everDropped;
     private final int mostPackedBytes;
 
@@ -30,16 +30,17 @@ public final class Shape {
     private @Nullable FieldLoop copying;
 
     /**
-     * @param positionOfId for each field that the job declares its position here, or {@link #FOREIGN}
      * @param everDropped the fields of a source that this job or an earlier one has left out
      */
-    public Shape(String name, List<Catalog.Field> fields, int[] positionOfId, Set<String> everDropped) {
+    public Shape(String name, List<Catalog.Field> fields, FieldIds ids, Set<String> everDropped) {
         this.everDropped = everDropped;
         this.name = name;
         this.fields = fields.toArray(Catalog.Field[]::new);
-        this.positionOfId = positionOfId;
+        this.ids = ids;
         slots = new int[fields.size() + 1];
-        for (int i = 0; i < fields.size(); i++) slots[i + 1] = slots[i] + (isRun(type(i)) ? 2 : 1) * Long.BYTES;
+        for (int i = 0; i < fields.size(); i++) slots[i + 1] = slots[i] + slotBytes(field(i));
+        slotOfIndex = ids.byIndex(this::slot);
+        sizeOfIndex = ids.byIndex(position -> field(position).size());
         mostPackedBytes = fields.stream()
                 .mapToInt(field -> Varints.MAX_BYTES + mostRunBytes(field))
                 .sum();
@@ -47,7 +48,7 @@ public final class Shape {
 
     /** A shape that no user code sees. */
     public Shape(String name, List<Catalog.Field> fields) {
-        this(name, fields, new int[0], Set.of());
+        this(name, fields, FieldIds.NONE, Set.of());
     }
 
     /** The same fields, for records that are past the rules for events: that a key is given, and an integer's lowest value. */
@@ -58,7 +59,7 @@ public final class Shape {
                         .map(field -> new Catalog.Field(
                                 field.name(), field.type(), field.size(), field.choices(), Long.MIN_VALUE, false))
                         .toList(),
-                positionOfId,
+                ids,
                 everDropped);
     }
 
@@ -87,27 +88,30 @@ public final class Shape {
         return slots[position];
     }
 
+    public static int slotBytes(Catalog.Field field) {
+        return (isRun(field.type()) ? 2 : 1) * Long.BYTES;
+    }
+
     public int slotBytes() {
         return slots[fields.length];
     }
 
-    public int[] positionOfId() {
-        return positionOfId;
+    public FieldIds ids() {
+        return ids;
     }
 
-    /** For each handle's id, what the function gives for its position, or {@link #FOREIGN}. */
-    public int[] byId(IntUnaryOperator ofPosition) {
-        return Arrays.stream(positionOfId)
-                .map(position -> position == FOREIGN ? FOREIGN : ofPosition.applyAsInt(position))
-                .toArray();
+    /**
+     * What a table {@linkplain FieldIds#byIndex by index} has for a handle.
+     *
+     * @throws IllegalArgumentException if the handle is another schema's
+     */
+    public int lookUp(int[] byIndex, int index, Field field) {
+        if (FieldIds.isBelow(index, byIndex.length) && byIndex[index] != FieldIds.FOREIGN) return byIndex[index];
+        throw new IllegalArgumentException("field '" + field.name() + "' was not declared by '" + name + "'");
     }
 
-    public IllegalArgumentException foreign(Field field) {
-        return new IllegalArgumentException("field '" + field.name() + "' was not declared by '" + name + "'");
-    }
-
-    public int[] sizeOfId() {
-        return byId(position -> fields[position].size());
+    public int[] sizeOfIndex() {
+        return sizeOfIndex;
     }
 
     /** @throws IllegalArgumentException if the value is longer than the field's size */

@@ -31,8 +31,9 @@ public final class Slots implements RawTuple {
     final int slotBytes;
     public final int mostPackedBytes;
 
-    private final int[] slotOfId;
-    private final int[] sizeOfId;
+    private final int firstId;
+    private final int directLimit;
+    private final int[] sizeOfIndex;
     private final Space own;
     private final Transfer transfer = new Transfer();
     private final Sums sums;
@@ -58,8 +59,9 @@ public final class Slots implements RawTuple {
         this.own = own;
         this.shape = shape;
         this.sums = sums;
-        slotOfId = shape.byId(shape::slot);
-        sizeOfId = shape.sizeOfId();
+        firstId = shape.ids().first;
+        directLimit = FieldIds.directLimit(shape.slotOfIndex);
+        sizeOfIndex = shape.sizeOfIndex();
         slotBytes = shape.slotBytes();
         mostPackedBytes = shape.mostPackedBytes();
         home = Memory.allocate(shape.slotBytes());
@@ -172,6 +174,11 @@ public final class Slots implements RawTuple {
                 && Memory.equal(address(slot), Memory.getLong(other + slot + ADDRESS), length);
     }
 
+    /** The address of the field's slot. */
+    long slotAddress(BinaryField field) {
+        return at + slot(field.id(), field);
+    }
+
     boolean isOwned(int slot) {
         return number(slot) >= OWNED;
     }
@@ -221,7 +228,9 @@ public final class Slots implements RawTuple {
     @Override
     public void add(IntegerField field, long amount) {
         long number = at + slot(field.id(), field);
-        Memory.putLong(number, sums.add(field, Memory.getLong(number), amount));
+        long value = Memory.getLong(number);
+        if (Sums.overflows(value, amount)) sums.overflowed(field, value, amount);
+        Memory.putLong(number, value + amount);
     }
 
     @Override
@@ -249,7 +258,7 @@ public final class Slots implements RawTuple {
     @Override
     public void setByte(BytesField field, int index, byte value) {
         int slot = slot(field.id(), field);
-        Shape.checkFits(field, sizeOfId[field.id()], Objects.checkIndex(index, Integer.MAX_VALUE) + 1L);
+        Shape.checkFits(field, sizeOfIndex[field.id() - firstId], Objects.checkIndex(index, Integer.MAX_VALUE) + 1L);
         Memory.putByte(writable(slot, Math.max(index + 1, length(slot))) + index, value);
     }
 
@@ -257,7 +266,7 @@ public final class Slots implements RawTuple {
     public void setBytes(BinaryField field, long address, int length) {
         int id = field.id();
         int slot = slot(id, field);
-        Shape.checkFits(field, sizeOfId[id], length);
+        Shape.checkFits(field, sizeOfIndex[id - firstId], length);
         setOwned(slot, own.keep(address, length), length);
     }
 
@@ -289,8 +298,7 @@ public final class Slots implements RawTuple {
     }
 
     private int slot(int id, Field field) {
-        int slot = slotOfId[id];
-        if (slot < 0) throw shape.foreign(field);
-        return slot;
+        int index = id - firstId;
+        return FieldIds.isBelow(index, directLimit) ? index : shape.lookUp(shape.slotOfIndex, index, field);
     }
 }

@@ -17,15 +17,14 @@ public final class Sums {
         this.replaying = replaying;
     }
 
-    public long add(IntegerField field, long value, long amount) {
-        if (overflows(value, amount) && !replaying) {
-            overflow = overflow(field.name(), value, amount);
-            throw overflow;
-        }
-        return value + amount;
+    /** Call before an addition that {@link #overflows}. */
+    public void overflowed(IntegerField field, long value, long amount) {
+        if (replaying) return;
+        overflow = overflow(field.name(), value, amount);
+        throw overflow;
     }
 
-    /** What {@link #add} has thrown since the last call. A fold that caught it must fail too, since its replay would not throw. */
+    /** What {@link #overflowed} has thrown since the last call. A fold that caught it must fail too, since its replay would not throw. */
     public @Nullable ArithmeticException takeOverflow() {
         ArithmeticException thrown = overflow;
         if (thrown != null) overflow = null;

@@ -29,6 +29,9 @@ public final class RowLayout {
     /** The offset of the field whose bytes end the tail, or -1. */
     public final int lastTailField;
 
+    /** The offset of the field whose bytes start the tail, or the highest int. */
+    public final int firstTailField;
+
     private final int[] offsets;
     private final int[] lengthOffsets;
     private final int[] integerOffsets;
@@ -48,6 +51,7 @@ public final class RowLayout {
         int[] inTail = IntStream.range(0, count).filter(this::isInTail).toArray();
         lengthOffsets = IntStream.concat(Arrays.stream(inTail).map(this::offset), IntStream.of(Integer.MAX_VALUE))
                 .toArray();
+        firstTailField = lengthOffsets[0];
         lastTailField = inTail.length == 0 ? -1 : offset(inTail[inTail.length - 1]);
         leastTailBytes = Arrays.stream(inTail)
                 .map(i -> Math.min(shape.field(i).size(), SHORT_VALUE_BYTES))
@@ -117,7 +121,7 @@ public final class RowLayout {
         return loop;
     }
 
-    private static int width(Catalog.Field field) {
+    public static int width(Catalog.Field field) {
         return switch (field.type()) {
             case INTEGER, DOUBLE -> Long.BYTES;
             case BOOLEAN -> 1;
