@@ -8,7 +8,7 @@ import java.time.Duration;
  * @param suspectAfter silence after which the controller fences a node
  * @param stallAfter how long a link or disk may make no progress, before its node is fenced;
  *     repairs give way to a recovery for four times as long
- * @param updateLinger the time between two group commits of a busy stream of updates
+ * @param updateLinger the time between two group commits of a node that is short of processor time
  * @param commitsPerInterval 1 or 2. With 2, epochs are half as long and reads turn stale no sooner, so they stay fresh
  *     through a longer pause. It is off because jobs are promised batches of one interval, and it costs a seventh more
  *     processor time and a third more disk. Turn it on where hiccups make reads stale. See journal/committing-twice.md.
@@ -49,7 +49,7 @@ public record Tuning(
     public static final Tuning DEFAULTS = new Tuning(
             Duration.ofMillis(700),
             Duration.ofSeconds(3),
-            Duration.ofMillis(6),
+            Duration.ofMillis(8),
             1,
             2 << 20,
             48L << 20,

@@ -13,7 +13,7 @@ public sealed interface ToLog extends Message {
 
     /**
      * @param newestStamp no entry has a later one
-     * @param commitGroupNanos how soon the next append should follow, or 0 if the sender is not in commit groups
+     * @param commitGroupNanos the length of the sender's commit groups, or 0 unless its next one is likely to bring this node an append
      * @param record the entries as the journal keeps them
      */
     @Tag(0xbb3a)

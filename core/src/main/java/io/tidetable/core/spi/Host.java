@@ -32,10 +32,8 @@ public interface Host {
         return 0;
     }
 
-    /** Whether the node is short of processor time, so that requests should wait to share packets and syncs. Any thread. */
-    default boolean gatheringPays() {
-        return false;
-    }
+    /** By how much {@code update-linger} is cut, because the node has processor time to spare. It is 1 while the node is short of time. */
+    int lingerDivisor();
 
     /** How full this process's memory is, as a share of the level at which input is pushed back on. Any thread. */
     default double memoryPressure() {

@@ -22,8 +22,15 @@ import org.jspecify.annotations.Nullable;
  * record for each commit group, with the entries of all the replica sets that it is in.
  */
 public final class GroupCommit {
-    /** The updates of one append. */
-    private record Sent(EpochUpdates updates, int[] numbers) {}
+    /** After an append of so many updates, the next commit group is unlikely to have none for the same node. */
+    private static final int STEADY_UPDATES = 4;
+
+    /**
+     * The updates of one append.
+     *
+     * @param awaitedIn the number of its commit group if the other appends' answers wait for this one's, or else 0
+     */
+    private record Sent(EpochUpdates updates, int[] numbers, long awaitedIn) {}
 
     /** Where the entries for one node gather. This node has one for itself too. */
     static final class Outlet {
@@ -49,6 +56,15 @@ public final class GroupCommit {
 
     /** The updates that are gathering are among these. */
     private @Nullable EpochUpdates stamped;
+
+    /**
+     * The answered appends whose copies have not been counted. A node that is short of time counts them when the last answer of their
+     * commit group has come, so that each caller gets one packet. It does not wait beyond the next commit group, or for a peer that is behind.
+     */
+    private final List<Sent> uncounted = new ArrayList<>();
+
+    private long commitGroups;
+    private int awaited;
 
     public GroupCommit(Context context) {
         this.context = context;
@@ -78,16 +94,22 @@ public final class GroupCommit {
 
     /** @param commitGroupNanos as in {@link ToLog.Append} */
     void flush(long commitGroupNanos) {
+        countCopies();
+        awaited = 0;
         EpochUpdates updates = stamped;
         if (updates == null) return;
         stamped = null;
+        commitGroups++;
         for (Outlet outlet : gathering) {
+            boolean steady = commitGroupNanos > 0 && outlet.count >= STEADY_UPDATES;
+            boolean isAwaited = steady && outlet.unsynced.isEmpty() && context.host().lingerDivisor() == 1;
+            if (isAwaited) awaited++;
             context.send(
                     outlet.peer,
                     TrafficClass.PROMPT,
-                    new ToLog.Append(updates.stamp, commitGroupNanos, outlet.entries.toRecord()));
+                    new ToLog.Append(updates.stamp, steady ? commitGroupNanos : 0, outlet.entries.toRecord()));
             outlet.entries.clear();
-            outlet.unsynced.add(new Sent(updates, Arrays.copyOf(outlet.numbers, outlet.count)));
+            outlet.unsynced.add(new Sent(updates, Arrays.copyOf(outlet.numbers, outlet.count), isAwaited ? commitGroups : 0));
             outlet.count = 0;
         }
         gathering.clear();
@@ -102,10 +124,20 @@ public final class GroupCommit {
     public void synced(Peer from, ToLog.Synced answer) {
         Outlet outlet = outlets.get(from);
         if (outlet == null || !context.state().isMember(from)) return;
-        Set<Integer> fenced = answer.fenced().isEmpty() ? Set.of() : new HashSet<>(answer.fenced());
         Sent sent = outlet.unsynced.removeFirst();
-        for (int number : sent.numbers)
-            if (fenced.isEmpty() || !fenced.contains(sent.updates.partition(number))) sent.updates.copied(number);
+        uncounted.add(answer.fenced().isEmpty() ? sent : without(sent, Set.copyOf(answer.fenced())));
+        if (awaited > 0 && sent.awaitedIn == commitGroups) awaited--;
+        if (awaited == 0 || sent.awaitedIn != commitGroups) countCopies();
+    }
+
+    private static Sent without(Sent sent, Set<Integer> fenced) {
+        int[] accepted = Arrays.stream(sent.numbers).filter(number -> !fenced.contains(sent.updates.partition(number))).toArray();
+        return new Sent(sent.updates, accepted, sent.awaitedIn);
+    }
+
+    private void countCopies() {
+        for (Sent sent : uncounted) for (int number : sent.numbers) sent.updates.copied(number);
+        uncounted.clear();
     }
 
     public void reconcile() {

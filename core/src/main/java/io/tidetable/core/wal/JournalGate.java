@@ -16,44 +16,46 @@ final class JournalGate {
     /** The moment, as a part of a commit group. */
     private static final int COMMIT_GROUP_DIVISOR = 4;
 
-    private record Write(byte[] record, Runnable synced) {}
-
     private final Context context;
     private final Journal journal;
-    private final long momentNanos;
-    private final List<Write> waiting = new ArrayList<>();
-    /** When the next append should come, for the owners that are in commit groups. */
-    private final Map<Peer, Long> dueNanos = new HashMap<>();
+    private final List<Journal.Write> waiting = new ArrayList<>();
+
+    /** By incarnation, the wall time at which each owner that has promised another append begins its next commit group. */
+    private final Map<Long, Long> dueNanos = new HashMap<>();
 
     private long openings;
 
     JournalGate(Context context) {
         this.context = context;
         journal = context.ports().journal();
-        momentNanos = context.tuning().updateLinger().toNanos() / COMMIT_GROUP_DIVISOR;
     }
 
-    /** @param commitGroupNanos when the owner's next append should follow, or 0 if that is not known */
+    /** @param commitGroupNanos as in {@link io.tidetable.core.message.ToLog.Append} */
     void append(Peer owner, long commitGroupNanos, byte[] record, Runnable synced) {
-        long now = context.now();
-        if (commitGroupNanos > 0) dueNanos.put(owner, now + commitGroupNanos);
-        else dueNanos.remove(owner);
-        waiting.add(new Write(record, synced));
-        if (!anyDue(now)) {
+        long now = context.host().wallNanos();
+        // The owner's clock may be a little ahead.
+        long sent = now + commitGroupNanos / (2 * COMMIT_GROUP_DIVISOR);
+        if (commitGroupNanos > 0) dueNanos.put(owner.incarnation(), sent + UpdateInbox.untilNextCommitGroup(sent, commitGroupNanos));
+        else dueNanos.remove(owner.incarnation());
+        waiting.add(new Journal.Write(record, synced));
+        long momentNanos = context.tuning().updateLinger().toNanos() / context.host().lingerDivisor() / COMMIT_GROUP_DIVISOR;
+        long waitNanos = waitNanos(now, momentNanos);
+        if (waitNanos == 0) {
             open();
         } else if (waiting.size() == 1) {
             long opening = openings;
-            context.host().after(momentNanos, () -> {
+            context.host().after(waitNanos, () -> {
                 if (openings == opening) open();
             });
         }
     }
 
-    /** An owner that is overdue by more than the moment has had nothing to send, or is late. */
-    private boolean anyDue(long now) {
-        dueNanos.values().removeIf(due -> now - due > momentNanos);
-        for (long due : dueNanos.values()) if (due - now <= momentNanos) return true;
-        return false;
+    /** For how much longer an owner that is due is waited for. After that it has had nothing to send, or is late. */
+    private long waitNanos(long now, long momentNanos) {
+        dueNanos.values().removeIf(due -> now - due >= momentNanos);
+        long longest = 0;
+        for (long due : dueNanos.values()) if (due <= now) longest = Math.max(longest, due + momentNanos - now);
+        return longest;
     }
 
     /** Replaces all that came before, what still waits included. */
@@ -64,7 +66,7 @@ final class JournalGate {
 
     private void open() {
         openings++;
-        waiting.forEach(write -> journal.append(write.record, write.synced));
+        if (!waiting.isEmpty()) journal.append(waiting);
         waiting.clear();
     }
 }

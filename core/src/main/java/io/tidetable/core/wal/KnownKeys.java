@@ -1,5 +1,6 @@
 package io.tidetable.core.wal;
 
+import io.tidetable.core.replica.Replica;
 import io.tidetable.core.idempotency.Fingerprints;
 import io.tidetable.core.idempotency.IdempotencyTable;
 import io.tidetable.core.idempotency.RowTag;
@@ -9,8 +10,27 @@ import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 
 /** R7: decides whether a caller's key that has no answer in the idempotency table is new, or must be refused as a late retry. */
-record KnownKeys(Context context) {
+final class KnownKeys {
     private static final String ADVICE = "; read the row to see whether an earlier try was applied";
+
+    private final Context context;
+
+    /** For each partition, a stamp and how far back its keys were known when that stamp was first given there. */
+    private final long[] noted;
+
+    KnownKeys(Context context) {
+        this.context = context;
+        noted = new long[2 * context.state().partitions()];
+    }
+
+    /** For a new update. One without a key of its own is told what held at the start of its epoch, which spares it the idempotency table. */
+    long sinceMillis(IncomingUpdate update, Replica replica, long stamp) {
+        if (update.request.born() < 0) return sinceMillis(update, replica.idempotency());
+        int at = 2 * update.partition;
+        if (noted[at] != stamp) noted[at + 1] = sinceMillis(update, replica.idempotency());
+        noted[at] = stamp;
+        return noted[at + 1];
+    }
 
     /** How far back the keys of the update's row are known, or 0 if none has been forgotten. */
     long sinceMillis(IncomingUpdate update, IdempotencyTable idempotency) {

@@ -18,8 +18,13 @@ final class RecentIds {
 
         int count;
 
+        /** By the high bits, which spread consecutive ids evenly. */
+        int home(int hash) {
+            return hash >>> Integer.numberOfLeadingZeros(hashes.length - 1);
+        }
+
         int slotOf(int hash) {
-            int slot = (hash >>> 1) & (hashes.length - 1);
+            int slot = home(hash);
             while (hashes[slot] != 0 && hashes[slot] != hash) slot = (slot + 1) & (hashes.length - 1);
             return slot;
         }
@@ -62,8 +67,8 @@ final class RecentIds {
 
     /** Brings what the others look at first into the cache. The caller must make some use of the result. */
     int load(long birth, int hash) {
-        int[] hashes = setOf(birth).hashes;
-        return hashes[(hash >>> 1) & (hashes.length - 1)];
+        Born set = setOf(birth);
+        return set.hashes[set.home(hash)];
     }
 
     private Born setOf(long birth) {

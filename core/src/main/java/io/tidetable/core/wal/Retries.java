@@ -62,8 +62,9 @@ final class Retries {
     }
 
     /** Brings what {@link #answer} looks at first into the cache. The caller must make some use of the result. */
-    long load(IncomingUpdate update, IdempotencyTable idempotency) {
+    long load(IncomingUpdate update, Replica replica) {
         if (!update.request.hasCallersKey()) return recent.load(update.request.birth(), update.idHash());
+        IdempotencyTable idempotency = replica.idempotency();
         return pending.load(update.idHash())
                 + idempotency.load(update.idHigh(), update.idLow)
                 + idempotency.fingerprints().load(KnownKeys.fingerprint(update));

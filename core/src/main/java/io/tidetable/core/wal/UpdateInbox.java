@@ -20,7 +20,7 @@ final class UpdateInbox {
 
     private final Context context;
     private final GroupCommit groupCommit;
-    private final CommitGroupPace pace;
+    private final long lingerNanos;
     private final Consumer<UpdateBatch> taker;
 
     // Guarded by this.
@@ -32,7 +32,7 @@ final class UpdateInbox {
         this.context = context;
         this.groupCommit = groupCommit;
         this.taker = taker;
-        pace = new CommitGroupPace(context.tuning().updateLinger().toNanos(), context.now());
+        lingerNanos = context.tuning().updateLinger().toNanos();
     }
 
     /** Any thread. */
@@ -48,11 +48,12 @@ final class UpdateInbox {
     }
 
     private void commitGroup() {
-        long commitGroupNanos =
-                pace.next(drain(), groupCommit.busy(), context.state().members().size(), context.now());
+        // Waiting gains nothing for a lone caller, whose updates neither come together nor overlap.
+        boolean hasCompany = drain() > 1 || groupCommit.busy();
+        long commitGroupNanos = hasCompany ? lingerNanos / context.host().lingerDivisor() : 0;
         groupCommit.flush(commitGroupNanos);
         if (commitGroupNanos > 0) {
-            context.host().after(untilNextCommitGroup(commitGroupNanos), this::commitGroup);
+            context.host().after(untilNextCommitGroup(context.host().wallNanos(), commitGroupNanos), this::commitGroup);
             return;
         }
         if (!rest()) context.host().execute(this::commitGroup);
@@ -65,8 +66,8 @@ final class UpdateInbox {
     }
 
     /** Commit groups keep to the wall clock, so that where clocks agree a follower syncs its owners' commit groups together. */
-    private long untilNextCommitGroup(long linger) {
-        return linger - Math.floorMod(context.host().wallNanos(), linger);
+    static long untilNextCommitGroup(long wallNanos, long commitGroupNanos) {
+        return commitGroupNanos - Math.floorMod(wallNanos, commitGroupNanos);
     }
 
     private int drain() {

@@ -139,10 +139,7 @@ public final class Updates {
         for (int i = 0; i < count; i++) sum += logs.rows().load(stride[i].rowKey);
         for (int i = 0; i < count; i++) {
             Replica replica = replicas.serving(stride[i].partition);
-            if (replica == null) continue;
-            IdempotencyTable idempotency = replica.idempotency();
-            sum += retries.load(stride[i], idempotency)
-                    + idempotency.fingerprints().knownSinceMillis();
+            if (replica != null) sum += retries.load(stride[i], replica);
         }
         sink += sum;
     }

@@ -41,7 +41,7 @@ final class Verdicts {
                 stamped.stamp,
                 entry.position(),
                 acknowledgements.intervalsOf(entry.expires() - stamped.stamp),
-                keys.sinceMillis(update, replica.idempotency()));
+                keys.sinceMillis(update, replica, stamped.stamp));
         stamped.await(number, update.caller, saved);
     }
 

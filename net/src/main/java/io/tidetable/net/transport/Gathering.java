@@ -11,6 +11,9 @@ public final class Gathering {
     /** Epochs come in bursts, and turn late well before the cores are full on average. */
     private static final double MIN_FREE_SHARE = 1.0 / 3;
 
+    /** The shortest commit groups may take a tenth of the cores, which must not make the node short of time. */
+    private static final double AMPLE_FREE_SHARE = 0.5;
+
     /** Roughly what a packet and its answer cost a node. An error shifts only the load at which gathering ends. */
     private static final long PACKET_NANOS = 15_000;
 
@@ -25,6 +28,7 @@ public final class Gathering {
     private final LongAdder batchNanos = new LongAdder();
     private volatile boolean pays;
     private volatile boolean batchesRun;
+    private volatile int lingerDivisor = 4;
 
     /** @param turn the time between two turns of a network thread that gathers; zero if such a thread never sleeps */
     public Gathering(Duration turn) {
@@ -42,6 +46,14 @@ public final class Gathering {
      */
     public long turnNanos() {
         return pays && batchesRun ? turnNanos : 0;
+    }
+
+    /**
+     * By how much the time between two commit groups is cut: by 1 while the node is short of time, by 2 if it is not, and by 4 if it
+     * has ample time. The steps are powers of two, so nodes at different steps still begin their longer commit groups together.
+     */
+    public int lingerDivisor() {
+        return lingerDivisor;
     }
 
     /** Counts a packet from a client. */
@@ -63,5 +75,6 @@ public final class Gathering {
         double savedShare = savedPackets.sumThenReset() * PACKET_NANOS / (cores * elapsedNanos);
         batchesRun = batchNanos.sumThenReset() >= MIN_BATCH_SHARE * elapsedNanos;
         pays = freeShare - savedShare < MIN_FREE_SHARE;
+        lingerDivisor = freeShare < MIN_FREE_SHARE ? 1 : freeShare - savedShare < AMPLE_FREE_SHARE ? 2 : 4;
     }
 }

@@ -21,6 +21,16 @@ class GatheringTest {
     }
 
     @Test
+    void commitGroupsGetShorterAsTimeGetsFree() {
+        gathering.review(0.2, 2, SECOND);
+        assertThat(gathering.lingerDivisor()).isEqualTo(1);
+        gathering.review(0.4, 2, SECOND);
+        assertThat(gathering.lingerDivisor()).isEqualTo(2);
+        gathering.review(0.6, 2, SECOND);
+        assertThat(gathering.lingerDivisor()).isEqualTo(4);
+    }
+
+    @Test
     void theTimeThatItSavesDoesNotEndIt() {
         gathering.review(0.2, 2, SECOND);
         for (int packet = 0; packet < 10_000; packet++) gathering.countPacket(5);

@@ -115,8 +115,8 @@ public final class ProtocolThread implements Host, AutoCloseable {
     }
 
     @Override
-    public boolean gatheringPays() {
-        return gathering.pays();
+    public int lingerDivisor() {
+        return gathering.lingerDivisor();
     }
 
     @Override

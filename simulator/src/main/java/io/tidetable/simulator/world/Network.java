@@ -74,6 +74,10 @@ public final class Network {
         return charging;
     }
 
+    boolean chargesForPackets() {
+        return wire != null;
+    }
+
     /** Runs the rest of a message's way, at once if packets are free. */
     void charge(Server from, Server to, TrafficClass trafficClass, Envelope envelope, Runnable then) {
         if (wire == null || from.equals(to)) then.run();

@@ -38,6 +38,11 @@ final class ProtocolThread implements Host {
     }
 
     @Override
+    public long wallNanos() {
+        return wallMillis() * MILLI + world.now() % MILLI;
+    }
+
+    @Override
     public long randomLong() {
         return world.dice.anyLong();
     }
@@ -60,6 +65,12 @@ final class ProtocolThread implements Host {
     @Override
     public long stalledNanos() {
         return server.handicaps.stalledNanos;
+    }
+
+    /** Machines that pay for their packets are short of time. Otherwise the nodes of a cluster differ. */
+    @Override
+    public int lingerDivisor() {
+        return world.network.chargesForPackets() ? 1 : 1 << (server.index % 3);
     }
 
     @Override

@@ -52,10 +52,13 @@ public final class FileJournal implements Journal {
     }
 
     @Override
-    public void append(byte[] record, Runnable synced) {
-        appendedBytes += Frame.roundUp(
-                (long) record.length + Frame.FIXED_BYTES, folder.disk().blockBytes());
-        enqueue(new Entry(record, synced, null));
+    public void append(List<Write> writes) {
+        List<Entry> entries = new ArrayList<>(writes.size());
+        for (Write write : writes) {
+            appendedBytes += Frame.roundUp((long) write.record().length + Frame.FIXED_BYTES, folder.disk().blockBytes());
+            entries.add(new Entry(write.record(), write.synced(), null));
+        }
+        if (enqueue(entries)) drainLater();
     }
 
     /**
@@ -72,7 +75,7 @@ public final class FileJournal implements Journal {
     public void snapshot(byte[] record) {
         snapshotBytes = record.length;
         appendedBytes = 0;
-        enqueue(new Entry(record, null, purged));
+        if (enqueue(List.of(new Entry(record, null, purged)))) drainLater();
         purged = null;
     }
 
@@ -90,16 +93,23 @@ public final class FileJournal implements Journal {
         return files.diskBytes();
     }
 
-    private synchronized void enqueue(Entry entry) {
-        queue.add(entry);
-        queuedBytes += entry.record().length;
+    /** Returns whether the journal's thread must be woken. That is done without the lock, for which the thread would wait at once. */
+    private synchronized boolean enqueue(List<Entry> entries) {
+        queue.addAll(entries);
+        for (Entry entry : entries) queuedBytes += entry.record().length;
         folder.checkQueue(queuedBytes);
-        if (!draining) drainLater();
+        boolean idle = !draining;
+        draining = true;
+        return idle;
     }
 
-    private synchronized void drainLater() {
+    private synchronized boolean keepsDraining() {
         draining = !queue.isEmpty();
-        if (draining) folder.tasks().run(folder.threads().journal(), this::drain);
+        return draining;
+    }
+
+    private void drainLater() {
+        folder.tasks().run(folder.threads().journal(), this::drain);
     }
 
     private synchronized List<Entry> takeGroup() {
@@ -137,6 +147,6 @@ public final class FileJournal implements Journal {
             files.deleteIdle();
             folder.tasks().post(() -> purges.forEach(Runnable::run));
         }
-        drainLater();
+        if (keepsDraining()) drainLater();
     }
 }

@@ -28,7 +28,7 @@ public final class TuningSettings {
             names = "--update-linger",
             paramLabel = "TIME",
             converter = Units.TimeOrZero.class,
-            description = "The time between two group commits of a busy stream of updates.")
+            description = "The time between two group commits of a node that is short of processor time.")
     Duration updateLinger = DEFAULTS.updateLinger();
 
     @Option(

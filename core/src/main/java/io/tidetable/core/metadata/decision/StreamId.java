@@ -14,6 +14,17 @@ public record StreamId(int source, String name) implements Comparable<StreamId> 
                 && source == catalog.sourceIndex(Catalog.LETTER_SOURCE);
     }
 
+    /** Written out, since each batch looks its stream up, and the quick compiler does not inline a record's own methods. */
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof StreamId id && source == id.source && name.equals(id.name);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * source + name.hashCode();
+    }
+
     @Override
     public int compareTo(StreamId other) {
         int byName = name.compareTo(other.name);
