@@ -29,7 +29,16 @@ class CommitGroupsTest extends AccountScript {
     private final List<List<Reply>> answers = new ArrayList<>();
 
     CommitGroupsTest() {
-        super(new Setup(5, 5, 60, 500, Tuning.DEFAULTS, new Sizes(1 << 20, 1 << 20, 1 << 12), 8, new Setup.Delays(200 * MICRO, 200 * MICRO, 200 * MICRO, 2 * MILLI), false));
+        super(new Setup(
+                5,
+                5,
+                60,
+                500,
+                Tuning.DEFAULTS,
+                new Sizes(1 << 20, 1 << 20, 1 << 12),
+                8,
+                new Setup.Delays(200 * MICRO, 200 * MICRO, 200 * MICRO, 2 * MILLI),
+                false));
     }
 
     @BeforeEach
@@ -75,7 +84,8 @@ class CommitGroupsTest extends AccountScript {
 
         assertThat(saved()).isPositive();
         for (int i = 0; i < answers.size(); i++)
-            assertThat(answers.get(i).isEmpty()).isEqualTo(peers(keys.get(i % keys.size())).contains(paused));
+            assertThat(answers.get(i).isEmpty())
+                    .isEqualTo(peers(keys.get(i % keys.size())).contains(paused));
     }
 
     private List<Peer> peers(Ledger.Key key) {
@@ -91,7 +101,9 @@ class CommitGroupsTest extends AccountScript {
     }
 
     private long saved() {
-        return answers.stream().filter(one -> !one.isEmpty() && one.getFirst() instanceof Reply.Saved).count();
+        return answers.stream()
+                .filter(one -> !one.isEmpty() && one.getFirst() instanceof Reply.Saved)
+                .count();
     }
 
     private void send(Ledger.Key key) {

@@ -1,8 +1,8 @@
 package io.tidetable.simulator;
 
-import io.tidetable.core.config.Tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.config.Tuning;
 import io.tidetable.simulator.TrafficMeter.Traffic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;

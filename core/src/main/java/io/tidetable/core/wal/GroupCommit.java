@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -102,14 +101,16 @@ public final class GroupCommit {
         commitGroups++;
         for (Outlet outlet : gathering) {
             boolean steady = commitGroupNanos > 0 && outlet.count >= STEADY_UPDATES;
-            boolean isAwaited = steady && outlet.unsynced.isEmpty() && context.host().lingerDivisor() == 1;
+            boolean isAwaited =
+                    steady && outlet.unsynced.isEmpty() && context.host().lingerDivisor() == 1;
             if (isAwaited) awaited++;
             context.send(
                     outlet.peer,
                     TrafficClass.PROMPT,
                     new ToLog.Append(updates.stamp, steady ? commitGroupNanos : 0, outlet.entries.toRecord()));
             outlet.entries.clear();
-            outlet.unsynced.add(new Sent(updates, Arrays.copyOf(outlet.numbers, outlet.count), isAwaited ? commitGroups : 0));
+            outlet.unsynced.add(
+                    new Sent(updates, Arrays.copyOf(outlet.numbers, outlet.count), isAwaited ? commitGroups : 0));
             outlet.count = 0;
         }
         gathering.clear();
@@ -131,7 +132,9 @@ public final class GroupCommit {
     }
 
     private static Sent without(Sent sent, Set<Integer> fenced) {
-        int[] accepted = Arrays.stream(sent.numbers).filter(number -> !fenced.contains(sent.updates.partition(number))).toArray();
+        int[] accepted = Arrays.stream(sent.numbers)
+                .filter(number -> !fenced.contains(sent.updates.partition(number)))
+                .toArray();
         return new Sent(sent.updates, accepted, sent.awaitedIn);
     }
 

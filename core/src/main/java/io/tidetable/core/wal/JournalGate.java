@@ -35,10 +35,12 @@ final class JournalGate {
         long now = context.host().wallNanos();
         // The owner's clock may be a little ahead.
         long sent = now + commitGroupNanos / (2 * COMMIT_GROUP_DIVISOR);
-        if (commitGroupNanos > 0) dueNanos.put(owner.incarnation(), sent + UpdateInbox.untilNextCommitGroup(sent, commitGroupNanos));
+        if (commitGroupNanos > 0)
+            dueNanos.put(owner.incarnation(), sent + UpdateInbox.untilNextCommitGroup(sent, commitGroupNanos));
         else dueNanos.remove(owner.incarnation());
         waiting.add(new Journal.Write(record, synced));
-        long momentNanos = context.tuning().updateLinger().toNanos() / context.host().lingerDivisor() / COMMIT_GROUP_DIVISOR;
+        long momentNanos =
+                context.tuning().updateLinger().toNanos() / context.host().lingerDivisor() / COMMIT_GROUP_DIVISOR;
         long waitNanos = waitNanos(now, momentNanos);
         if (waitNanos == 0) {
             open();

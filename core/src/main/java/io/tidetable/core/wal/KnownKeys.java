@@ -1,10 +1,10 @@
 package io.tidetable.core.wal;
 
-import io.tidetable.core.replica.Replica;
 import io.tidetable.core.idempotency.Fingerprints;
 import io.tidetable.core.idempotency.IdempotencyTable;
 import io.tidetable.core.idempotency.RowTag;
 import io.tidetable.core.member.Context;
+import io.tidetable.core.replica.Replica;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;

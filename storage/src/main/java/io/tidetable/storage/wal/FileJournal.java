@@ -55,7 +55,9 @@ public final class FileJournal implements Journal {
     public void append(List<Write> writes) {
         List<Entry> entries = new ArrayList<>(writes.size());
         for (Write write : writes) {
-            appendedBytes += Frame.roundUp((long) write.record().length + Frame.FIXED_BYTES, folder.disk().blockBytes());
+            appendedBytes += Frame.roundUp(
+                    (long) write.record().length + Frame.FIXED_BYTES,
+                    folder.disk().blockBytes());
             entries.add(new Entry(write.record(), write.synced(), null));
         }
         if (enqueue(entries)) drainLater();

@@ -96,7 +96,7 @@ public abstract class UpdateCall extends RowCall<Saved> {
     /** Less than a read, since an update waits again at its node, for a group commit. */
     @Override
     public final int holdSteps() {
-        return 1;
+        return 2;
     }
 
     @Override

@@ -5,7 +5,10 @@ public record Peer(String name, long incarnation, String address) {
     /** Written out, since each message looks its peer up, and the quick compiler does not inline a record's own methods. */
     @Override
     public boolean equals(Object other) {
-        return other instanceof Peer peer && incarnation == peer.incarnation && name.equals(peer.name) && address.equals(peer.address);
+        return other instanceof Peer peer
+                && incarnation == peer.incarnation
+                && name.equals(peer.name)
+                && address.equals(peer.address);
     }
 
     @Override
