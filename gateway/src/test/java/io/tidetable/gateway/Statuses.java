@@ -13,7 +13,7 @@ public final class Statuses {
     }
 
     public static Status of(String address, List<String> problems, String hotKey) {
-        Status.NodeLoad load = new Status.NodeLoad(10, 2048, 4096, 0, 1500, 3, 999, 60_000, 0);
+        Status.NodeLoad load = new Status.NodeLoad(10, 2048, 4096, 0, 1500, 3, 999, 60_000, 0, List.of());
         return new Status(
                 "2a",
                 problems.isEmpty(),

@@ -1,5 +1,7 @@
 package io.tidetable.wire;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.jobs.JobStatus;
@@ -73,7 +75,23 @@ public record Status(
             long checkpointsWritten,
             long checkpointBytes,
             long oldestCheckpointMillis,
-            @Since(Format.V6) long keysKnownSinceMillis) {}
+            @Since(Format.V6) long keysKnownSinceMillis,
+            @Since(Format.V6) List<TableSize> tables) {}
+
+    /**
+     * @param rows with the expired rows that have not been freed yet
+     * @param bytes the memory that the rows take at their owners. Standbys take as much again.
+     */
+    public record TableSize(String name, long rows, long bytes) {}
+
+    /** Each table's size, summed over the nodes, in the catalog's order. It lacks the partitions that are recovering. */
+    public List<TableSize> tables() {
+        Map<String, TableSize> sums = new LinkedHashMap<>();
+        for (NodeStatus node : nodes)
+            for (TableSize size : node.load.tables)
+                sums.merge(size.name, size, (a, b) -> new TableSize(a.name, a.rows + b.rows, a.bytes + b.bytes));
+        return List.copyOf(sums.values());
+    }
 
     /** The phases: gathering reports, running and saving lineage, and writing the control log. */
     public record EpochTiming(

@@ -47,6 +47,7 @@ public final class Checkpointer {
         }
     }
 
+    private final TableSizes tableSizes = new TableSizes();
     private final Context context;
     private final ClusterState state;
     private final Replicas replicas;
@@ -235,6 +236,7 @@ public final class Checkpointer {
                 written,
                 writtenBytes,
                 TimeUnit.NANOSECONDS.toMillis(oldestNanos),
-                totals.keysKnownSinceMillis());
+                totals.keysKnownSinceMillis(),
+ tableSizes.of(replicas.serving(), context.state().job().catalog(), now));
     }
 }

@@ -293,7 +293,13 @@ public final class Partition implements Rows {
         return rows != null && rows.rows() > 0;
     }
 
-    /** The memory that a table's rows take. For the writer. */
+    @Override
+    public long rowCount(int table) {
+        VersionedTable rows = existing(table);
+        return rows == null ? 0 : rows.rows();
+    }
+
+    @Override
     public long rowBytes(int table) {
         VersionedTable rows = existing(table);
         return rows == null ? 0 : rows.heap.pageBytes();

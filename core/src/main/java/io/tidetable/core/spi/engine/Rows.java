@@ -76,6 +76,12 @@ public interface Rows {
     /** Any thread. */
     long rowCount();
 
+    /** One table's rows. Any thread; beside a writer the count is only roughly right. */
+    long rowCount(int table);
+
+    /** The memory that one table's rows take, as roughly. */
+    long rowBytes(int table);
+
     /** The memory of the rows' pages, as the last writer left it. Any thread. */
     long bytes();
 
