@@ -1,5 +1,7 @@
 package io.tidetable.client;
 
+import io.tidetable.wire.Condition;
+import io.tidetable.wire.Condition.Comparison;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Request;
@@ -35,7 +37,11 @@ public final class Update {
         ADD
     }
 
-    private record Edit(String field, Verb verb, Object value, boolean isText) {
+    private record Edit(String field, Verb verb, Object value, boolean isText, Comparison comparison) {
+        Edit(String field, Verb verb, Object value, boolean isText) {
+            this(field, verb, value, isText, Comparison.EQUAL);
+        }
+
         /** The value is packed later, on the network thread, when the caller may have filled its buffer again. */
         Edit {
             Objects.requireNonNull(field, "field");
@@ -101,6 +107,11 @@ public final class Update {
 
     public Update onlyIfText(String field, String text) {
         return with(new Edit(field, Verb.IF, text, true));
+    }
+
+    /** The same for any test, such as {@code Where.parse("score<10")}. */
+    public Update onlyIf(Where test) {
+        return with(new Edit(test.field(), Verb.IF, test.value(), true, test.comparison()));
     }
 
     public Update delete() {
@@ -176,7 +187,7 @@ public final class Update {
             out.put(field, edit.isText ? Values.parse(field, (String) edit.value) : edit.value);
             resolved.add(
                     edit.verb == Verb.IF
-                            ? RowUpdate.Edit.condition(number, out.toBytes())
+                            ? RowUpdate.Edit.of(new Condition(number, edit.comparison, out.toBytes()))
                             : new RowUpdate.Edit(number, edit.verb == Verb.ADD, out.toBytes()));
         }
         resolved.sort(Comparator.comparingInt(RowUpdate.Edit::field));

@@ -1,5 +1,6 @@
 package io.tidetable.engine.store;
 
+import io.tidetable.engine.store.row.FieldTests;
 import io.tidetable.api.BinaryField;
 import io.tidetable.api.BooleanField;
 import io.tidetable.api.BytesField;
@@ -295,45 +296,20 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
         return intAt(offset(field.id(), field));
     }
 
-    /** A missing row has its defaults. Numbers are compared by value, and NaN equals itself. */
     private boolean holds(RowUpdate.Edit condition) {
-        int offset = offsetOf(condition);
-        long value = transfer.offHeap(condition.value());
-        return switch (layout.shape.type(condition.subject())) {
-            case INTEGER -> longAt(offset) == Packed.unzigzag(Varints.get(value));
-            case DOUBLE ->
-                same(Double.longBitsToDouble(longAt(offset)), Double.longBitsToDouble(Memory.getLong(value)));
-            case BOOLEAN -> (offset < fixedBytes ? Memory.getByte(fields + offset) : 0) == Memory.getByte(value);
-            case CHOICE -> intAt(offset) == Varints.get(value);
-            case STRING, BYTES -> {
-                int length = intAt(offset);
-                yield length == Varints.get(value)
-                        && (length == 0 || Memory.equal(tail(offset), Varints.after(value), length));
-            }
-            case FLOATS -> {
-                boolean zeros = Varints.get(value) == 0;
-                for (int at = 0; offset + at < layout.offset(condition.subject() + 1); at += Float.BYTES) {
-                    int given = zeros ? 0 : Memory.getInt(Varints.after(value) + at);
-                    if (!same(Float.intBitsToFloat(intAt(offset + at)), Float.intBitsToFloat(given))) yield false;
-                }
-                yield true;
-            }
-        };
+        return FieldTests.holds(
+                layout, fields, fixedBytes, subjectOf(condition), condition.comparison(), transfer.offHeap(condition.value()));
     }
 
-    private static boolean same(double a, double b) {
-        return a == b || (Double.isNaN(a) && Double.isNaN(b));
-    }
-
-    private int offsetOf(RowUpdate.Edit edit) {
+    private int subjectOf(RowUpdate.Edit edit) {
         if (edit.subject() >= layout.count)
             throw new IllegalStateException(
                     "field " + edit.subject() + " of '" + shape.name() + "' is in no catalog loaded here");
-        return layout.offset(edit.subject());
+        return edit.subject();
     }
 
     private void apply(RowUpdate.Edit edit, boolean saturating) {
-        int offset = offsetOf(edit);
+        int offset = layout.offset(subjectOf(edit));
         long value = transfer.offHeap(edit.value());
         switch (layout.shape.type(edit.field())) {
             case INTEGER -> {
