@@ -14,6 +14,12 @@ public final class Limits {
     public static final int JAR_BYTES = 15 << 20;
     public static final int FRAME_BYTES = 16 << 20;
 
+    /** The most rows in one page of a query's answer. */
+    public static final int PAGE_ROWS = 1000;
+
+    /** The most bytes of rows in such a page, so that one HTTP reply can hold it. */
+    public static final int PAGE_BYTES = 6 << 20;
+
     /** For how many epochs after its birth a client-made request id is remembered. */
     public static final int REQUEST_ID_EPOCHS = 120;
 

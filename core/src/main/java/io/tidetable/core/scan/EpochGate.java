@@ -18,6 +18,8 @@ final class EpochGate {
     /** The epoch that it is shut for, or 0. */
     private long epoch;
 
+    private long opensNanos;
+
     EpochGate(Context context) {
         this.context = context;
     }
@@ -25,14 +27,21 @@ final class EpochGate {
     void opened(long number) {
         release();
         epoch = number;
-        context.host().after((long) (MAX_HOLD * (double) context.state().intervalNanos()), () -> {
-            if (epoch == number) release();
-        });
+        opensNanos = context.now() + (long) (MAX_HOLD * (double) context.state().intervalNanos());
     }
 
     void pass(Runnable work) {
-        if (epoch == 0) work.run();
-        else held.add(work);
+        long waitNanos = opensNanos - context.now();
+        if (epoch == 0 || waitNanos <= 0) {
+            work.run();
+            return;
+        }
+        long shutFor = epoch;
+        if (held.isEmpty())
+            context.host().after(waitNanos, () -> {
+                if (epoch == shutFor) release();
+            });
+        held.add(work);
     }
 
     void reconcile() {

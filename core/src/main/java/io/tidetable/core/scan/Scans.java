@@ -1,5 +1,6 @@
 package io.tidetable.core.scan;
 
+import java.util.stream.Stream;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.metadata.StreamPosition;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
@@ -27,54 +28,27 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads whole tables at one epoch, which a lease keeps readable, even in a partition that has since moved away. */
+/** Keeps the epochs readable that clients have leased or that queries are reading, and gives the streams' positions at a leased epoch. */
 public final class Scans {
     private static final int MAX_SCANS = 16;
     /** Each pinned epoch keeps a version of every row that has changed since. */
     private static final int MAX_LISTED_EPOCHS = 4;
 
-    private static final int MAX_CURSORS = 256;
     private static final int MAX_LEASE_MILLIS = 120_000;
-    private static final int SLICES_PER_CHUNK = 4;
     private static final int PIN_WAIT_MILLIS = 1000;
 
     /** About what a busy stream's name and checksums take. */
     private static final int CHECKSUMS_BYTES = 1024;
 
-    private record CursorId(int table, int partition) {}
-
-    private record Position(Rows.Cursor cursor, int page) {}
-
-    private record Page(Rows.Cursor cursor, byte[] rows) {}
-
+    /** A client's lease of a pinned epoch. */
     private static final class Scan {
-        final CommittedEpoch epoch;
+        final PinnedEpoch pin;
         final List<StreamPosition> streams;
-
-        /** As it was at the pin, so that a later deploy does not change what the snapshot has. */
-        final Catalog catalog;
-
-        final Map<CursorId, Position> cursors = new HashMap<>();
-        /** By partition, the rows that this node has served at that epoch. */
-        final @Nullable Rows[] rows;
-
-        int reading;
         long leaseNanos;
-        long usedNanos;
 
-        Scan(CommittedEpoch epoch, List<StreamPosition> streams, View view) {
-            this.epoch = epoch;
+        Scan(PinnedEpoch pin, List<StreamPosition> streams) {
+            this.pin = pin;
             this.streams = streams;
-            catalog = view.catalog();
-            rows = new Rows[view.served().length];
-            adopt(view);
-        }
-
-        void adopt(View view) {
-            for (int partition = 0; partition < rows.length; partition++) {
-                View.Served served = view.served()[partition];
-                if (served != null && served.from() <= epoch.epoch()) rows[partition] = served.rows();
-            }
         }
     }
 
@@ -82,6 +56,7 @@ public final class Scans {
     private final Reads reads;
     private final EpochGate gate;
     private final Map<Long, Scan> scans = new LinkedHashMap<>();
+    private final List<PinnedEpoch> beingRead = new ArrayList<>();
 
     public Scans(Context context, Reads reads) {
         this.context = context;
@@ -107,30 +82,30 @@ public final class Scans {
             if (scans.size() >= MAX_SCANS)
                 return new Reply.Refused(request.id(), Refusal.BUSY, "a node runs at most " + MAX_SCANS + " scans");
             scan = new Scan(
-                    epoch.get(),
+                    new PinnedEpoch(epoch.get(), reads.view()),
                     context.state().streams().stream()
                             .filter(stream -> stream.nextAt(request.epoch()) > 0)
-                            .toList(),
-                    reads.view());
+                            .toList());
             scans.put(request.scan(), scan);
         }
-        if (scan.epoch.epoch() != request.epoch())
-            return new Reply.Refused(request.id(), Refusal.INVALID, "this scan is at epoch " + scan.epoch.epoch());
-        scan.leaseNanos = TimeUnit.MILLISECONDS.toNanos(Math.min(request.leaseMillis(), MAX_LEASE_MILLIS));
-        scan.usedNanos = context.now();
+        if (scan.pin.epoch.epoch() != request.epoch())
+            return new Reply.Refused(request.id(), Refusal.INVALID, "this scan is at epoch " + scan.pin.epoch.epoch());
+        // Listings share a lease, so none may shorten it.
+scan.leaseNanos = Math.max(scan.leaseNanos, TimeUnit.MILLISECONDS.toNanos(Math.min(request.leaseMillis(), MAX_LEASE_MILLIS)));
+        scan.pin.usedNanos = context.now();
         return new Reply.Done(request.id());
     }
 
-    /** Callers may leave a listing at any page, so the one that has gone unused for longest gives way. */
+    /** Callers may leave a listing at any page, so the one whose lease ends first gives way. */
     private void makeRoomForListing() {
         List<Map.Entry<Long, Scan>> listings = scans.entrySet().stream()
                 .filter(entry -> entry.getKey()
-                        == Request.Pin.ofListings(entry.getValue().epoch.epoch()))
+                        == Request.Pin.ofListings(entry.getValue().pin.epoch.epoch()))
                 .toList();
         if (listings.size() < MAX_LISTED_EPOCHS) return;
         listings.stream()
-                .filter(entry -> entry.getValue().reading == 0)
-                .min(Comparator.comparingLong(entry -> entry.getValue().usedNanos - context.now()))
+                .filter(entry -> entry.getValue().pin.readers == 0)
+                .min(Comparator.comparingLong(entry -> entry.getValue().pin.usedNanos + entry.getValue().leaseNanos - context.now()))
                 .ifPresent(entry -> scans.remove(entry.getKey()));
     }
 
@@ -164,122 +139,56 @@ public final class Scans {
         return page.apply(
                 id,
                 scan.streams.subList(from, from + Math.min(most, scan.streams.size() - from)).stream()
-                        .map(stream -> atEpoch.apply(stream, scan.epoch.epoch()))
+                        .map(stream -> atEpoch.apply(stream, scan.pin.epoch.epoch()))
                         .toList());
     }
 
-    public void page(Request.Scan request, Caller caller) {
-        withRows(request, request.scan(), request.partition(), caller, (scan, rows) -> {
-            if (scan.cursors.size() + scan.reading >= MAX_CURSORS && request.page() == 0)
-                caller.reply(new Reply.Refused(request.id(), Refusal.BUSY, "too many partitions are being scanned"));
-            else page(scan, rows, request, caller);
-        });
-    }
-
-    /** A slice is small, since its caller may want only a few rows of it. */
-    public void slice(Request.ScanFrom request, Caller caller) {
-        int bytes = Math.ceilDiv(context.tuning().chunkBytes(), SLICES_PER_CHUNK);
-        withRows(
-                request,
-                request.scan(),
-                request.partition(),
-                caller,
-                (scan, rows) -> read(
-                        scan,
-                        request,
-                        caller,
-                        () -> rows.scanFrom(
-                                request.table(), scan.epoch.epoch(), scan.epoch.timeMillis(), request.rank(), bytes),
-                        slice -> caller.reply(new Reply.Slice(request.id(), slice.rows(), slice.next()))));
-    }
-
-    private void withRows(Request request, long scanId, int partition, Caller caller, BiConsumer<Scan, Rows> then) {
+    @Nullable
+    PinnedEpoch find(long scanId) {
         Scan scan = scans.get(scanId);
-        View view = reads.view();
-        Rows rows = scan == null ? null : scan.rows[partition];
-        if (scan == null) caller.reply(ended(request.id()));
-        else if (rows != null) then.accept(scan, rows);
-        else if (view.served()[partition] == null) caller.reply(view.unserved(request.id(), partition));
-        else caller.reply(Reads.gone(request.id(), scan.epoch.epoch()));
+        return scan == null ? null : scan.pin;
     }
 
-    private void page(Scan scan, Rows rows, Request.Scan request, Caller caller) {
-        CursorId id = new CursorId(request.table(), request.partition());
-        Position position = scan.cursors.remove(id);
-        if (request.page() != 0 && (position == null || position.page != request.page())) {
-            caller.reply(new Reply.Refused(
-                    request.id(),
-                    Refusal.EPOCH_GONE,
-                    "page " + request.page() + " is not the next of partition " + request.partition()));
-            return;
-        }
-        int bytes = context.tuning().chunkBytes();
-        // An expired row of a watched table stays until its expiry is reported. A backup needs it, or that report is
-        // lost. Rows that had expired before the watch are never reported, and may name erased keys.
-        boolean withExpired = request.deadlines()
-                && request.table() < scan.catalog.tables().size()
-                && scan.catalog.isWatched(request.table());
-        long expiredAfter = withExpired
-                ? WatchDates.since(
-                        scan.catalog, scan.catalog.tables().get(request.table()).name())
-                : Long.MAX_VALUE;
-        Supplier<Page> next = () -> {
-            Rows.Cursor cursor = request.page() == 0 || position == null
-                    ? rows.scan(
-                            request.table(),
-                            scan.epoch.epoch(),
-                            scan.epoch.timeMillis(),
-                            request.deadlines(),
-                            expiredAfter)
-                    : position.cursor;
-            return new Page(cursor, cursor.next(bytes));
-        };
-        read(scan, request, caller, next, page -> {
-            if (!page.cursor.done()) scan.cursors.put(id, new Position(page.cursor, request.page() + 1));
-            caller.reply(new Reply.Page(request.id(), page.rows, page.cursor.done()));
-        });
+    /** Keeps the epoch readable until {@link #leave}, with or without a lease. */
+    void enter(PinnedEpoch pin) {
+        if (pin.readers++ == 0) beingRead.add(pin);
     }
 
-    /** Reads on a worker, between epochs. */
-    private <T> void read(Scan scan, Request request, Caller caller, Supplier<T> work, Consumer<T> then) {
-        scan.usedNanos = context.now();
-        scan.reading++;
-        Supplier<Optional<T>> read = () -> {
-            try {
-                return Optional.of(work.get());
-            } catch (Rows.GoneException gone) {
-                return Optional.empty();
-            }
-        };
-        gate.pass(() -> context.workers().run(Workers.Urgency.SCAN, read, result -> {
-            scan.reading--;
-            result.ifPresentOrElse(then, () -> caller.reply(Reads.gone(request.id(), scan.epoch.epoch())));
-        }));
+    void leave(PinnedEpoch pin) {
+        pin.usedNanos = context.now();
+        if (--pin.readers == 0) beingRead.remove(pin);
     }
 
-    private static Reply.Refused ended(long id) {
+    void betweenEpochs(Runnable work) {
+        gate.pass(work);
+    }
+
+    private Stream<PinnedEpoch> pins() {
+        return Stream.concat(scans.values().stream().map(scan -> scan.pin), beingRead.stream());
+    }
+
+    static Reply.Refused ended(long id) {
         return new Reply.Refused(id, Refusal.EPOCH_GONE, "the scan's lease has ended on this node");
     }
 
     public void epochOpened(long epoch) {
-        if (!scans.isEmpty()) gate.opened(epoch);
+        gate.opened(epoch);
     }
 
     /** Follows a new view, and ends the leases that have run out. */
     public void reconcile() {
         gate.reconcile();
         long now = context.now();
-        scans.values().removeIf(scan -> scan.reading == 0 && now - scan.usedNanos > scan.leaseNanos);
-        scans.values().forEach(scan -> scan.adopt(reads.view()));
+        scans.values().removeIf(scan -> scan.pin.readers == 0 && now - scan.pin.usedNanos > scan.leaseNanos);
+        scans.values().forEach(scan -> scan.pin.adopt(reads.view()));
     }
 
     public boolean uses(Rows rows) {
-        return scans.values().stream().anyMatch(scan -> rows.equals(scan.rows[rows.partition()]));
+        return pins().anyMatch(pin -> rows.equals(pin.rows[rows.partition()]));
     }
 
     public long[] pinned() {
-        return scans.values().stream()
-                .mapToLong(scan -> scan.epoch.epoch())
+        return pins().mapToLong(pin -> pin.epoch.epoch())
                 .distinct()
                 .sorted()
                 .toArray();

@@ -1,5 +1,14 @@
 package io.tidetable.client.internal.scan;
 
+import io.tidetable.client.Query;
+import io.tidetable.client.internal.read.AcknowledgedEpoch;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Listing;
 import io.tidetable.client.RefusedException;
@@ -41,53 +50,68 @@ public final class Lister {
     /** A filter that few rows pass must not keep its caller waiting, so a page ends after this time. */
     private static final Duration PAGE_TIME = Duration.ofSeconds(1);
 
-    private static final int MAX_AHEAD = 64;
+    /** A first page pins its epoch only for about its own time. A pin costs the owners, and a small table needs no second page. */
+    private static final Duration FIRST_LEASE = Duration.ofSeconds(2);
+
+    /** The owners of this many partitions start at once, and of as many more for each partition that the page has finished. */
+    private static final int AHEAD = 32;
 
     private final Dispatcher dispatcher;
+    private final Topology topology;
     private final Schema table;
     private final Predicate<Listing.Entry> keep;
     private final long epoch;
     private final long step;
     private final List<Listing.Entry> rows = new ArrayList<>();
-    /** The first slices of the partitions after the one at {@link #place}, so that a small table takes few round trips. */
-    private final Deque<CompletableFuture<Reply.Slice>> ahead = new ArrayDeque<>();
+    private final Map<String, PartStream> byOwner = new HashMap<>();
+
     /** The partition and rank of the next row. A partition's last rank is followed by the next one's first. */
     private long place;
+
+    /** The rows from {@link #place} on that have been read already: those of a step that has been read only in part. */
+    private List<Listing.Entry> carried = List.of();
 
     private int partitionsDone;
     private long bytes;
 
-    private Lister(Dispatcher dispatcher, Schema table, Predicate<Listing.Entry> keep, long epoch, long place) {
+    private Lister(Dispatcher dispatcher, Query query, Predicate<Listing.Entry> keep, long epoch, long place) {
         this.dispatcher = dispatcher;
-        this.table = table;
         this.keep = keep;
         this.epoch = epoch;
         this.place = place;
         step = step(dispatcher);
+        topology = dispatcher.view().topology();
+        ResolvedQuery resolved = ResolvedQuery.of(query, topology);
+        table = resolved.shown();
+        int first = (int) (place >>> Integer.SIZE);
+        topology.byOwner(partition -> partition >= first).forEach((owner, partitions) -> byOwner.put(owner, new PartStream(
+                dispatcher, owner, Request.Pin.ofListings(epoch), resolved.selection(), partitions,
+                partitions.get(0) == first ? place % Reply.Part.END : 0)));
     }
 
-    public static Listing page(
-            Tidetable client,
-            Dispatcher dispatcher,
-            String table,
-            Predicate<Listing.Entry> keep,
-            int limit,
-            long cursor) {
-        if (limit < 1 || limit > Listing.MOST_ROWS)
-            throw RefusedException.invalid("a page has 1 to " + Listing.MOST_ROWS + " rows, not " + limit);
+    /** @param firstEpoch chooses the epoch of a first page */
+    static Listing page(Dispatcher dispatcher, Query query, Predicate<Listing.Entry> keep, LongSupplier firstEpoch) {
+        long cursor = query.cursor();
         long place = (cursor & (1L << PLACE_BITS) - 1) * step(dispatcher);
         if (cursor < 0 || place >>> Integer.SIZE >= dispatcher.view().topology().partitions())
             throw RefusedException.invalid("that is no cursor of this cluster");
         if (cursor >>> PLACE_BITS > EPOCH_MASK) throw gone();
-        long epoch = cursor == Listing.NO_CURSOR
-                ? PinnedSnapshot.atNewestEpoch(client, dispatcher, newest -> {
-                    pin(dispatcher, newest).forEach(Futures::await);
+        boolean isFirst = cursor == Listing.NO_CURSOR;
+        long epoch = isFirst
+                ? PinnedSnapshot.atNewestEpoch(firstEpoch, dispatcher, newest -> {
+                    pin(dispatcher, newest, FIRST_LEASE).forEach(Futures::await);
                     return newest;
                 })
-                : resume(client, dispatcher, cursor >>> PLACE_BITS);
-        // Only now is the map sure to have the table's number and fields at that epoch.
-        Schema schema = dispatcher.view().topology().table(table);
-        return new Lister(dispatcher, schema, keep, epoch, place).fill(limit);
+                : resume(dispatcher, cursor >>> PLACE_BITS);
+        Future<?> renewal = dispatcher.loop().schedule(() -> pin(dispatcher, epoch, LEASE), FIRST_LEASE.toMillis() / 4, TimeUnit.MILLISECONDS);
+        try {
+            // Only now is the map sure to have the table's number and fields at that epoch.
+            Listing page = new Lister(dispatcher, query, keep, epoch, place).fill(query.limit());
+            if (isFirst && page.cursor() != Listing.NO_CURSOR) pin(dispatcher, epoch, LEASE).forEach(Futures::await);
+            return page;
+        } finally {
+            renewal.cancel(false);
+        }
     }
 
     /** How many ranks one value of the cursor covers: 1 up to 64 partitions, and 64 with 4,096. */
@@ -98,23 +122,22 @@ public final class Lister {
     }
 
     /** A node that has joined since has no pin to renew, which matters only if it is asked for rows. */
-    private static long resume(Tidetable client, Dispatcher dispatcher, long lowBits) {
-        long newest = dispatcher.await(() -> client.session()
-                .catchUpAsync()
+    private static long resume(Dispatcher dispatcher, long lowBits) {
+        long newest = dispatcher.await(() -> NewestEpoch.poll(dispatcher).exceptionallyCompose(unanswered -> AcknowledgedEpoch.orNewest(dispatcher, null))
                 .exceptionallyCompose(behindBacklog -> NewestEpoch.pollPatiently(dispatcher)));
         long epoch = newest - ((newest - lowBits) & EPOCH_MASK);
         dispatcher.await(() -> dispatcher.submit(MapCall.current(dispatcher, epoch)));
-        var unused = pin(dispatcher, epoch);
+        var unused = pin(dispatcher, epoch, LEASE);
         return epoch;
     }
 
-    private static List<CompletableFuture<Reply.Done>> pin(Dispatcher dispatcher, long epoch) {
+    private static List<CompletableFuture<Reply.Done>> pin(Dispatcher dispatcher, long epoch, Duration lease) {
         return dispatcher.view().topology().addresses().stream()
                 .map(node -> PinnedSnapshot.ask(
                         dispatcher,
                         node,
                         Reply.Done.class,
-                        id -> new Request.Pin(id, Request.Pin.ofListings(epoch), epoch, (int) LEASE.toMillis())))
+                        id -> new Request.Pin(id, Request.Pin.ofListings(epoch), epoch, (int) lease.toMillis())))
                 .toList();
     }
 
@@ -132,13 +155,12 @@ public final class Lister {
     private boolean addSlice(int limit) {
         int partition = (int) (place >>> Integer.SIZE);
         long start = (long) partition << Integer.SIZE;
-        var asked = place == start && !ahead.isEmpty() ? ahead.remove() : ask(partition, place - start);
-        askAhead(partition);
-        List<Listing.Entry> found = new ArrayList<>();
-        long read = collect(await(asked), found);
-        while (floor(read) == place - start) read = collect(await(ask(partition, read)), found);
-        // The rows of a step that has been read only in part are read again with its rest.
+        List<Listing.Entry> found = new ArrayList<>(carried);
+        long read;
+        do read = collect(nextPart(partition, limit), found);
+        while (floor(read) == place - start);
         long next = floor(read);
+        carried = read == next ? List.of() : found.stream().filter(entry -> stepOf(entry) >= next).toList();
         found.removeIf(entry -> stepOf(entry) >= next);
         found.sort(Comparator.comparingLong(entry -> Partitioning.rank(entry.key())));
         int taken = fitting(found, Math.min(limit - rows.size(), withinBytes(found)));
@@ -149,7 +171,7 @@ public final class Lister {
     }
 
     /** Adds the rows that pass the filter, and returns the rank at which the slice ends. */
-    private long collect(Reply.Slice slice, List<Listing.Entry> found) {
+    private long collect(Reply.Part slice, List<Listing.Entry> found) {
         new RowPage(table, slice.rows()).forEach((key, row) -> {
             var entry = new Listing.Entry(key, row);
             if (keep.test(entry)) found.add(entry);
@@ -184,46 +206,20 @@ public final class Lister {
         return (int) found.stream().filter(entry -> stepOf(entry) == parted).count();
     }
 
-    /** No more than this page has already gone through, so that at most half of its reading is wasted when it ends. */
-    private void askAhead(int partition) {
-        int left = dispatcher.view().topology().partitions() - partition - 1;
-        int wanted = Math.min(left, Math.min(partitionsDone, MAX_AHEAD));
-        while (ahead.size() < wanted) ahead.add(ask(partition + 1 + ahead.size(), 0));
+    private PartStream streamOf(int partition) {
+        return Objects.requireNonNull(byOwner.get(topology.owner(partition)));
     }
 
-    private CompletableFuture<Reply.Slice> ask(int partition, long from) {
-        Topology topology = dispatcher.view().topology();
-        String owner = topology.owner(partition);
-        return ask(owner, partition, from).exceptionallyCompose(refusal -> {
-            if (!lacksRows(refusal)) return CompletableFuture.failedFuture(refusal);
-            // The partition may have moved since the listing began. Its old owner then keeps the rows of this epoch.
-            var found = new CompletableFuture<Reply.Slice>();
-            var unused = CompletableFuture.allOf(topology.addresses().stream()
-                            .filter(node -> !node.equals(owner))
-                            .map(node -> ask(node, partition, from).thenAccept(found::complete))
-                            .toArray(CompletableFuture<?>[]::new))
-                    .whenComplete((done, failure) -> found.completeExceptionally(refusal));
-            return found;
-        });
-    }
-
-    private static boolean lacksRows(Throwable failure) {
-        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-        return cause instanceof RefusedException refused
-                && (refused.reason() == Refusal.EPOCH_GONE || refused.reason() == Refusal.NOT_OWNER);
-    }
-
-    private CompletableFuture<Reply.Slice> ask(String node, int partition, long from) {
-        return PinnedSnapshot.ask(
-                dispatcher,
-                node,
-                Reply.Slice.class,
-                id -> new Request.ScanFrom(id, Request.Pin.ofListings(epoch), table.number(), partition, from));
-    }
-
-    private static Reply.Slice await(CompletableFuture<Reply.Slice> asked) {
+    private Reply.Part nextPart(int partition, int limit) {
+        PartStream stream = streamOf(partition);
+        if (stream.isDry())
+            IntStream.range(partition, Math.min(topology.partitions(), partition + AHEAD * (partitionsDone + 1)))
+                    .mapToObj(this::streamOf)
+                    .distinct()
+                    .limit(byOwner.size())
+                    .forEach(owner -> owner.askAhead(limit));
         try {
-            return Futures.await(asked);
+            return stream.next(limit);
         } catch (RefusedException e) {
             if (e.reason() != Refusal.EPOCH_GONE) throw e;
             throw gone();

@@ -1,5 +1,9 @@
 package io.tidetable.client.internal.scan;
 
+import io.tidetable.wire.Selection;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import io.tidetable.client.Futures;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowPage;
@@ -42,10 +46,9 @@ public final class PinnedSnapshot implements Snapshot {
     private static final int TRIES = 10;
     private static final int READS = 5;
 
-    /** A node keeps one cursor for each of these in a snapshot. */
-    private record CursorId(int table, int partition) {}
+    /** A thread takes this many partitions of one owner at a time, so that a small table needs few requests. */
+    private static final int MAX_PARTITIONS_PER_TASK = 32;
 
-    private final Set<CursorId> cursorsInUse = ConcurrentHashMap.newKeySet();
     private final Dispatcher dispatcher;
     private final Topology topology;
 
@@ -63,7 +66,7 @@ public final class PinnedSnapshot implements Snapshot {
     }
 
     public static Snapshot take(Tidetable client, Dispatcher dispatcher) {
-        return atNewestEpoch(client, dispatcher, epoch -> {
+        return atNewestEpoch(() -> client.session().sync(), dispatcher, epoch -> {
             PinnedSnapshot snapshot = new PinnedSnapshot(dispatcher, epoch);
             try {
                 snapshot.pinAll(LEASE).forEach(Futures::await);
@@ -76,9 +79,9 @@ public final class PinnedSnapshot implements Snapshot {
     }
 
     /** Epochs stay readable for about a second, so the pins may come too late, and are then tried on a newer one. */
-    static <T> T atNewestEpoch(Tidetable client, Dispatcher dispatcher, LongFunction<T> pin) {
+    static <T> T atNewestEpoch(LongSupplier newest, Dispatcher dispatcher, LongFunction<T> pin) {
         for (int tries = 1; ; tries++) {
-            long epoch = client.session().sync();
+            long epoch = newest.getAsLong();
             dispatcher.await(() -> dispatcher.submit(MapCall.current(dispatcher, epoch)));
             try {
                 return pin.apply(epoch);
@@ -129,12 +132,16 @@ public final class PinnedSnapshot implements Snapshot {
     }
 
     private void scan(Schema schema, IntPredicate partitions, int threads, Consumer<RowPage> pages) {
-        AtomicInteger next = new AtomicInteger();
+        Selection selection = Selection.allOf(schema.number(), schema.find(Deadlines.FIELD.name()) >= 0);
+        Queue<PartStream> tasks = new ConcurrentLinkedQueue<>(tasks(selection, partitions, threads));
         AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
         Runnable worker = () -> {
             try {
-                for (int p; failure.get() == null && (p = next.getAndIncrement()) < topology.partitions(); )
-                    if (partitions.test(p)) scanPartition(schema, p, pages);
+                for (PartStream task; (task = tasks.poll()) != null; )
+                    while (failure.get() == null && task.hasNext()) {
+                        byte[] rows = task.next(Request.Query.UNLIMITED).rows();
+                        if (rows.length > 0) pages.accept(new RowPage(schema, rows));
+                    }
             } catch (RuntimeException e) {
                 failure.compareAndSet(null, e);
             }
@@ -181,68 +188,21 @@ public final class PinnedSnapshot implements Snapshot {
                 .join();
     }
 
-    private void scanPartition(Schema table, int partition, Consumer<RowPage> pages) {
-        var cursor = new CursorId(table.number(), partition);
-        if (!cursorsInUse.add(cursor)) {
-            scanBySlices(table, partition, pages);
-            return;
+    /** The owners take turns, so that the threads keep all of them at work. */
+    private List<PartStream> tasks(Selection selection, IntPredicate wanted, int threads) {
+        Map<String, List<Integer>> owners = topology.byOwner(wanted);
+        int all = owners.values().stream().mapToInt(List::size).sum();
+        int size = Math.max(1, Math.min(MAX_PARTITIONS_PER_TASK, all / (4 * threads)));
+        List<PartStream> tasks = new ArrayList<>();
+        for (int from = 0; !owners.isEmpty(); from += size) {
+            int to = from + size;
+            for (var owner : owners.entrySet()) {
+                List<Integer> some = owner.getValue().subList(from, Math.min(to, owner.getValue().size()));
+                tasks.add(new PartStream(dispatcher, owner.getKey(), scan, selection, some, 0));
+            }
+            owners.values().removeIf(partitions -> partitions.size() <= to);
         }
-        try {
-            scanByCursor(table, partition, pages);
-        } finally {
-            cursorsInUse.remove(cursor);
-        }
-    }
-
-    private void scanByCursor(Schema table, int partition, Consumer<RowPage> pages) {
-        First<Reply.Page> first = first(partition, node -> page(node, table, partition, 0));
-        Reply.Page reply = first.reply;
-        for (int number = 1; ; number++) {
-            if (reply.rows().length > 0) pages.accept(new RowPage(table, reply.rows()));
-            if (reply.last()) return;
-            reply = page(first.node, table, partition, number);
-        }
-    }
-
-    /** Slower, but needs no cursor. */
-    private void scanBySlices(Schema table, int partition, Consumer<RowPage> pages) {
-        if (table.find(Deadlines.FIELD.name()) >= 0)
-            throw RefusedException.invalid(
-                    "a scan with deadlines cannot start beside another of its table in one snapshot");
-        First<Reply.Slice> first = first(partition, node -> slice(node, table, partition, 0));
-        for (Reply.Slice reply = first.reply; ; reply = slice(first.node, table, partition, reply.next())) {
-            if (reply.rows().length > 0) pages.accept(new RowPage(table, reply.rows()));
-            if (reply.next() >>> Integer.SIZE > 0) return;
-        }
-    }
-
-    private record First<T>(String node, T reply) {}
-
-    /** A node keeps a partition that moves away for as long as it is pinned, but one may have moved just before the pins. */
-    private <T> First<T> first(int partition, Function<String, T> ask) {
-        String owner = topology.owner(partition);
-        try {
-            return new First<>(owner, ask.apply(owner));
-        } catch (RefusedException e) {
-            if (e.reason() != Refusal.NOT_OWNER) throw e;
-            Futures.await(dispatcher.submit(MapCall.any(dispatcher).onlyTo(owner)));
-            String next = dispatcher.view().topology().owner(partition);
-            if (next.equals(owner)) throw e;
-            return new First<>(next, ask.apply(next));
-        }
-    }
-
-    private Reply.Slice slice(String node, Schema table, int partition, long rank) {
-        return Futures.await(
-                ask(node, Reply.Slice.class, id -> new Request.ScanFrom(id, scan, table.number(), partition, rank)));
-    }
-
-    private Reply.Page page(String node, Schema table, int partition, int number) {
-        boolean deadlines = table.find(Deadlines.FIELD.name()) >= 0;
-        return Futures.await(ask(
-                node,
-                Reply.Page.class,
-                id -> new Request.Scan(id, scan, table.number(), partition, number, deadlines)));
+        return tasks;
     }
 
     private List<CompletableFuture<Reply.Done>> pinAll(Duration lease) {

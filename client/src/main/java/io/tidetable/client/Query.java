@@ -1,0 +1,74 @@
+package io.tidetable.client;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A question about a table's rows, which their owners answer at one epoch. Immutable, and checked against the schema when sent.
+ *
+ * <pre>
+ * Query.of("videos").where("abuse_score>150").orderBy("-views").limit(100).fields("views")
+ * </pre>
+ *
+ * @param order a field's name, with a minus before it for descending order
+ * @param fields empty for all of them
+ * @param synced whether an ordered answer must show everything acknowledged so far, as an unordered one always does
+ */
+public record Query(
+        String table,
+        List<Where> where,
+        byte[] keyPrefix,
+        Optional<String> order,
+        int limit,
+        Optional<List<String>> fields,
+        long cursor,
+        boolean synced) {
+    public static final int DEFAULT_LIMIT = 100;
+
+    public static Query of(String table) {
+        return new Query(table, List.of(), new byte[0], Optional.empty(), DEFAULT_LIMIT, Optional.empty(), Listing.NO_CURSOR, false);
+    }
+
+    /** Adds a test that rows must pass, in the form of {@link Where#parse}. */
+    public Query where(String test) {
+        return where(List.of(Where.parse(test)));
+    }
+
+    public Query where(List<Where> tests) {
+        return new Query(table, Stream.concat(where.stream(), tests.stream()).toList(), keyPrefix, order, limit, fields, cursor, synced);
+    }
+
+    public Query keyPrefix(byte[] prefix) {
+        return new Query(table, where, prefix.clone(), order, limit, fields, cursor, synced);
+    }
+
+    /** Asks for one page, with the whole table's first rows by {@code "field"} or {@code "-field"}. Ties go by ascending key. */
+    public Query orderBy(String field) {
+        return new Query(table, where, keyPrefix, Optional.of(field), limit, fields, cursor, synced);
+    }
+
+    /** @param rows in a page: 1 to {@link Listing#MOST_ROWS} */
+    public Query limit(int rows) {
+        return new Query(table, where, keyPrefix, order, rows, fields, cursor, synced);
+    }
+
+    public Query fields(String... names) {
+        return fields(List.of(names));
+    }
+
+    /** The rows get only these fields, in the table's order. */
+    public Query fields(List<String> names) {
+        return new Query(table, where, keyPrefix, order, limit, Optional.of(List.copyOf(names)), cursor, synced);
+    }
+
+    /** Asks for the page that follows the one with this {@link Listing#cursor}. */
+    public Query after(long lastCursor) {
+        return new Query(table, where, keyPrefix, order, limit, fields, lastCursor, synced);
+    }
+
+    /** Makes it {@link #synced}. It then waits for an epoch if the table has updates that have yet to commit. */
+    public Query sync() {
+        return new Query(table, where, keyPrefix, order, limit, fields, cursor, true);
+    }
+}

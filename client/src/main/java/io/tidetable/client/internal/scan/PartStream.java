@@ -1,0 +1,91 @@
+package io.tidetable.client.internal.scan;
+
+import io.tidetable.client.Futures;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.internal.net.Dispatcher;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.Selection;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of some partitions of one owner at a pinned epoch, part by part. One request fetches as many parts as a reply holds. */
+final class PartStream {
+    private final Dispatcher dispatcher;
+    private final String owner;
+    private final long scan;
+    private final Selection selection;
+    private final Deque<Reply.Part> fetched = new ArrayDeque<>();
+
+    /** The partitions that have not been fetched whole, and the rank at which the first goes on. */
+    private List<Integer> partitions;
+
+    private long rank;
+    private @Nullable CompletableFuture<Reply.Parts> asked;
+
+    PartStream(Dispatcher dispatcher, String owner, long scan, Selection selection, List<Integer> partitions, long rank) {
+        this.dispatcher = dispatcher;
+        this.owner = owner;
+        this.scan = scan;
+        this.selection = selection;
+        this.partitions = partitions;
+        this.rank = rank;
+    }
+
+    boolean hasNext() {
+        return !fetched.isEmpty() || !partitions.isEmpty();
+    }
+
+    /** Has the owner start on more parts, unless it is at work or rows are still waiting here. */
+    void askAhead(int limit) {
+        if (asked == null && !partitions.isEmpty() && fetched.stream().allMatch(part -> part.rows().length == 0))
+            asked = ask(limit);
+    }
+
+    /** Whether {@link #next} needs a reply that it has not taken yet. */
+    boolean isDry() {
+        return fetched.isEmpty();
+    }
+
+    /** @param limit about how many rows are wanted, if the owner must be asked */
+    Reply.Part next(int limit) {
+        if (fetched.isEmpty()) {
+            CompletableFuture<Reply.Parts> reply = asked != null ? asked : ask(limit);
+            asked = null;
+            fetched.addAll(Futures.await(reply).parts());
+            partitions = partitions.subList((int) fetched.stream().filter(Reply.Part::isLast).count(), partitions.size());
+            rank = fetched.getLast().isLast() ? 0 : fetched.getLast().next();
+        }
+        return fetched.removeFirst();
+    }
+
+    private CompletableFuture<Reply.Parts> ask(int limit) {
+        List<Integer> wanted = partitions;
+        long from = rank;
+        return ask(owner, wanted, from, limit).exceptionallyCompose(refusal -> {
+            if (!lacksRows(refusal)) return CompletableFuture.failedFuture(refusal);
+            // The partition may have moved around the time of the pin. Whoever owned it then keeps the rows of this epoch.
+            var found = new CompletableFuture<Reply.Parts>();
+            var unused = CompletableFuture.allOf(dispatcher.view().topology().addresses().stream()
+                            .filter(node -> !node.equals(owner))
+                            .map(node -> ask(node, wanted.subList(0, 1), from, limit).thenAccept(found::complete))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .whenComplete((done, failure) -> found.completeExceptionally(refusal));
+            return found;
+        });
+    }
+
+    private CompletableFuture<Reply.Parts> ask(String node, List<Integer> wanted, long from, int limit) {
+        return QueryCall.ask(dispatcher, node, Reply.Parts.class, limit,
+                id -> new Request.Query(id, new Request.Query.Pinned(scan), selection, wanted, new Request.Query.FromRank(from), limit));
+    }
+
+    static boolean lacksRows(Throwable failure) {
+        return Futures.cause(failure) instanceof RefusedException refused
+                && (refused.reason() == Refusal.EPOCH_GONE || refused.reason() == Refusal.NOT_OWNER);
+    }
+}

@@ -1,0 +1,199 @@
+package io.tidetable.core.scan;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.metadata.decision.CommittedEpoch;
+import io.tidetable.core.read.Reads;
+import io.tidetable.core.read.View;
+import io.tidetable.core.spi.Caller;
+import io.tidetable.core.spi.engine.Rows;
+import io.tidetable.core.spi.engine.TableReader;
+import io.tidetable.core.spi.engine.Workers;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.Selection;
+import io.tidetable.wire.WatchDates;
+import io.tidetable.wire.codec.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Answers queries from the partitions that this node owns. The first step of a query with a limit runs at once, and is all that a small
+ * table or a hinted order needs. All other steps run on the workers, between epochs.
+ */
+public final class Queries {
+    /** The queries and the pages of exports that a node works on at once. */
+    private static final int MAX_RUNNING = 256;
+
+    /** The queries with a limit that may go on after their first step. Each makes the others slower. */
+    static final int MAX_SCANNING = 8;
+
+    private static final int WAIT_INTERVALS = 3;
+
+    private enum Progress {
+        UNFINISHED,
+        FINISHED,
+        EPOCH_GONE
+    }
+
+    private final Context context;
+    private final Reads reads;
+    private final Scans scans;
+    private int running;
+    private int scanning;
+
+    public Queries(Context context, Reads reads, Scans scans) {
+        this.context = context;
+        this.reads = reads;
+        this.scans = scans;
+    }
+
+    /** Any thread. */
+    public static void check(Request.Query query, View view) {
+        query.rows().check(view.catalog());
+        int partitions = view.served().length;
+        if (query.partitions().isEmpty()
+                || query.partitions().size() > partitions
+                || query.partitions().stream().anyMatch(partition -> partition < 0 || partition >= partitions))
+            throw new MalformedException("unknown partition");
+        boolean unlimited = false;
+        switch (query.order()) {
+            case Request.Query.ByField by -> query.rows().checkOrder(view.catalog(), by.order());
+            case Request.Query.FromRank from -> {
+                if (from.rank() >>> Integer.SIZE != 0) throw new MalformedException("a rank has 32 bits");
+                unlimited = query.limit() == Request.Query.UNLIMITED;
+            }
+        }
+        if (!unlimited && (query.limit() < 1 || query.limit() > Limits.PAGE_ROWS))
+            throw new MalformedException("a page has 1 to " + Limits.PAGE_ROWS + " rows");
+    }
+
+    public void answer(Request.Query query, Caller caller) {
+        switch (query.at()) {
+            case Request.Query.Pinned pinned -> answerPinned(query, pinned.scan(), caller, caller::reply);
+            case Request.Query.Recent recent ->
+                reads.whenAt(recent.epoch(), WAIT_INTERVALS * context.state().intervalMillis(), query, caller, () -> {
+                    View view = reads.view();
+                    Optional<CommittedEpoch> epoch = recent.exact() ? view.find(recent.epoch()) : Optional.of(view.newest());
+                    if (epoch.isEmpty()) caller.reply(Reads.gone(query.id(), recent.epoch()));
+                    else start(query, new PinnedEpoch(epoch.get(), view), caller, caller::reply);
+                });
+        }
+    }
+
+    void answerPinned(Request.Query query, long scan, Caller caller, Consumer<Reply> answer) {
+        PinnedEpoch pin = scans.find(scan);
+        if (pin == null) answer.accept(Scans.ended(query.id()));
+        else start(query, pin, caller, answer);
+    }
+
+    private void start(Request.Query query, PinnedEpoch pin, Caller caller, Consumer<Reply> answer) {
+        if (running >= MAX_RUNNING) {
+            answer.accept(new Reply.Refused(query.id(), Refusal.BUSY, "a node runs at most " + MAX_RUNNING + " queries at once"));
+            return;
+        }
+        List<TableReader> readers = readers(query, pin);
+        int needed = query.order() instanceof Request.Query.ByField ? query.partitions().size() : 1;
+        if (readers.size() < needed) {
+            int lacking = query.partitions().get(readers.size());
+            View view = reads.view();
+            answer.accept(view.served()[lacking] == null ? view.unserved(query.id(), lacking) : Reads.gone(query.id(), pin.epoch.epoch()));
+            return;
+        }
+        Search search = switch (query.order()) {
+            case Request.Query.FromRank from -> new PageSearch(query, from.rank(), readers, context.tuning().chunkBytes());
+            case Request.Query.ByField by -> new TopSearch(
+                    readers,
+                    by.order(),
+                    query.limit(),
+                    !query.rows().deadlines() && reads.view().catalog().isRanked(query.rows().table(), by.order().field()),
+                    pin.epoch.epoch());
+        };
+        new Run(query.id(), pin, search, caller, answer).begin(query.limit() != Request.Query.UNLIMITED);
+    }
+
+    /** One for each of the query's partitions, up to the first that this node lacks. */
+    private static List<TableReader> readers(Request.Query query, PinnedEpoch pin) {
+        long expiredAfter = expiredAfter(query.rows(), pin.catalog);
+        List<TableReader> readers = new ArrayList<>(query.partitions().size());
+        for (int partition : query.partitions()) {
+            Rows rows = pin.rows[partition];
+            if (rows == null) break;
+            readers.add(rows.reader(query.rows(), pin.epoch.epoch(), pin.epoch.timeMillis(), expiredAfter));
+        }
+        return readers;
+    }
+
+    /**
+     * An expired row of a watched table stays until its expiry is reported. A backup needs it, or that report is lost. Rows that had
+     * expired before the watch are never reported, and may name erased keys.
+     */
+    private static long expiredAfter(Selection rows, Catalog catalog) {
+        return rows.deadlines() && rows.table() < catalog.tables().size() && catalog.isWatched(rows.table())
+                ? WatchDates.since(catalog, catalog.tables().get(rows.table()).name())
+                : Long.MAX_VALUE;
+    }
+
+    /** A search under way. */
+    private final class Run {
+        private final long id;
+        private final PinnedEpoch pin;
+        private final Search search;
+        private final Caller caller;
+        private final Consumer<Reply> answer;
+        private final boolean stale;
+        private boolean counted;
+
+        Run(long id, PinnedEpoch pin, Search search, Caller caller, Consumer<Reply> answer) {
+            this.id = id;
+            this.pin = pin;
+            this.search = search;
+            this.caller = caller;
+            this.answer = answer;
+            stale = reads.stale(reads.view(), pin.epoch);
+        }
+
+        void begin(boolean atOnce) {
+            running++;
+            scans.enter(pin);
+            if (atOnce) context.workers().runBrief(this::step, this::afterFirstStep);
+            else goOn(Progress.UNFINISHED);
+        }
+
+        private Progress step() {
+            try {
+                return search.step() ? Progress.FINISHED : Progress.UNFINISHED;
+            } catch (Rows.GoneException gone) {
+                return Progress.EPOCH_GONE;
+            }
+        }
+
+        private void afterFirstStep(Progress progress) {
+            if (progress == Progress.UNFINISHED && scanning >= MAX_SCANNING) {
+                end(new Reply.Refused(
+                        id, Refusal.BUSY, MAX_SCANNING + " queries are scanning large tables already, which is the most at once; try again shortly"));
+                return;
+            }
+            counted = true;
+            scanning++;
+            goOn(progress);
+        }
+
+        private void goOn(Progress progress) {
+            if (progress == Progress.FINISHED) end(search.reply(id, stale, pin.catalog.version()));
+            else if (progress == Progress.EPOCH_GONE || caller.gone()) end(Reads.gone(id, pin.epoch.epoch()));
+            else scans.betweenEpochs(() -> context.workers().run(Workers.Urgency.SCAN, this::step, this::goOn));
+        }
+
+        private void end(Reply reply) {
+            running--;
+            if (counted) scanning--;
+            scans.leave(pin);
+            answer.accept(reply);
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package io.tidetable.core.scan;
+
+import io.tidetable.wire.Reply;
+
+/** One query's work on one node, which goes in steps. One thread at a time. */
+interface Search {
+    /** A step ends when it has looked at this many keys, which takes about a millisecond. */
+    int KEYS_PER_STEP = 16_384;
+
+    /** Opening a partition counts as this many keys. */
+    int KEYS_PER_PARTITION = 4;
+
+    /** Returns whether the search is finished. */
+    boolean step();
+
+    Reply reply(long id, boolean stale, int catalogVersion);
+}

@@ -1,0 +1,213 @@
+package io.tidetable.engine.store;
+
+import io.tidetable.core.spi.engine.TableReader;
+import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Longs;
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.store.row.Chains;
+import io.tidetable.engine.store.row.FieldTests;
+import io.tidetable.engine.store.row.KeyIndex;
+import io.tidetable.engine.store.row.RankHints;
+import io.tidetable.engine.store.row.RowLayout;
+import io.tidetable.engine.store.row.ScoreBounds;
+import io.tidetable.engine.store.row.Scores;
+import io.tidetable.engine.store.row.Version;
+import io.tidetable.wire.Condition;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Selection;
+import io.tidetable.wire.TopRows;
+import io.tidetable.wire.catalog.Deadlines;
+import java.lang.invoke.VarHandle;
+import io.tidetable.wire.codec.Varint;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Filters, projects and ranks one partition's rows where they lie. */
+final class PartitionReader implements TableReader {
+    private static final int KEYS_PER_CALL = 8192;
+    private static final byte[] NOTHING = {};
+
+    private final Partition partition;
+    private final Selection selection;
+    private final long epoch;
+    private final long timeMillis;
+    private final long expiredAfter;
+    private long keysRead;
+
+    /** The hints that were last offered, and their bounds at that time. */
+    private RankHints.@Nullable OfOrder hints;
+
+    private @Nullable ScoreBounds offered;
+
+    /** How many rows a scan has found at the floor of those bounds, or above it. */
+    private int reachFloor;
+
+    PartitionReader(Partition partition, Selection selection, long epoch, long timeMillis, long expiredAfter) {
+        this.partition = partition;
+        this.selection = selection;
+        this.epoch = epoch;
+        this.timeMillis = timeMillis;
+        this.expiredAfter = expiredAfter;
+    }
+
+    @Override
+    public Reply.Part read(long rank, int bytes) {
+        TableWalk walk = walkFrom(rank);
+        byte[] rows = withTable((table, scratch) -> walk.step(table, scratch, bytes, KEYS_PER_CALL, row -> {
+            if (!isShown(row) || !passes(row, scratch)) return;
+            scratch.out.addSized(row + Version.HEADER_BYTES, Version.keyLength(Version.form(row)));
+            addFields(row, scratch);
+        }));
+        return rows == null ? new Reply.Part(NOTHING, Reply.Part.END) : new Reply.Part(rows, walk.position());
+    }
+
+    @Override
+    public long offer(TopRows.Order order, long rank, TopRows top) {
+        TableWalk walk = walkFrom(rank);
+        long floor = offered == null ? Long.MIN_VALUE : offered.floor();
+        if (withTable((table, scratch) -> {
+                    Scores scores = new Scores(layout(), order);
+                    walk.step(table, scratch, Integer.MAX_VALUE, KEYS_PER_CALL, row -> {
+                        if (isShown(row) && offer(row, scores, scratch, top) >= floor) reachFloor++;
+                    });
+                })
+                == null) return Reply.Part.END;
+        if (walk.done() && hints != null && offered != null && reachFloor < offered.keeps / 2) hints.spend();
+        return walk.position();
+    }
+
+    @Override
+    public long highestScore(TopRows.Order order) {
+        ScoreBounds bounds = bounds(order);
+        return bounds == null ? Long.MAX_VALUE : bounds.highest();
+    }
+
+    @Override
+    public void offerHinted(TopRows.Order order, TopRows top) {
+        ScoreBounds bounds = bounds(order);
+        offered = bounds;
+        if (bounds == null) return;
+        withTable((table, scratch) -> {
+            Scores scores = new Scores(layout(), order);
+            Longs entries = new Longs();
+            bounds.forEachFrom(top.leastScore(), hash -> table.index.entriesOf(hash, entries));
+            VarHandle.acquireFence();
+            for (int i = 0; i < entries.size(); i++) {
+                long row = Chains.steadyAsOf(table.heap, (int) entries.get(i), epoch, scratch.row);
+                if (row != 0 && isShown(row)) offer(row, scores, scratch, top);
+            }
+        });
+    }
+
+    @Override
+    public boolean hintsSuffice(TopRows top) {
+        return offered != null && offered.hasAllFrom(top.leastScore());
+    }
+
+    /** Gives up if the writer is at work, since the writer may be in user code that hangs. A later query goes on from there. */
+    @Override
+    public boolean buildHints(TopRows.Order order, int rows) {
+        boolean[] more = {false};
+        partition.ifWriterIdle(() -> withTable((table, scratch) -> {
+            RankHints all = table.ranks != null ? table.ranks : new RankHints();
+            RankHints.OfOrder built = all.toBuild(new Scores(layout(), order), rows);
+            table.ranks = all;
+            TableWalk walk = new TableWalk(-1, epoch);
+            walk.moveTo(built.builtTo());
+            if (walk.done()) return;
+            walk.stepWithLaterVersions(table, scratch, (hash, row) -> {
+                if (isShown(row)) built.note(hash, row);
+            });
+            built.built(walk.position(), epoch);
+            more[0] = !walk.done();
+        }));
+        return more[0];
+    }
+
+    @Override
+    public long keysRead() {
+        return keysRead;
+    }
+
+    private @Nullable ScoreBounds bounds(TopRows.Order order) {
+        VersionedTable table = partition.existing(selection.table());
+        RankHints all = table == null ? null : table.ranks;
+        hints = all == null ? null : all.find(order);
+        return hints == null ? null : hints.at(epoch);
+    }
+
+    private TableWalk walkFrom(long rank) {
+        TableWalk walk = new TableWalk(-1, epoch);
+        walk.moveTo(rank);
+        return walk;
+    }
+
+    /** Runs work inside the partition's gate, and returns the work's output; or null if the table has never had a row here. */
+    private byte @Nullable [] withTable(BiConsumer<VersionedTable, Scratch> work) {
+        return partition.readAt(epoch, () -> {
+            VersionedTable table = partition.existing(selection.table());
+            if (table == null) return null;
+            Scratch scratch = Scratch.emptied();
+            scratch.filter.fill(selection.keyPrefix(), 0, selection.keyPrefix().length);
+            for (Condition condition : selection.where())
+                scratch.filter.add(condition.value(), 0, condition.value().length);
+            work.accept(table, scratch);
+            return scratch.out.toArray();
+        });
+    }
+
+    private RowLayout layout() {
+        return partition.store.layout(selection.table());
+    }
+
+    private boolean isShown(long row) {
+        keysRead++;
+        return partition.store.isLive(selection.table(), row, timeMillis)
+                || Version.isUnexpired(row, Version.form(row), expiredAfter);
+    }
+
+    private boolean passes(long row, Scratch scratch) {
+        int form = Version.form(row);
+        int prefix = selection.keyPrefix().length;
+        long value = scratch.filter.start();
+        if (prefix > 0
+                && (Version.keyLength(form) < prefix || !Memory.equal(row + Version.HEADER_BYTES, value, prefix)))
+            return false;
+        value += prefix;
+        for (int i = 0; i < selection.where().size(); i++) {
+            Condition test = selection.where().get(i);
+            RowLayout layout = layout();
+            long fields = row + Version.fieldsOffset(form);
+            int fixedBytes = layout.offset(Version.fieldCount(form));
+            if (!FieldTests.holds(layout, fields, fixedBytes, test.field(), test.comparison(), value)) return false;
+            value += test.value().length;
+        }
+        return true;
+    }
+
+    /** Returns the row's score. */
+    private long offer(long row, Scores scores, Scratch scratch, TopRows top) {
+        long score = scores.of(row);
+        if (score < top.leastScore() || !passes(row, scratch)) return score;
+        byte[] text = scores.text(row);
+        byte[] key = Memory.read(row + Version.HEADER_BYTES, Version.keyLength(Version.form(row)));
+        if (top.admits(new TopRows.Entry(score, text, key, NOTHING)))
+            top.add(new TopRows.Entry(
+                    score, text, key, scores.layout.pack(row, selection.fields(), scratch.packed).toArray()));
+        return score;
+    }
+
+    private void addFields(long row, Scratch scratch) {
+        Buffer packed = layout().pack(row, selection.fields(), scratch.packed);
+        if (!selection.deadlines()) {
+            scratch.out.addSized(packed.start(), packed.size());
+            return;
+        }
+        long mark = Version.mark(row, Version.form(row));
+        long deadline = Packed.zigzag(mark == Long.MAX_VALUE ? Deadlines.NEVER : mark);
+        scratch.out.addVarint((long) Varint.varintSize(deadline) + packed.size());
+        scratch.out.addVarint(deadline);
+        scratch.out.add(packed.start(), packed.size());
+    }
+}
