@@ -7,6 +7,12 @@ public interface Table extends Schema {
     /** Makes each row vanish that long, in batch time, after its last write. */
     Table expireAfter(Duration ttl);
 
+    /**
+     * Makes queries that order this table by that integer or double field take milliseconds, however large the table is. Once such a
+     * query has been asked, each write to the table costs one more comparison.
+     */
+    Table rankBy(Field field);
+
     /** The flow of this table's changes. Call it after declaring every stage that folds into the table. */
     Changes changes();
 

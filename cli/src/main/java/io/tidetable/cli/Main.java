@@ -20,7 +20,9 @@ import io.tidetable.cli.data.FollowCommand;
 import io.tidetable.cli.data.GetCommand;
 import io.tidetable.cli.data.ImportCommand;
 import io.tidetable.cli.data.IngestCommand;
+import io.tidetable.cli.data.QueryCommand;
 import io.tidetable.cli.data.RestoreCommand;
+import io.tidetable.cli.data.TableCommand;
 import io.tidetable.cli.data.UpdateCommand;
 import io.tidetable.cli.node.ClusterCommand;
 import io.tidetable.cli.node.FoundCommand;
@@ -60,6 +62,7 @@ public final class Main {
             SecretsCommand.class,
             StatusCommand.class,
             GetCommand.class,
+            QueryCommand.class,
             UpdateCommand.class,
             IngestCommand.class,
             FollowCommand.class,
@@ -70,6 +73,7 @@ public final class Main {
             CloseStreamsCommand.class,
             RewindCommand.class,
             JobCommand.class,
+            TableCommand.class,
             DeadLettersCommand.class,
             EraseCommand.class,
             DrainCommand.class,

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /** The calls that need the admin right. They block, unless they return a future. */
 public interface Admin {
@@ -85,4 +86,18 @@ public interface Admin {
 
     /** Lists those names as a named job's. That job's processes call this by themselves. */
     void claimNames(long job, JobNames names);
+
+    /**
+     * Deletes the table's rows that pass all the tests, and returns how many, once that has committed. Each row is tested again when
+     * its delete is applied. It needs only the read and update rights, and is safe to call again after any failure.
+     *
+     * @param progress gets each further number of rows that have been deleted
+     */
+    long deleteRows(String table, List<Where> where, LongConsumer progress);
+
+    /**
+     * Deletes all rows of a table that the job no longer declares, and then the table. Returns how many rows it had. It needs the
+     * read and update rights too, and is safe to call again after any failure.
+     */
+    long dropTable(String table, LongConsumer progress);
 }

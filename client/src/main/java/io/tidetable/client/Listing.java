@@ -1,8 +1,8 @@
 package io.tidetable.client;
 
-import io.tidetable.wire.Limits;
-import io.tidetable.wire.Condition;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Condition;
+import io.tidetable.wire.Limits;
 import io.tidetable.wire.PackedReader;
 import java.util.List;
 import java.util.Objects;
@@ -39,7 +39,9 @@ public record Listing(long epoch, List<Entry> rows, long cursor, boolean stale) 
     public static Predicate<Entry> where(Schema table, String field, String text) {
         int number = table.field(field);
         Catalog.Field declared = table.fields().get(number);
-        byte[] bytes = new Where(field, Condition.Comparison.EQUAL, text).resolve(table).value();
+        byte[] bytes = new Where(field, Condition.Comparison.EQUAL, text)
+                .resolve(table)
+                .value();
         // Packing it and reading it back gives it the type that rows have.
         Object wanted = Values.readExact(declared, bytes, new PackedReader(bytes, 0, bytes.length));
         return entry -> isSame(entry.row.exactValues().get(number), wanted);

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * </pre>
  *
  * @param order a field's name, with a minus before it for descending order
- * @param fields empty for all of them
+ * @param chosenFields empty for all of them
  * @param synced whether an ordered answer must show everything acknowledged so far, as an unordered one always does
  */
 public record Query(
@@ -21,13 +21,21 @@ public record Query(
         byte[] keyPrefix,
         Optional<String> order,
         int limit,
-        Optional<List<String>> fields,
+        Optional<List<String>> chosenFields,
         long cursor,
         boolean synced) {
     public static final int DEFAULT_LIMIT = 100;
 
     public static Query of(String table) {
-        return new Query(table, List.of(), new byte[0], Optional.empty(), DEFAULT_LIMIT, Optional.empty(), Listing.NO_CURSOR, false);
+        return new Query(
+                table,
+                List.of(),
+                new byte[0],
+                Optional.empty(),
+                DEFAULT_LIMIT,
+                Optional.empty(),
+                Listing.NO_CURSOR,
+                false);
     }
 
     /** Adds a test that rows must pass, in the form of {@link Where#parse}. */
@@ -36,39 +44,47 @@ public record Query(
     }
 
     public Query where(List<Where> tests) {
-        return new Query(table, Stream.concat(where.stream(), tests.stream()).toList(), keyPrefix, order, limit, fields, cursor, synced);
+        return new Query(
+                table,
+                Stream.concat(where.stream(), tests.stream()).toList(),
+                keyPrefix,
+                order,
+                limit,
+                chosenFields,
+                cursor,
+                synced);
     }
 
     public Query keyPrefix(byte[] prefix) {
-        return new Query(table, where, prefix.clone(), order, limit, fields, cursor, synced);
+        return new Query(table, where, prefix.clone(), order, limit, chosenFields, cursor, synced);
     }
 
     /** Asks for one page, with the whole table's first rows by {@code "field"} or {@code "-field"}. Ties go by ascending key. */
     public Query orderBy(String field) {
-        return new Query(table, where, keyPrefix, Optional.of(field), limit, fields, cursor, synced);
+        return new Query(table, where, keyPrefix, Optional.of(field), limit, chosenFields, cursor, synced);
     }
 
     /** @param rows in a page: 1 to {@link Listing#MOST_ROWS} */
     public Query limit(int rows) {
-        return new Query(table, where, keyPrefix, order, rows, fields, cursor, synced);
+        return new Query(table, where, keyPrefix, order, rows, chosenFields, cursor, synced);
     }
 
     public Query fields(String... names) {
         return fields(List.of(names));
     }
 
-    /** The rows get only these fields, in the table's order. */
+    /** The rows get only these chosenFields, in the table's order. */
     public Query fields(List<String> names) {
         return new Query(table, where, keyPrefix, order, limit, Optional.of(List.copyOf(names)), cursor, synced);
     }
 
     /** Asks for the page that follows the one with this {@link Listing#cursor}. */
     public Query after(long lastCursor) {
-        return new Query(table, where, keyPrefix, order, limit, fields, lastCursor, synced);
+        return new Query(table, where, keyPrefix, order, limit, chosenFields, lastCursor, synced);
     }
 
     /** Makes it {@link #synced}. It then waits for an epoch if the table has updates that have yet to commit. */
     public Query sync() {
-        return new Query(table, where, keyPrefix, order, limit, fields, cursor, true);
+        return new Query(table, where, keyPrefix, order, limit, chosenFields, cursor, true);
     }
 }

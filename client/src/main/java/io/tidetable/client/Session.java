@@ -72,6 +72,14 @@ public interface Session {
 
     long sync();
 
+    /**
+     * One page of a query's answer. An ordered query is one of this session's reads. The first page of any other shows everything that
+     * anyone had acknowledged for the table. Blocks.
+     *
+     * @throws RefusedException BUSY if too many queries scan at once; EPOCH_GONE if a cursor has gone unused for a minute, or a node has been lost
+     */
+    Listing query(Query query);
+
     /** Makes later reads show this committed epoch or a newer one, such as the epoch that a producer was given. */
     void advanceTo(long epoch);
 

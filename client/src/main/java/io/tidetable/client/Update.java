@@ -1,9 +1,9 @@
 package io.tidetable.client;
 
-import io.tidetable.wire.Condition;
-import io.tidetable.wire.Condition.Comparison;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Condition;
+import io.tidetable.wire.Condition.Comparison;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
 import java.util.ArrayList;

@@ -42,7 +42,7 @@ class CursorTest {
             cluster.epoch.set(EPOCH);
             cluster.move(Collections.nCopies(PARTITIONS, 0).toArray(Integer[]::new));
             cluster.script = got -> {
-                if (got.request() instanceof Request.ScanFrom scan) got.reply(id -> slice(scan));
+                if (got.request() instanceof Request.Query scan) got.reply(id -> slice(scan));
                 else if (got.request() instanceof Request.Pin) got.reply(Reply.Done::new);
                 else got.reply(id -> new Reply.AtEpoch(id, EPOCH));
             };
@@ -60,19 +60,22 @@ class CursorTest {
     }
 
     /** The first partition has all keys, and gives one to four at a time. */
-    private static Reply slice(Request.ScanFrom scan) {
+    private static Reply slice(Request.Query scan) {
+        long from = ((Request.Query.FromRank) scan.order()).rank();
         List<String> left = KEYS.stream()
-                .filter(key -> scan.partition() == 0 && rank(key) >= scan.rank())
+                .filter(key -> scan.partitions().get(0) == 0 && rank(key) >= from)
                 .toList();
-        int count = Math.min(left.size(), 1 + (int) (scan.rank() / 1024 % 4));
+        int count = Math.min(left.size(), 1 + (int) (from / 1024 % 4));
         var rows = new ByteArrayOutputStream();
         for (String key : left.subList(0, count)) {
             rows.write(key.length());
             rows.writeBytes(key.getBytes(UTF_8));
             rows.writeBytes(new byte[] {1, 6});
         }
-        return new Reply.Slice(
-                scan.id(), rows.toByteArray(), left.size() > count ? rank(left.get(count)) : 1L << Integer.SIZE);
+        return new Reply.Parts(
+                scan.id(),
+                List.of(new Reply.Part(
+                        rows.toByteArray(), left.size() > count ? rank(left.get(count)) : Reply.Part.END)));
     }
 
     private static long rank(String key) {

@@ -33,8 +33,8 @@ class ListingTest {
                 .toList();
         Tidetable client = cluster.connect();
         cluster.script = got -> got.reply(id -> {
-            if (got.request() instanceof Request.ScanFrom scan)
-                return slice(id, scan.partition() == 0 ? keys : List.of(), scan.rank());
+            if (got.request() instanceof Request.Query scan)
+                return slice(id, scan.partitions().get(0) == 0 ? keys : List.of(), scan);
             return got.request() instanceof Request.Pin ? new Reply.Done(id) : new Reply.AtEpoch(id, 10);
         });
 
@@ -57,9 +57,9 @@ class ListingTest {
         Tidetable client = cluster.connect();
         cluster.script = got -> {
             if (got.request() instanceof Request.Pin) got.reply(Reply.Done::new);
-            else if (!(got.request() instanceof Request.ScanFrom scan)) got.reply(id -> new Reply.AtEpoch(id, 10));
-            else if (scan.partition() == 1) got.reply(id -> slice(id, List.of(), 0));
-            else if (got.node() == 2) got.reply(id -> slice(id, List.of(key), scan.rank()));
+            else if (!(got.request() instanceof Request.Query scan)) got.reply(id -> new Reply.AtEpoch(id, 10));
+            else if (scan.partitions().get(0) == 1) got.reply(id -> slice(id, List.of(), scan));
+            else if (got.node() == 2) got.reply(id -> slice(id, List.of(key), scan));
             else got.refuse(got.node() == 0 ? ofTheOwner : Refusal.NOT_OWNER);
         };
 
@@ -69,7 +69,8 @@ class ListingTest {
     }
 
     /** All the rows from that rank on. Their fields are never read. */
-    private static Reply slice(long id, List<byte[]> keys, long rank) {
+    private static Reply slice(long id, List<byte[]> keys, Request.Query query) {
+        long rank = ((Request.Query.FromRank) query.order()).rank();
         var rows = new ByteArrayOutputStream();
         for (byte[] key : keys) {
             if (Partitioning.rank(key) < rank) continue;
@@ -80,6 +81,6 @@ class ListingTest {
                 rows.writeBytes(part);
             }
         }
-        return new Reply.Slice(id, rows.toByteArray(), 1L << Integer.SIZE);
+        return new Reply.Parts(id, List.of(new Reply.Part(rows.toByteArray(), Reply.Part.END)));
     }
 }

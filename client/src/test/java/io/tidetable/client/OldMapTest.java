@@ -82,11 +82,11 @@ class OldMapTest {
         restore();
         Set<Integer> scanned = ConcurrentHashMap.newKeySet();
         cluster.script = got -> {
-            if (got.request() instanceof Request.ScanFrom scan) {
-                scanned.add(scan.table());
-                got.reply(id -> new Reply.Slice(id, new byte[0], 1L << Integer.SIZE));
+            if (got.request() instanceof Request.Query scan) {
+                scanned.add(scan.rows().table());
+                got.reply(id -> new Reply.Parts(id, List.of(new Reply.Part(new byte[0], Reply.Part.END))));
             } else
-                got.reply(id -> got.request() instanceof Request.Sync ? new Reply.AtEpoch(id, 10) : new Reply.Done(id));
+                got.reply(id -> got.request() instanceof Request.Pin ? new Reply.Done(id) : new Reply.AtEpoch(id, 10));
         };
 
         client.list("t", entry -> true, 10, Listing.NO_CURSOR);

@@ -251,12 +251,12 @@ class ReadTest {
         AtomicLong epoch = new AtomicLong(20);
         cluster.script = got -> {
             if (got.request() instanceof Request.Sync) got.reply(id -> new Reply.AtEpoch(id, epoch.getAndIncrement()));
-            else if (got.request() instanceof Request.Scan scan)
-                got.reply(id -> new Reply.Page(
-                        id,
-                        scan.page() == 1 ? new byte[] {1, (byte) got.node(), 1, 6} : new byte[0],
-                        scan.page() == 2));
-            else if (((Request.Pin) got.request()).epoch() == 20 && got.node() == 1) got.refuse(Refusal.EPOCH_GONE);
+            else if (got.request() instanceof Request.Query scan) {
+                long rank = ((Request.Query.FromRank) scan.order()).rank();
+                byte[] found = rank == 1 ? new byte[] {1, (byte) got.node(), 1, 6} : new byte[0];
+                got.reply(id ->
+                        new Reply.Parts(id, List.of(new Reply.Part(found, rank == 2 ? Reply.Part.END : rank + 1))));
+            } else if (((Request.Pin) got.request()).epoch() == 20 && got.node() == 1) got.refuse(Refusal.EPOCH_GONE);
             else got.reply(Reply.Done::new);
         };
         Map<Integer, Long> rows = new ConcurrentHashMap<>();
@@ -289,19 +289,19 @@ class ReadTest {
     void aReaderStartsAgainOnANewerSnapshotIfAPartitionMovesButNotForEver() {
         cluster.epoch.set(30);
         AtomicLong epoch = new AtomicLong(20);
-        AtomicInteger moves = new AtomicInteger(2);
+        AtomicLong firstKept = new AtomicLong(22);
         cluster.script = got -> {
             if (got.request() instanceof Request.Sync) got.reply(id -> new Reply.AtEpoch(id, epoch.getAndIncrement()));
-            else if (!(got.request() instanceof Request.Scan)) got.reply(Reply.Done::new);
-            else if (moves.getAndDecrement() > 0) got.refuse(Refusal.NOT_OWNER);
-            else got.reply(id -> new Reply.Page(id, new byte[0], true));
+            else if (!(got.request() instanceof Request.Query)) got.reply(Reply.Done::new);
+            else if (epoch.get() <= firstKept.get()) got.refuse(Refusal.NOT_OWNER);
+            else got.reply(id -> new Reply.Parts(id, List.of(new Reply.Part(new byte[0], Reply.Part.END))));
         };
         Snapshot.Reader<Long, RuntimeException> reader = snapshot -> {
             snapshot.scan("t", 1, page -> {});
             return snapshot.epoch();
         };
         assertThat(client.withSnapshot(reader)).isEqualTo(22);
-        moves.set(5);
+        firstKept.set(epoch.get() + 5);
         assertThatThrownBy(() -> client.withSnapshot(reader)).isInstanceOf(RefusedException.class);
     }
 

@@ -2,6 +2,7 @@ package io.tidetable.engine;
 
 import static io.tidetable.core.spi.engine.ShuffleBudget.ANY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.api.Changes;
 import io.tidetable.api.IntegerField;
@@ -21,6 +22,7 @@ import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdate;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -166,6 +168,48 @@ class ShuffleBudgetTest {
                 .singleElement()
                 .asString()
                 .contains("ring", "at most 256 MiB");
+    }
+
+    @Test
+    void anExpiryThatIsGivenUpIsADeadLetter() {
+        assertThat(lettersOfAnExpiryThatIsGivenUp(0)).isOne();
+    }
+
+    /** The sweeper of a large table has moved on when the epoch is tried again, so the row stays and aborts an epoch in each pass. */
+    @Test
+    void expectedToFailSoIsOneInALargeTable() {
+        int letters = lettersOfAnExpiryThatIsGivenUp(20_000);
+        assertThatThrownBy(() -> assertThat(letters).isOne()).isInstanceOf(AssertionError.class);
+    }
+
+    /** Aborts the epoch that meets the expiry of a wide row, and then gives up the work of its partition, as the controller does. */
+    private int lettersOfAnExpiryThatIsGivenUp(int otherRows) {
+        try (Rig expiring = new Rig(job -> expiringPages(job, Duration.ofDays(1)), 1, 1)) {
+            for (int i = 0; i < otherRows; i++) expiring.update("pages", "p" + i, addOneTo(VIEWS));
+            expiring.commit();
+            expiring.deploy(job -> expiringPages(job, Duration.ofMillis(1)));
+            expiring.update("pages", "cats", wideText()).commit();
+            for (boolean met = false; !met; ) {
+                assertThat(expiring.opened).isLessThan(1000);
+                EpochRun run = expiring.run(1).getFirst();
+                met = run.peakBytes() > WIDE;
+                run.abort(() -> {});
+                expiring.workers.finish();
+            }
+            expiring.shuffleBudget = new ShuffleBudget(Work.DUE, 4 * MIB, 1, ANY, new ShuffleBudget.Scope(0, 1, true));
+            return expiring.scan(Catalog.DEAD_LETTERS, expiring.commit()).size();
+        }
+    }
+
+    private static void expiringPages(JobBuilder job, Duration lifetime) {
+        Table pages = job.table("pages").expireAfter(lifetime);
+        StringField text = pages.string("text", WIDE);
+        pages.integer("views");
+        Table counts = job.table("counts");
+        IntegerField count = counts.integer("count");
+        Changes changes = pages.changes();
+        changes.before(text);
+        changes.keyBy(changes.key()).fold("count_changes", counts, (_, row, _) -> row.add(count, 1));
     }
 
     private ShuffleBudget.Scope givingUp(String key) {

@@ -62,7 +62,7 @@ public record Catalog(
     /** Before the source's name, in the dead letter of a record that must be decoded before the source can take it. */
     public static final String UNDECODED_PREFIX = "undecoded:";
 
-    /** A restore gives this prefix to the cluster's own tables and sources, which are empty, to free their names. */
+    /** A restore gives this prefix to the cluster's own tables and sources, which are empty, to free their names. A dropped table gets it too. */
     public static final String REPLACED_PREFIX = "replaced:";
 
     /**
@@ -85,6 +85,11 @@ public record Catalog(
     /** Whether a table or source is there only to keep its number from being used again. */
     public static boolean isReplaced(String name) {
         return hasPrefix(name, REPLACED_PREFIX) || hasPrefix(name, IMPORT_PREFIX + REPLACED_PREFIX);
+    }
+
+    /** Whether the table is the cluster's own. No name that a job declares has a colon. */
+    public static boolean isBuiltIn(String table) {
+        return table.equals(DEAD_LETTERS) || table.contains(":");
     }
 
     /** A job may call a table "output" or "replaced". The name under which its records wait then starts with a prefix by chance. */

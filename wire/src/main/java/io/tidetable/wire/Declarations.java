@@ -17,6 +17,7 @@ import java.util.TreeMap;
  * @param waitingFields by stage in event time: the fields that the last job with that stage gave its records
  * @param waitingOrder by table of waiting records: the key and the time under which the records wait
  * @param unnamedChanges by table: the first epoch of its {@code UnnamedChanges}
+ * @param ranked by table: the fields by which the current job ranks it
  */
 public record Declarations(
         List<String> order,
@@ -26,9 +27,10 @@ public record Declarations(
         Map<String, List<String>> undeclared,
         Map<String, List<String>> waitingFields,
         Map<String, List<Catalog.Field>> waitingOrder,
-        Map<String, Long> unnamedChanges) {
+        Map<String, Long> unnamedChanges,
+        Map<String, List<String>> ranked) {
     public static final Declarations NONE =
-            new Declarations(List.of(), 0, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+            new Declarations(List.of(), 0, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
 
     /** A copy that may be changed; see {@link Catalog#declaring}. */
     public static final class Draft {
@@ -40,6 +42,7 @@ public record Declarations(
         public final Map<String, List<String>> waitingFields;
         public final Map<String, List<Catalog.Field>> waitingOrder;
         public final Map<String, Long> unnamedChanges;
+        public final Map<String, List<String>> ranked;
 
         Draft(Declarations from) {
             order = from.order;
@@ -50,6 +53,7 @@ public record Declarations(
             waitingFields = new TreeMap<>(from.waitingFields);
             waitingOrder = new TreeMap<>(from.waitingOrder);
             unnamedChanges = new TreeMap<>(from.unnamedChanges);
+            ranked = new TreeMap<>(from.ranked);
         }
 
         Declarations finish() {
@@ -61,7 +65,8 @@ public record Declarations(
                     undeclared,
                     waitingFields,
                     waitingOrder,
-                    unnamedChanges);
+                    unnamedChanges,
+                    ranked);
         }
     }
 }

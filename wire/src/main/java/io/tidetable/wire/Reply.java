@@ -174,7 +174,29 @@ public sealed interface Reply {
     @Tag(0x8ff2)
     record Conflict(long id, long nextOffset, boolean differs, String message) implements Reply {}
 
-    /** @param rows for each row, a varint length and the key, then a varint length and the {@link Packed} fields */
+    /**
+     * Rows of one partition.
+     *
+     * @param rows for each row, a varint length and the key, then a varint length and the {@link Packed} fields
+     * @param next the rank that the partition's following rows start from, or {@link #END}
+     */
+    record Part(byte[] rows, long next) {
+        public static final long END = 1L << Integer.SIZE;
+
+        public boolean isLast() {
+            return next == END;
+        }
+    }
+
+    /** @param parts one or more. After a partition's last part comes the first of the query's next partition. */
+    @Tag(0x71ea)
+    record Parts(long id, List<Part> parts) implements Reply {}
+
+    /** The first rows of all the query's partitions, in its order. */
+    @Tag(0x71eb)
+    record Top(long id, long epoch, boolean stale, int catalogVersion, List<TopRows.Entry> rows) implements Reply {}
+
+    /** @param rows as in a {@link Part} */
     @Tag(0xd6af)
     record Page(long id, byte[] rows, boolean last) implements Reply {}
 

@@ -272,9 +272,19 @@ public sealed interface Request {
     /**
      * Answered at once by {@link Reply.AtEpoch} with the newest epoch that this node knows of. It is refused unless the node
      * has that routing version and that many members, as the asker's map does.
+     *
+     * @param settledTables it is also refused if the node may have acknowledged an update of one of these that the epoch lacks
      */
     @Tag(0xe6f3)
-    record GetEpoch(long id, long routingVersion, int members) implements Request {}
+    record GetEpoch(
+            long id,
+            long routingVersion,
+            int members,
+            @Since(Format.V6) List<Integer> settledTables) implements Request {
+        public GetEpoch(long id, long routingVersion, int members) {
+            this(id, routingVersion, members, List.of());
+        }
+    }
 
     /**
      * Answered by {@link Reply.AtEpoch} with this node's newest epoch, once that is at least the given one, and no former
@@ -318,7 +328,43 @@ public sealed interface Request {
         }
     }
 
-    /** Some of a partition's rows at the scan's epoch, from that {@link Partitioning#rank} on. Answered by {@link Reply.Slice}. */
+    /**
+     * Some rows of those partitions, from their owner. Exports, listings and ordered queries all use it.
+     *
+     * @param limit how many rows are wanted: 1 to {@link Limits#PAGE_ROWS}, or without an order {@link #UNLIMITED}
+     */
+    @Tag(0x71e4)
+    record Query(long id, At at, Selection rows, List<Integer> partitions, Order order, int limit) implements Request {
+        /** As many rows as a reply holds. All of such a query's work waits for the time between epochs. */
+        public static final int UNLIMITED = Integer.MAX_VALUE;
+
+        /** Which epoch is read. */
+        public sealed interface At {}
+
+        /** That of a {@link Pin}. */
+        @Tag(0x71e5)
+        public record Pinned(long scan) implements At {}
+
+        /** The node waits to reach that epoch, and then reads its newest, or just that one if {@code exact}. */
+        @Tag(0x71e6)
+        public record Recent(long epoch, boolean exact) implements At {}
+
+        /** Which rows come first. */
+        public sealed interface Order {}
+
+        /**
+         * Partition by partition, from that {@link Partitioning#rank} of the first on. Answered by {@link Reply.Parts}, which may have
+         * more rows than the limit, or fewer.
+         */
+        @Tag(0x71e7)
+        public record FromRank(long rank) implements Order {}
+
+        /** Answered by {@link Reply.Top}. */
+        @Tag(0x71e8)
+        public record ByField(TopRows.Order order) implements Order {}
+    }
+
+    /** For clients up to 0.6.0: some of a partition's rows at the scan's epoch, from that {@link Partitioning#rank} on. Answered by {@link Reply.Slice}. */
     @Tag(0x2fe7)
     record ScanFrom(long id, long scan, int table, int partition, long rank) implements Request {}
 
@@ -346,7 +392,7 @@ public sealed interface Request {
     }
 
     /**
-     * Page 0, 1, 2 ... of a partition at the scan's epoch, asked of its owner one after another. Answered by {@link Reply.Page}.
+     * For clients up to 0.6.0: page 0, 1, 2 ... of a partition at the scan's epoch, asked of its owner one after another. Answered by {@link Reply.Page}.
      *
      * @param deadlines whether each row starts with its {@code Deadlines.FIELD}
      */
@@ -454,6 +500,14 @@ public sealed interface Request {
     /** Switches to a backup's job, with the backup's tables and sources in place of the cluster's own. */
     @Tag(0x7a6f)
     record RestoreJob(long id, JobSpec job, Catalog catalog) implements Admin {}
+
+    /**
+     * Takes its name from a table that the job does not declare, as a new version of the same job. The caller deletes the rows.
+     *
+     * @param onlyCheck whether it only asks if the table may be dropped
+     */
+    @Tag(0x71e9)
+    record DropTable(long id, String table, boolean onlyCheck) implements Admin {}
 
     /** Drains a node until it next restarts. A node asks for this before it stops. */
     @Tag(0x0603)

@@ -11,6 +11,18 @@ public record RowUpdate(int table, byte[] key, boolean delete, List<Edit> edits)
 
     /** Sets a field to a {@link Packed} value, or adds that value to an integer or double. */
     public record Edit(int field, boolean add, byte[] value) {
+        /** A condition's {@code field} is the complement of: | the comparison's ordinal | the field's number: 16 bits | */
+        private static final int FIELD_BITS = 16;
+
+        private static final List<Condition.Comparison> COMPARISONS = List.of(Condition.Comparison.values());
+
+        public static Edit of(Condition condition) {
+            return new Edit(
+                    ~((COMPARISONS.indexOf(condition.comparison()) << FIELD_BITS) | condition.field()),
+                    false,
+                    condition.value());
+        }
+
         /** The update applies only if the field has that value. It is told from a change by its negative number. */
         public static Edit condition(int field, byte[] value) {
             return new Edit(~field, false, value);
@@ -22,7 +34,22 @@ public record RowUpdate(int table, byte[] key, boolean delete, List<Edit> edits)
 
         /** The number of the field that it changes or tests. */
         public int subject() {
-            return isCondition() ? ~field : field;
+            return subjectOf(field);
+        }
+
+        /** That of a condition. */
+        public Condition.Comparison comparison() {
+            return comparisonOf(field);
+        }
+
+        static int subjectOf(int field) {
+            return field < 0 ? (char) ~field : field;
+        }
+
+        static Condition.Comparison comparisonOf(int field) {
+            int ordinal = ~field >>> FIELD_BITS;
+            if (ordinal >= COMPARISONS.size()) throw new MalformedException("unknown field number " + field);
+            return COMPARISONS.get(ordinal);
         }
     }
 

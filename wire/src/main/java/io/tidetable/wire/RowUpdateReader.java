@@ -107,7 +107,12 @@ public final class RowUpdateReader {
 
     /** As {@link RowUpdate.Edit#subject}. */
     public int subject() {
-        return isCondition() ? ~field() : field();
+        return RowUpdate.Edit.subjectOf(field());
+    }
+
+    /** That of a condition. */
+    public Condition.Comparison comparison() {
+        return RowUpdate.Edit.comparisonOf(field());
     }
 
     public boolean add() {
@@ -143,50 +148,23 @@ public final class RowUpdateReader {
             if (subject() >= fields.size() || (isCondition() && add()))
                 throw new MalformedException("unknown field number " + field());
             Catalog.Field field = fields.get(subject());
+            if (isCondition() && comparison() != Condition.Comparison.EQUAL) {
+                FieldChecks.ordered(field);
+                FieldChecks.value(field, bytes, valueStart, cursor);
+                continue;
+            }
             // A field may be both tested and changed.
             int name = 2 * subject() + (isCondition() ? 1 : 0);
-            if (named != null && named.get(name)) throw invalid(field, "is named twice");
+            if (named != null && named.get(name)) throw FieldChecks.invalid(field, "is named twice");
             if (named != null) named.set(name);
             changes |= !isCondition();
             if (add() && field.type() != FieldType.INTEGER && field.type() != FieldType.DOUBLE)
-                throw invalid(field, "is not a number, so nothing can be added to it");
-            checkValue(field);
+                throw FieldChecks.invalid(field, "is not a number, so nothing can be added to it");
+            FieldChecks.value(field, bytes, valueStart, cursor);
         }
         if (cursor < end) throw new MalformedException("bytes are left over after an update");
         if (delete() == changes)
             throw new MalformedException("an update either deletes the row or changes at least one field");
-    }
-
-    private void checkValue(Catalog.Field field) {
-        PackedReader in = new PackedReader(bytes, valueStart, cursor);
-        switch (field.type()) {
-            case INTEGER -> in.varint();
-            case DOUBLE -> in.skip(Double.BYTES);
-            case BOOLEAN -> {
-                if ((bytes[in.skip(1)] & ~1) != 0) throw invalid(field, "is true or false");
-            }
-            case CHOICE -> {
-                if (Long.compareUnsigned(in.varint(), field.choices().size()) >= 0)
-                    throw invalid(field, "is one of " + field.choices());
-            }
-            case STRING, BYTES -> {
-                int length = in.length();
-                if (length > field.size())
-                    throw invalid(field, "holds at most " + field.size() + " bytes, not " + length);
-                in.skip(length);
-            }
-            case FLOATS -> {
-                int count = in.length();
-                if (count != 0 && count != field.size())
-                    throw invalid(field, "holds " + field.size() + " floats, not " + count);
-                in.skip(count * Float.BYTES);
-            }
-        }
-        if (in.hasMore()) throw invalid(field, "has bytes after its value");
-    }
-
-    private static MalformedException invalid(Catalog.Field field, String problem) {
-        return new MalformedException("field '" + field.name() + "' " + problem);
     }
 
     private int field() {

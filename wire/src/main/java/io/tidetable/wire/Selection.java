@@ -23,7 +23,8 @@ public record Selection(int table, List<Condition> where, byte[] keyPrefix, Proj
 
     /** @throws MalformedException naming what is wrong */
     public void check(Catalog catalog) {
-        if (table < 0 || table >= catalog.tables().size()) throw new MalformedException("unknown table number " + table);
+        if (table < 0 || table >= catalog.tables().size())
+            throw new MalformedException("unknown table number " + table);
         if (where.size() > MOST_CONDITIONS)
             throw new MalformedException("a query has at most " + MOST_CONDITIONS + " conditions");
         if (keyPrefix.length > Limits.KEY_BYTES)

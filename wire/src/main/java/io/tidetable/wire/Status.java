@@ -1,11 +1,11 @@
 package io.tidetable.wire;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.jobs.JobStatus;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The cluster at a glance.

@@ -19,6 +19,7 @@ import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
+import io.tidetable.client.Query;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Schema;
@@ -42,9 +43,9 @@ import io.tidetable.client.internal.produce.StreamBatch;
 import io.tidetable.client.internal.produce.StreamProducer;
 import io.tidetable.client.internal.read.EpochSpread;
 import io.tidetable.client.internal.read.ReadLists;
-import io.tidetable.client.internal.scan.Lister;
 import io.tidetable.client.internal.scan.OutputRead;
 import io.tidetable.client.internal.scan.PinnedSnapshot;
+import io.tidetable.client.internal.scan.QueryRunner;
 import io.tidetable.client.internal.update.ClientSession;
 import io.tidetable.client.internal.update.Routing;
 import io.tidetable.wire.Outputs;
@@ -251,7 +252,7 @@ public final class Client implements Tidetable {
     @Override
     public Listing list(String table, Predicate<Listing.Entry> keep, int limit, long cursor) {
         if (!hasTable(table)) return jobOf(table).list(table, keep, limit, cursor);
-        return Lister.page(this, dispatcher, table, keep, limit, cursor);
+        return QueryRunner.answer(dispatcher, Query.of(table).limit(limit).after(cursor), keep, 0);
     }
 
     @Override

@@ -89,4 +89,9 @@ public final class OwnReads {
                         read.waitMillis())
                 .of(read.fields());
     }
+
+    /** Whether this node may have acknowledged an update of the table that its newest epoch lacks. On the protocol thread. */
+    public boolean anyPendingIn(int table) {
+        return logs.anyPendingIn(table);
+    }
 }

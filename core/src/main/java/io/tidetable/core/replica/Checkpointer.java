@@ -237,6 +237,6 @@ public final class Checkpointer {
                 writtenBytes,
                 TimeUnit.NANOSECONDS.toMillis(oldestNanos),
                 totals.keysKnownSinceMillis(),
- tableSizes.of(replicas.serving(), context.state().job().catalog(), now));
+                tableSizes.of(replicas.serving(), context.state().job().catalog(), context.now()));
     }
 }

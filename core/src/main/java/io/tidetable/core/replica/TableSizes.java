@@ -25,7 +25,8 @@ final class TableSizes {
             }
         countedNanos = nowNanos;
         sizes = IntStream.range(0, rows.length)
-                .mapToObj(table -> new Status.TableSize(catalog.tables().get(table).name(), rows[table], bytes[table]))
+                .mapToObj(table ->
+                        new Status.TableSize(catalog.tables().get(table).name(), rows[table], bytes[table]))
                 .filter(size -> size.rows() > 0 || !Catalog.isReplaced(size.name()))
                 .toList();
         return sizes;

@@ -16,7 +16,7 @@ final class EpochGate {
     private List<Runnable> held = new ArrayList<>();
 
     /** The epoch that it is shut for, or 0. */
-    private long epoch;
+    private volatile long epoch;
 
     private long opensNanos;
 
@@ -42,6 +42,11 @@ final class EpochGate {
                 if (epoch == shutFor) release();
             });
         held.add(work);
+    }
+
+    /** Any thread. */
+    boolean epochRuns() {
+        return epoch != 0;
     }
 
     void reconcile() {

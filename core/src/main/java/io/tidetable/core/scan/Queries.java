@@ -32,6 +32,12 @@ public final class Queries {
     /** The queries with a limit that may go on after their first step. Each makes the others slower. */
     static final int MAX_SCANNING = 8;
 
+    /** All searches together get this many steps even beside an epoch, or none would end under overload. */
+    private static final int LEAST_STEPS_PER_TURN = 32;
+
+    /** After this many steps a search lets standbys and checkpoints have the worker. */
+    private static final int MAX_STEPS_PER_TURN = 256;
+
     private static final int WAIT_INTERVALS = 3;
 
     private enum Progress {
@@ -78,7 +84,8 @@ public final class Queries {
             case Request.Query.Recent recent ->
                 reads.whenAt(recent.epoch(), WAIT_INTERVALS * context.state().intervalMillis(), query, caller, () -> {
                     View view = reads.view();
-                    Optional<CommittedEpoch> epoch = recent.exact() ? view.find(recent.epoch()) : Optional.of(view.newest());
+                    Optional<CommittedEpoch> epoch =
+                            recent.exact() ? view.find(recent.epoch()) : Optional.of(view.newest());
                     if (epoch.isEmpty()) caller.reply(Reads.gone(query.id(), recent.epoch()));
                     else start(query, new PinnedEpoch(epoch.get(), view), caller, caller::reply);
                 });
@@ -93,27 +100,47 @@ public final class Queries {
 
     private void start(Request.Query query, PinnedEpoch pin, Caller caller, Consumer<Reply> answer) {
         if (running >= MAX_RUNNING) {
-            answer.accept(new Reply.Refused(query.id(), Refusal.BUSY, "a node runs at most " + MAX_RUNNING + " queries at once"));
+            answer.accept(new Reply.Refused(
+                    query.id(), Refusal.BUSY, "a node runs at most " + MAX_RUNNING + " queries at once"));
             return;
         }
         List<TableReader> readers = readers(query, pin);
-        int needed = query.order() instanceof Request.Query.ByField ? query.partitions().size() : 1;
+        int needed = query.order() instanceof Request.Query.ByField
+                ? query.partitions().size()
+                : 1;
         if (readers.size() < needed) {
             int lacking = query.partitions().get(readers.size());
             View view = reads.view();
-            answer.accept(view.served()[lacking] == null ? view.unserved(query.id(), lacking) : Reads.gone(query.id(), pin.epoch.epoch()));
+            answer.accept(
+                    view.served()[lacking] == null
+                            ? view.unserved(query.id(), lacking)
+                            : Reads.gone(query.id(), pin.epoch.epoch()));
             return;
         }
         Search search = switch (query.order()) {
-            case Request.Query.FromRank from -> new PageSearch(query, from.rank(), readers, context.tuning().chunkBytes());
-            case Request.Query.ByField by -> new TopSearch(
-                    readers,
-                    by.order(),
-                    query.limit(),
-                    !query.rows().deadlines() && reads.view().catalog().isRanked(query.rows().table(), by.order().field()),
-                    pin.epoch.epoch());
+            case Request.Query.FromRank from ->
+                new PageSearch(query, from.rank(), readers, context.tuning().chunkBytes());
+            case Request.Query.ByField by ->
+                new TopSearch(
+                        readers,
+                        by.order(),
+                        query.limit(),
+                        !query.rows().deadlines()
+                                && isRanked(
+                                        reads.view().catalog(),
+                                        query.rows().table(),
+                                        by.order().field()),
+                        pin.epoch.epoch());
         };
         new Run(query.id(), pin, search, caller, answer).begin(query.limit() != Request.Query.UNLIMITED);
+    }
+
+    private static boolean isRanked(Catalog catalog, int number, int field) {
+        Catalog.Table table = catalog.tables().get(number);
+        return catalog.declarations()
+                .ranked()
+                .getOrDefault(table.name(), List.of())
+                .contains(table.fields().get(field).name());
     }
 
     /** One for each of the query's partitions, up to the first that this node lacks. */
@@ -174,8 +201,12 @@ public final class Queries {
 
         private void afterFirstStep(Progress progress) {
             if (progress == Progress.UNFINISHED && scanning >= MAX_SCANNING) {
-                end(new Reply.Refused(
-                        id, Refusal.BUSY, MAX_SCANNING + " queries are scanning large tables already, which is the most at once; try again shortly"));
+                end(
+                        new Reply.Refused(
+                                id,
+                                Refusal.BUSY,
+                                MAX_SCANNING
+                                        + " queries are scanning large tables already, which is the most at once; try again shortly"));
                 return;
             }
             counted = true;
@@ -186,7 +217,21 @@ public final class Queries {
         private void goOn(Progress progress) {
             if (progress == Progress.FINISHED) end(search.reply(id, stale, pin.catalog.version()));
             else if (progress == Progress.EPOCH_GONE || caller.gone()) end(Reads.gone(id, pin.epoch.epoch()));
-            else scans.betweenEpochs(() -> context.workers().run(Workers.Urgency.SCAN, this::step, this::goOn));
+            else {
+                int leastSteps = Math.ceilDiv(LEAST_STEPS_PER_TURN, running);
+                scans.gate()
+                        .pass(() ->
+                                context.workers().run(Workers.Urgency.SCAN, () -> takeTurn(leastSteps), this::goOn));
+            }
+        }
+
+        /** A worker that is given up may not come back before the next epoch, so a turn goes on until an epoch opens. */
+        private Progress takeTurn(int leastSteps) {
+            for (int steps = 1; ; steps++) {
+                Progress progress = step();
+                if (progress != Progress.UNFINISHED
+                        || steps >= (scans.gate().epochRuns() ? leastSteps : MAX_STEPS_PER_TURN)) return progress;
+            }
         }
 
         private void end(Reply reply) {

@@ -28,7 +28,13 @@ public final class ReleasedScans {
 
     public void slice(Request.ScanFrom request, Caller caller) {
         var page = new PageId(request.scan(), request.table(), request.partition(), 0);
-        read(request.id(), page, false, request.rank(), caller, part -> new Reply.Slice(request.id(), part.rows(), part.next()));
+        read(
+                request.id(),
+                page,
+                false,
+                request.rank(),
+                caller,
+                part -> new Reply.Slice(request.id(), part.rows(), part.next()));
     }
 
     public void page(Request.Scan request, Caller caller) {
@@ -36,17 +42,21 @@ public final class ReleasedScans {
         Long rank = page.page == 0 ? Long.valueOf(0) : ranks.remove(page);
         if (rank == null) {
             caller.reply(new Reply.Refused(
-                    request.id(), Refusal.EPOCH_GONE, "page " + page.page + " is not the next of partition " + page.partition));
+                    request.id(),
+                    Refusal.EPOCH_GONE,
+                    "page " + page.page + " is not the next of partition " + page.partition));
             return;
         }
         read(request.id(), page, request.deadlines(), rank, caller, part -> {
-            if (!part.isLast()) ranks.put(new PageId(page.scan, page.table, page.partition, page.page + 1), part.next());
+            if (!part.isLast())
+                ranks.put(new PageId(page.scan, page.table, page.partition, page.page + 1), part.next());
             if (ranks.size() > MAX_CURSORS) ranks.pollFirstEntry();
             return new Reply.Page(request.id(), part.rows(), part.isLast());
         });
     }
 
-    private void read(long id, PageId page, boolean deadlines, long rank, Caller caller, Function<Reply.Part, Reply> reply) {
+    private void read(
+            long id, PageId page, boolean deadlines, long rank, Caller caller, Function<Reply.Part, Reply> reply) {
         var query = new Request.Query(
                 id,
                 new Request.Query.Pinned(page.scan),
@@ -58,7 +68,8 @@ public final class ReleasedScans {
                 query,
                 page.scan,
                 caller,
-                answer -> caller.reply(answer instanceof Reply.Parts found ? reply.apply(joined(found.parts())) : answer));
+                answer -> caller.reply(
+                        answer instanceof Reply.Parts found ? reply.apply(joined(found.parts())) : answer));
     }
 
     private static Reply.Part joined(List<Reply.Part> parts) {

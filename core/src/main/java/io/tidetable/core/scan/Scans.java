@@ -1,31 +1,24 @@
 package io.tidetable.core.scan;
 
-import java.util.stream.Stream;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.metadata.StreamPosition;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.read.Reads;
-import io.tidetable.core.read.View;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.engine.Rows;
-import io.tidetable.core.spi.engine.Workers;
-import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.WatchDates;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the epochs readable that clients have leased or that queries are reading, and gives the streams' positions at a leased epoch. */
@@ -91,7 +84,8 @@ public final class Scans {
         if (scan.pin.epoch.epoch() != request.epoch())
             return new Reply.Refused(request.id(), Refusal.INVALID, "this scan is at epoch " + scan.pin.epoch.epoch());
         // Listings share a lease, so none may shorten it.
-scan.leaseNanos = Math.max(scan.leaseNanos, TimeUnit.MILLISECONDS.toNanos(Math.min(request.leaseMillis(), MAX_LEASE_MILLIS)));
+        scan.leaseNanos = Math.max(
+                scan.leaseNanos, TimeUnit.MILLISECONDS.toNanos(Math.min(request.leaseMillis(), MAX_LEASE_MILLIS)));
         scan.pin.usedNanos = context.now();
         return new Reply.Done(request.id());
     }
@@ -105,7 +99,8 @@ scan.leaseNanos = Math.max(scan.leaseNanos, TimeUnit.MILLISECONDS.toNanos(Math.m
         if (listings.size() < MAX_LISTED_EPOCHS) return;
         listings.stream()
                 .filter(entry -> entry.getValue().pin.readers == 0)
-                .min(Comparator.comparingLong(entry -> entry.getValue().pin.usedNanos + entry.getValue().leaseNanos - context.now()))
+                .min(Comparator.comparingLong(
+                        entry -> entry.getValue().pin.usedNanos + entry.getValue().leaseNanos - context.now()))
                 .ifPresent(entry -> scans.remove(entry.getKey()));
     }
 
@@ -159,8 +154,8 @@ scan.leaseNanos = Math.max(scan.leaseNanos, TimeUnit.MILLISECONDS.toNanos(Math.m
         if (--pin.readers == 0) beingRead.remove(pin);
     }
 
-    void betweenEpochs(Runnable work) {
-        gate.pass(work);
+    EpochGate gate() {
+        return gate;
     }
 
     private Stream<PinnedEpoch> pins() {
@@ -188,9 +183,6 @@ scan.leaseNanos = Math.max(scan.leaseNanos, TimeUnit.MILLISECONDS.toNanos(Math.m
     }
 
     public long[] pinned() {
-        return pins().mapToLong(pin -> pin.epoch.epoch())
-                .distinct()
-                .sorted()
-                .toArray();
+        return pins().mapToLong(pin -> pin.epoch.epoch()).distinct().sorted().toArray();
     }
 }

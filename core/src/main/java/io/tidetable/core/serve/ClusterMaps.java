@@ -5,6 +5,7 @@ import io.tidetable.core.read.Reads;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import java.util.function.IntPredicate;
 
 /** Tells clients who owns what, and which epoch is the newest. On the protocol thread. */
 final class ClusterMaps {
@@ -33,7 +34,12 @@ final class ClusterMaps {
                 state.namedJobs().directory());
     }
 
-    Reply epoch(Request.GetEpoch request) {
+    /** @param hasPendingUpdates by a table's number */
+    Reply epoch(Request.GetEpoch request, IntPredicate hasPendingUpdates) {
+        // A partition that changes hands may have updates that its new owner has yet to hear of.
+        for (int table : request.settledTables())
+            if (!reads.holdsReadLease() || !state.layout().settled() || hasPendingUpdates.test(table))
+                return new Reply.Refused(request.id(), Refusal.UNAVAILABLE, "updates may be waiting for an epoch");
         return request.routingVersion() == state.routingVersion()
                         && request.members() == state.participants().size()
                 ? new Reply.AtEpoch(request.id(), state.wholeEpoch())

@@ -13,6 +13,8 @@ import io.tidetable.core.read.Reads;
 import io.tidetable.core.read.StandbyMap;
 import io.tidetable.core.read.View;
 import io.tidetable.core.scan.OutputReads;
+import io.tidetable.core.scan.Queries;
+import io.tidetable.core.scan.ReleasedScans;
 import io.tidetable.core.scan.Scans;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.engine.Lookups;
@@ -34,6 +36,8 @@ public final class RequestRouter {
     private final PlainReads plainReads;
     private final HotRowCache hotRowCache;
     private final Scans scans;
+    private final Queries queries;
+    private final ReleasedScans releasedScans;
     private final OutputReads outputs;
     private final Updates updates;
     private final UpdateCheck updateCheck;
@@ -57,6 +61,8 @@ public final class RequestRouter {
         plainReads = new PlainReads(context.ports().engine(), reads, ownReads);
         this.hotRowCache = hotRowCache;
         this.scans = scans;
+        queries = new Queries(context, reads, scans);
+        releasedScans = new ReleasedScans(queries);
         outputs = new OutputReads(context, reads);
         this.updates = updates;
         updateCheck = new UpdateCheck(reads);
@@ -175,14 +181,18 @@ public final class RequestRouter {
                 yield () -> ingest.progressReport(mark, caller);
             }
             case Request.Leave leave -> () -> ingest.leave(leave, caller);
+            case Request.Query query -> {
+                Queries.check(query, view);
+                yield () -> queries.answer(query, caller);
+            }
             case Request.ScanFrom scan -> {
                 RequestChecks.place(scan.table(), scan.partition(), view);
                 RequestChecks.require(scan.rank() >>> Integer.SIZE == 0, "a rank has 32 bits");
-                yield () -> scans.slice(scan, caller);
+                yield () -> releasedScans.slice(scan, caller);
             }
             case Request.Scan scan -> {
                 RequestChecks.place(scan.table(), scan.partition(), view);
-                yield () -> scans.page(scan, caller);
+                yield () -> releasedScans.page(scan, caller);
             }
             case Request.ScanKeys scan -> {
                 RequestChecks.place(0, scan.partition(), view);
@@ -203,7 +213,7 @@ public final class RequestRouter {
             case Request.ScanStreams page -> () -> scans.scanStreams(page, caller);
             case Request.Sync sync -> () -> reads.sync(sync, caller);
             case Request.AwaitEpoch wait -> () -> epochWaits.await(wait, caller);
-            case Request.GetEpoch get -> () -> caller.reply(maps.epoch(get));
+            case Request.GetEpoch get -> () -> caller.reply(maps.epoch(get, ownReads::anyPendingIn));
             case Request.GetStandbys get -> () -> caller.reply(standbys.answer(get.id()));
             case Request.GetMap get -> () -> caller.reply(maps.map(get.id()));
             case Request.Hello _,

@@ -7,6 +7,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Restoring;
+import io.tidetable.wire.catalog.DroppedTables;
 
 /** Keeps writes out while a restore loads the tables, and keeps clients off the tables that a restore has replaced. */
 final class RestoreGate {
@@ -29,12 +30,14 @@ final class RestoreGate {
 
     /** A client that connected before a restore still has a table's old number. This refusal makes the client fetch the map. */
     static void passTable(int table, View view) {
-        if (view.replaced(table)) throw new Closed(Refusal.NOT_OWNER, "a restore has replaced this table");
+        if (view.replaced(table))
+            throw new Closed(Refusal.NOT_OWNER, "this table has been dropped, or a restore has replaced this table");
     }
 
-    /** The restore would write over an update. */
-    static void passUpdate(int table, View view) {
-        passTable(table, view);
+    /** The restore would write over an update. A dropped table takes deletes, by which its last rows are freed. */
+    static void passUpdate(int table, boolean isDelete, View view) {
+        if (!isDelete || (view.replaced(table) && DroppedTables.hasSuccessor(view.catalog(), table)))
+            passTable(table, view);
         if (view.beingRestored()) throw unfinished();
     }
 

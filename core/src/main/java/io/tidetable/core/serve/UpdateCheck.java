@@ -44,7 +44,7 @@ record UpdateCheck(Reads reads) implements Updates.Check {
         RequestChecks.require(request.requestHigh() != RestoredKeys.CARRIER, "this request id is kept for restores");
         RowUpdateReader body = update.openBody();
         body.check(view.catalog());
-        RestoreGate.passUpdate(body.table(), view);
+        RestoreGate.passUpdate(body.table(), body.delete(), view);
         return body;
     }
 

@@ -5,6 +5,7 @@ import io.tidetable.core.message.FlatEntry;
 import io.tidetable.core.metadata.ReplicaSet;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.RowUpdateReader;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -126,6 +127,13 @@ final class EpochUpdates {
         for (int number = 0; number < count; number++)
             if (partitions[number] != ABANDONED && (flags[number] & PROMISED) != 0 && test.test(entry(number)))
                 return true;
+        return false;
+    }
+
+    boolean hasTable(int table) {
+        RowUpdateReader body = new RowUpdateReader();
+        for (int number = 0; number < count; number++)
+            if (entry(number).body(body).table() == table) return true;
         return false;
     }
 

@@ -246,4 +246,9 @@ public final class OwnedLogs {
                         .formatted(log.partition, log.source.names()))
                 .toList();
     }
+
+    /** Whether an update of the table waits for its epoch here. */
+    public boolean anyPendingIn(int table) {
+        return pending().hasTable(table);
+    }
 }

@@ -51,6 +51,10 @@ final class PendingUpdates {
         return 0;
     }
 
+    boolean hasTable(int table) {
+        return stamps.stream().anyMatch(stamped -> stamped.hasTable(table));
+    }
+
     long weight() {
         long weight = 0;
         for (int i = 0; i < stamps.size(); i++) weight += stamps.get(i).weight();

@@ -77,6 +77,11 @@ public final class Catalogs {
         int version = previous == null ? 1 : previous.version() + 1;
         Catalog declared = new Catalog(version, List.copyOf(tables.values()), List.copyOf(sources.values()));
         if (previous != null) declared = declared.withHistoryOf(previous);
+        declared = declared.declaring(draft -> {
+            draft.ranked.clear();
+            for (DeclaredTable table : job.all(DeclaredTable.class))
+                if (!table.ranked.isEmpty()) draft.ranked.put(table.name, List.copyOf(table.ranked));
+        });
         declared = job.timing.declare(job, declared.withTimes(times), previous);
         for (DeclaredStage stage : job.stages) {
             String name = retrySource(stage, declared);

@@ -1,6 +1,9 @@
 package io.tidetable.engine.plan;
 
 import io.tidetable.api.Changes;
+import io.tidetable.api.DoubleField;
+import io.tidetable.api.Field;
+import io.tidetable.api.IntegerField;
 import io.tidetable.api.Table;
 import io.tidetable.api.Timer;
 import io.tidetable.engine.store.row.RowLayout;
@@ -8,6 +11,7 @@ import io.tidetable.wire.Catalog;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A table as the job declared it. */
@@ -20,6 +24,8 @@ final class DeclaredTable extends DeclaredSchema implements Table {
     /** The names of the stages that may write it. */
     final Set<String> folds = new HashSet<>();
 
+    final Set<String> ranked = new TreeSet<>();
+
     /** Updates are applied in round 0. */
     private int lastRoundWritten;
 
@@ -31,6 +37,17 @@ final class DeclaredTable extends DeclaredSchema implements Table {
     public Table expireAfter(Duration ttl) {
         Definition.require(ttl.toMillis() > 0, this + " needs a lifetime of a millisecond or more");
         expiryMillis = ttl.toMillis();
+        return this;
+    }
+
+    @Override
+    public Table rankBy(Field field) {
+        Definition.require(
+                declares(field), this + " cannot rank by '" + field.name() + "', which is not its own field");
+        Definition.require(
+                field instanceof IntegerField || field instanceof DoubleField,
+                this + " cannot rank by '" + field.name() + "', which is neither an integer nor a double");
+        ranked.add(field.name());
         return this;
     }
 

@@ -71,6 +71,8 @@ final class CheckpointCursor implements Rows.Cursor {
         int kind = deleted ? DELETED : (form & Version.MARKED) != 0 ? EXPIRING : LASTING;
         out.addVarint((long) table * KINDS + kind);
         if (kind == EXPIRING) out.addLong(Version.mark(row, form));
-        ScanCursor.addRow(row, partition.store.layout(table), scratch);
+        scratch.out.addSized(row + Version.HEADER_BYTES, Version.keyLength(Version.form(row)));
+        Buffer packed = partition.store.layout(table).pack(row, scratch.packed);
+        scratch.out.addSized(packed.start(), packed.size());
     }
 }

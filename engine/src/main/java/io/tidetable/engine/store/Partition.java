@@ -1,6 +1,7 @@
 package io.tidetable.engine.store;
 
 import io.tidetable.core.spi.engine.Rows;
+import io.tidetable.core.spi.engine.TableReader;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Gate;
 import io.tidetable.engine.store.row.Chains;
@@ -9,6 +10,7 @@ import io.tidetable.engine.store.row.Retention;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Projection;
+import io.tidetable.wire.Selection;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -91,13 +93,8 @@ public final class Partition implements Rows {
     }
 
     @Override
-    public Cursor scan(int table, long epoch, long timeMillis, boolean deadlines, long expiredAfter) {
-        return new ScanCursor(this, table, epoch, timeMillis, deadlines, expiredAfter);
-    }
-
-    @Override
-    public Slice scanFrom(int table, long epoch, long timeMillis, long rank, int bytes) {
-        return new ScanCursor(this, table, epoch, timeMillis, false, Long.MAX_VALUE).slice(rank, bytes);
+    public TableReader reader(Selection selection, long epoch, long timeMillis, long expiredAfter) {
+        return new PartitionReader(this, selection, epoch, timeMillis, expiredAfter);
     }
 
     @Override
@@ -185,6 +182,7 @@ public final class Partition implements Rows {
         store.pool.setRecovering(true);
         boolean open = write(() -> {
             dropTimers();
+            for (VersionedTable table : tables) if (table != null) table.ranks = null;
             narrow(new Retention(epoch, Retention.NO_PINS));
             reclaim(retention);
             work.run();
@@ -313,10 +311,16 @@ public final class Partition implements Rows {
 
     @Override
     public void tidy(long committed) {
-        // The writer may be in user code that hangs.
+        ifWriterIdle(() -> {
+            if (preparedEpoch <= committed) write(this::freeUnretained);
+        });
+    }
+
+    /** Runs work in the writer's place. It does not wait, since the writer may be in user code that hangs. */
+    void ifWriterIdle(Runnable work) {
         if (!writing.tryLock()) return;
         try {
-            if (preparedEpoch <= committed) write(this::freeUnretained);
+            work.run();
         } finally {
             writing.unlock();
         }

@@ -6,7 +6,6 @@ import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.store.row.Chains;
 import io.tidetable.engine.store.row.FieldTests;
-import io.tidetable.engine.store.row.KeyIndex;
 import io.tidetable.engine.store.row.RankHints;
 import io.tidetable.engine.store.row.RowLayout;
 import io.tidetable.engine.store.row.ScoreBounds;
@@ -18,8 +17,8 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Selection;
 import io.tidetable.wire.TopRows;
 import io.tidetable.wire.catalog.Deadlines;
-import java.lang.invoke.VarHandle;
 import io.tidetable.wire.codec.Varint;
+import java.lang.invoke.VarHandle;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -194,7 +193,10 @@ final class PartitionReader implements TableReader {
         byte[] key = Memory.read(row + Version.HEADER_BYTES, Version.keyLength(Version.form(row)));
         if (top.admits(new TopRows.Entry(score, text, key, NOTHING)))
             top.add(new TopRows.Entry(
-                    score, text, key, scores.layout.pack(row, selection.fields(), scratch.packed).toArray()));
+                    score,
+                    text,
+                    key,
+                    scores.layout.pack(row, selection.fields(), scratch.packed).toArray()));
         return score;
     }
 

@@ -3,6 +3,7 @@ package io.tidetable.engine.store;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.store.row.Chains;
 import io.tidetable.engine.store.row.Patch;
+import io.tidetable.engine.store.row.RankHints;
 import io.tidetable.engine.store.row.RowFilling;
 import io.tidetable.engine.store.row.RowHeap;
 import io.tidetable.engine.store.row.RowLayout;
@@ -248,6 +249,8 @@ public class RowDraft {
 
     public void commit() {
         undo.forget();
+        RankHints ranks = table.ranks;
+        if (ranks != null && mode != READING && !ranks.note(layout, (int) keyHash, row)) table.ranks = null;
         if (copy != 0 || deleted) publish();
     }
 

@@ -1,6 +1,5 @@
 package io.tidetable.engine.store;
 
-import io.tidetable.engine.store.row.FieldTests;
 import io.tidetable.api.BinaryField;
 import io.tidetable.api.BooleanField;
 import io.tidetable.api.BytesField;
@@ -16,6 +15,7 @@ import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Varints;
+import io.tidetable.engine.store.row.FieldTests;
 import io.tidetable.engine.store.row.RowFilling;
 import io.tidetable.engine.tuple.FieldIds;
 import io.tidetable.engine.tuple.RawTuple;
@@ -298,7 +298,12 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
 
     private boolean holds(RowUpdate.Edit condition) {
         return FieldTests.holds(
-                layout, fields, fixedBytes, subjectOf(condition), condition.comparison(), transfer.offHeap(condition.value()));
+                layout,
+                fields,
+                fixedBytes,
+                subjectOf(condition),
+                condition.comparison(),
+                transfer.offHeap(condition.value()));
     }
 
     private int subjectOf(RowUpdate.Edit edit) {

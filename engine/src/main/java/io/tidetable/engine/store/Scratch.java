@@ -12,6 +12,9 @@ final class Scratch {
     final Warmer warmer = new Warmer(ProbeBatch.SIZE);
     final Buffer packed = new Buffer();
 
+    /** A query's key prefix, and the values of its conditions. */
+    final Buffer filter = new Buffer();
+
     final BatchRead batchRead = new BatchRead(this);
 
     /** Keeps loads that only warm the cache from being optimised away. */

@@ -43,6 +43,11 @@ final class TableWalk {
 
     /** Shows versions, by address, to a visitor that adds to the scratch's output, until that has about {@code bytes}. */
     void step(@Nullable VersionedTable table, Scratch scratch, int bytes, LongConsumer visitor) {
+        step(table, scratch, bytes, MAX_KEYS_PER_STEP, visitor);
+    }
+
+    /** The same, which also ends after about that many keys. */
+    void step(@Nullable VersionedTable table, Scratch scratch, int bytes, int mostKeys, LongConsumer visitor) {
         if (table == null) {
             position = KeyIndex.HASH_LIMIT;
             return;
@@ -53,7 +58,27 @@ final class TableWalk {
             long end = table.index.collect(position, KeyIndex.HASH_LIMIT, entries);
             keys += entries.size();
             position = visit(table, end, scratch, bytes, visitor);
-        } while (!done() && scratch.out.size() < bytes && keys < MAX_KEYS_PER_STEP);
+        } while (!done() && scratch.out.size() < bytes && keys < mostKeys);
+    }
+
+    /** Gets a version by its key's hash and its address. */
+    interface VersionVisitor {
+        void visit(int hash, long row);
+    }
+
+    /** Shows some keys' versions as of the epoch and as of each later one, committed or not. No writer may be at work. */
+    void stepWithLaterVersions(VersionedTable table, Scratch scratch, VersionVisitor visitor) {
+        entries.truncate(0);
+        position = table.index.collect(position, KeyIndex.HASH_LIMIT, entries);
+        for (int i = 0; i < entries.size(); i++) {
+            if (i % ProbeBatch.SIZE == 0) warmRows(table.heap, scratch.warmer, i);
+            for (long asOf = Long.MAX_VALUE; asOf >= epoch; ) {
+                long row = Chains.steadyAsOf(table.heap, (int) entries.get(i), asOf, scratch.row);
+                if (row == 0) break;
+                visitor.visit(KeyIndex.hash(entries.get(i)), row);
+                asOf = Version.epoch(row) - 1;
+            }
+        }
     }
 
     /** Returns the hash at which it stopped. */

@@ -8,6 +8,7 @@ import io.tidetable.engine.memory.Warmer;
 import io.tidetable.engine.store.row.Chains;
 import io.tidetable.engine.store.row.KeyIndex;
 import io.tidetable.engine.store.row.Patch;
+import io.tidetable.engine.store.row.RankHints;
 import io.tidetable.engine.store.row.Retention;
 import io.tidetable.engine.store.row.RowHeap;
 import io.tidetable.engine.store.row.RowLayout;
@@ -49,6 +50,9 @@ final class VersionedTable {
     final TableTimers timers = new TableTimers();
     final Limbo limbo = new Limbo();
     final VersionLog log;
+
+    /** Null until a query asks for an order that the job ranks by. Only the writer changes it. */
+    volatile @Nullable RankHints ranks;
 
     private final Supplier<RowLayout> layout;
     private final ArrayDeque<Replaced> recent = new ArrayDeque<>(4);

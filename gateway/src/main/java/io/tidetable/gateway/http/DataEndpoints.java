@@ -68,25 +68,21 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
 
     CompletableFuture<Response> list(Tidetable client, Exchange request, Route.ListRows list) {
         Session session = request.openSession(client);
-        String[] where = list.where().split(":", 2);
-        return work.listings()
-                .page(
-                        client,
-                        list.table(),
-                        table -> where.length < 2 ? _ -> true : Listing.where(table, where[0], where[1]),
-                        list.limit(),
-                        list.cursor())
-                .thenCompose(page -> {
-                    session.advanceTo(page.epoch());
-                    List<@Nullable Row> rows = new ArrayList<>();
-                    page.rows().forEach(entry -> rows.add(entry.row()));
-                    return work.format(rows, () -> Response.json(200, out -> write(page, out)));
-                });
+        return work.listings().page(session, list.query()).thenCompose(page -> {
+            List<@Nullable Row> rows = new ArrayList<>();
+            page.rows().forEach(entry -> rows.add(entry.row()));
+            return work.format(rows, () -> Response.json(200, out -> write(page, out)));
+        });
     }
 
     /** The cursor is a string, since JavaScript would round the number. */
     private static void write(Listing page, JsonText out) {
-        out.name("epoch").number(page.epoch()).name("rows").raw("[");
+        out.name("epoch")
+                .number(page.epoch())
+                .name("stale")
+                .raw(Boolean.toString(page.stale()))
+                .name("rows")
+                .raw("[");
         String comma = "";
         for (Listing.Entry entry : page.rows()) {
             out.raw(comma + "{").key(entry.key(), 0, entry.key().length);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -15,11 +16,11 @@ import java.util.Optional;
 final class Query {
     private static final Query NONE = new Query(Map.of(), false);
 
-    private final Map<String, String> unread;
+    private final Map<String, List<String>> unread;
     private final List<String> known = new ArrayList<>();
     private final boolean present;
 
-    private Query(Map<String, String> parameters, boolean present) {
+    private Query(Map<String, List<String>> parameters, boolean present) {
         this.unread = parameters;
         this.present = present;
     }
@@ -28,13 +29,14 @@ final class Query {
     static Query of(String target) {
         int start = target.indexOf('?');
         if (start < 0) return NONE;
-        Map<String, String> parameters = new LinkedHashMap<>();
+        Map<String, List<String>> parameters = new LinkedHashMap<>();
         for (String pair : target.substring(start + 1).replace('+', ' ').split("&", -1)) {
             if (pair.isEmpty()) continue;
             String[] parts = pair.split("=", 2);
             String name = Router.text(parts[0]);
-            if (parameters.put(name, parts.length == 2 ? Router.text(parts[1]) : "") != null)
-                throw Failure.Kind.INVALID.because("the query parameter '" + name + "' is given twice");
+            parameters
+                    .computeIfAbsent(name, _ -> new ArrayList<>(1))
+                    .add(parts.length == 2 ? Router.text(parts[1]) : "");
         }
         return new Query(parameters, true);
     }
@@ -46,9 +48,16 @@ final class Query {
 
     /** Ask once for each parameter that the call takes. */
     Optional<String> get(String name) {
-        if (!present) return Optional.empty();
+        List<String> values = all(name);
+        if (values.size() > 1) throw Failure.Kind.INVALID.because("the query parameter '" + name + "' is given twice");
+        return values.isEmpty() ? Optional.empty() : Optional.of(values.getFirst());
+    }
+
+    /** The values of a parameter that may be repeated. */
+    List<String> all(String name) {
+        if (!present) return List.of();
         known.add(name);
-        return Optional.ofNullable(unread.remove(name));
+        return Objects.requireNonNullElse(unread.remove(name), List.of());
     }
 
     long number(String name, long otherwise) {

@@ -17,8 +17,7 @@ sealed interface Route {
 
     record ReadRows() implements Route {}
 
-    /** @param where a field, a colon and a value; or empty */
-    record ListRows(String table, String where, long limit, long cursor) implements Route {}
+    record ListRows(io.tidetable.client.Query query) implements Route {}
 
     /** @param from where to start, if there is no cursor */
     record ReadOutput(String output, String from, Optional<OutputCursor> cursor, int limit, Duration longestWait)

@@ -6,14 +6,13 @@ import io.tidetable.client.ReadSet;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Selection;
-import io.tidetable.gateway.limits.Listings;
+import io.tidetable.client.Where;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.gateway.request.Utf8;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -105,14 +104,12 @@ final class Router {
     }
 
     private static Route listRows(String table, Query query) {
-        Optional<String> where = query.get("where");
-        if (where.isPresent() && where.get().indexOf(':') < 1)
-            throw Failure.Kind.INVALID.because("a listing takes ?where=FIELD:VALUE&limit=N&cursor=C, each optional");
-        return new Route.ListRows(
-                table,
-                where.orElse(""),
-                query.number("limit", Listings.DEFAULT_ROWS),
-                query.number("cursor", Listing.NO_CURSOR));
+        var rows = io.tidetable.client.Query.of(table)
+                .where(query.all("where").stream().map(Where::parse).toList());
+        rows = query.get("order").map(rows::orderBy).orElse(rows);
+        rows = query.fields().map(rows::fields).orElse(rows);
+        return new Route.ListRows(rows.limit(Math.clamp(query.number("limit", rows.limit()), 0, Integer.MAX_VALUE))
+                .after(query.number("cursor", Listing.NO_CURSOR)));
     }
 
     private static Route sendEvents(String source, Query query) {

@@ -1,24 +1,20 @@
 package io.tidetable.gateway.limits;
 
 import io.tidetable.client.Listing;
+import io.tidetable.client.Query;
 import io.tidetable.client.RefusedException;
-import io.tidetable.client.Schema;
-import io.tidetable.client.Tidetable;
+import io.tidetable.client.Session;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.wire.Refusal;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
-import java.util.function.Predicate;
 
-/** Makes pages of listings for both protocols, away from the network threads and a few at a time. */
+/** Asks queries for both protocols, away from the network threads. */
 public final class Listings {
-    public static final int DEFAULT_ROWS = 100;
+    /** Each holds a reply of every owner. */
+    private static final int MAX_AT_ONCE = 32;
 
-    /** Each decodes rows on a core of its own, which point reads would otherwise have. */
-    private static final int MAX_AT_ONCE = 2;
-
-    private final Semaphore room = new Semaphore(MAX_AT_ONCE, true);
+    private final Semaphore room = new Semaphore(MAX_AT_ONCE);
 
     /** @throws Failure naming the argument, unless the text is a whole number from 0 up */
     public static long number(String text, String name) {
@@ -31,26 +27,21 @@ public final class Listings {
         throw Failure.Kind.INVALID.because(name + " is a whole number, 0 or more");
     }
 
-    public CompletableFuture<Listing> page(
-            Tidetable client,
-            String table,
-            Function<Schema, Predicate<Listing.Entry>> filter,
-            long limit,
-            long cursor) {
-        return client.refresh()
-                .thenApply(_ -> filter.apply(client.table(table)))
-                .thenApplyAsync(
-                        keep -> {
-                            room.acquireUninterruptibly();
-                            try {
-                                return client.list(table, keep, (int) Math.min(limit, Integer.MAX_VALUE), cursor);
-                            } catch (RefusedException e) {
-                                if (e.reason() != Refusal.EPOCH_GONE || cursor == Listing.NO_CURSOR) throw e;
-                                throw Failure.Kind.CURSOR_EXPIRED.because(String.valueOf(e.getMessage()));
-                            } finally {
-                                room.release();
-                            }
-                        },
-                        Thread::startVirtualThread);
+    public CompletableFuture<Listing> page(Session session, Query query) {
+        if (!room.tryAcquire())
+            return CompletableFuture.failedFuture(new RefusedException(
+                    Refusal.BUSY, "a node's ports ask at most " + MAX_AT_ONCE + " queries at once; try again shortly"));
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return session.query(query);
+                    } catch (RefusedException e) {
+                        if (e.reason() != Refusal.EPOCH_GONE || query.cursor() == Listing.NO_CURSOR) throw e;
+                        throw Failure.Kind.CURSOR_EXPIRED.because(String.valueOf(e.getMessage()));
+                    } finally {
+                        room.release();
+                    }
+                },
+                Thread::startVirtualThread);
     }
 }

@@ -20,6 +20,7 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
     private final RowQueries queries = new RowQueries();
     private final UpdateCommands updates;
     private final ScanCommand scans;
+    private final QueryCommand tableQueries;
     private final ConnectionCommands housekeeping;
     private final ClusterCommands cluster;
 
@@ -34,6 +35,7 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
         this.work = work;
         this.uploads = uploads;
         updates = new UpdateCommands(connection, work);
+        tableQueries = new QueryCommand(connection, work.listings());
         scans = new ScanCommand(connection, work.listings());
         housekeeping = new ConnectionCommands(connection);
         cluster = new ClusterCommands(connection, nodeAddress);
@@ -110,6 +112,7 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
             case "TT.SESSION" -> housekeeping.session(command);
             case "CLUSTER" -> cluster.cluster(command);
             case "TT.UPDATE" -> updates.update(command);
+            case "TT.QUERY" -> tableQueries.query(command);
             case "SCAN" -> scans.scan(command);
             case "HELLO" -> housekeeping.alone(() -> housekeeping.hello(command));
             case "AUTH" -> housekeeping.alone(() -> housekeeping.auth(command));

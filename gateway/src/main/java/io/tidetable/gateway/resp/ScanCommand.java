@@ -1,19 +1,21 @@
 package io.tidetable.gateway.resp;
 
 import io.tidetable.client.Listing;
+import io.tidetable.client.Query;
 import io.tidetable.client.RowKey;
-import io.tidetable.client.Schema;
+import io.tidetable.client.Where;
 import io.tidetable.gateway.limits.Listings;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.gateway.request.Footprint;
 import io.tidetable.gateway.request.Operation;
 import io.tidetable.net.auth.Right;
+import io.tidetable.wire.Condition;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /** SCAN, over one table at one epoch. */
 record ScanCommand(Connection connection, Listings listings) {
@@ -30,22 +32,28 @@ record ScanCommand(Connection connection, Listings listings) {
         Integer count = options.get("COUNT");
         // To Redis clients the count is a hint, and they may give any.
         long limit = count == null
-                ? Listings.DEFAULT_ROWS
+                ? Query.DEFAULT_LIMIT
                 : Math.min(Listing.MOST_ROWS, Listings.number(command.text(count), "COUNT"));
         Integer type = options.get("TYPE");
         if (type != null && !command.keyword(type).equals("HASH"))
             throw Failure.Kind.INVALID.because("every row is a hash");
+        Integer where = options.get("WHERE");
+        Query query = Query.of(pattern.table())
+                .keyPrefix(prefix)
+                .where(
+                        where == null
+                                ? List.of()
+                                : List.of(new Where(
+                                        command.text(where), Condition.Comparison.EQUAL, command.text(where + 1))))
+                .fields()
+                .limit((int) limit)
+                .after(cursor);
         return new Plan(Footprint.EVERYTHING, Operation.OTHER, () -> {
             RespWriter out = connection.reply();
             return connection
                     .seat(Right.READ)
                     .forAnyEpoch()
-                    .thenCompose(open -> listings.page(
-                            open.client(),
-                            pattern.table(),
-                            table -> filter(table, prefix, command, options),
-                            limit,
-                            cursor))
+                    .thenCompose(open -> listings.page(open.client().session(), query))
                     .thenApply(page -> write(page, pattern.table(), out));
         });
     }
@@ -69,14 +77,6 @@ record ScanCommand(Connection connection, Listings listings) {
             throw Failure.Kind.INVALID.because(
                     "a pattern is a table, a colon, the start of a key and one * at its end");
         return Arrays.copyOf(pattern, pattern.length - 1);
-    }
-
-    private static Predicate<Listing.Entry> filter(
-            Schema table, byte[] prefix, Command command, Map<String, Integer> options) {
-        Predicate<Listing.Entry> starts = entry -> entry.key().length >= prefix.length
-                && Arrays.equals(entry.key(), 0, prefix.length, prefix, 0, prefix.length);
-        Integer where = options.get("WHERE");
-        return where == null ? starts : starts.and(Listing.where(table, command.text(where), command.text(where + 1)));
     }
 
     private static RespWriter write(Listing page, String table, RespWriter out) {

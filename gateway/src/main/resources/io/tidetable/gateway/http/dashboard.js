@@ -192,7 +192,7 @@ async function showTables(status) {
   const { tables } = await call('v1/tables');
   // Dead letters come first in the catalog, and are the least likely to be wanted.
   const names = [...tables.slice(1), ...tables.slice(0, 1)].map(table => table.name);
-  byId('table').replaceChildren(...names.map(name => new Option(name, name)));
+  for (const id of ['table', 'query-table']) byId(id).replaceChildren(...names.map(name => new Option(name, name)));
   tablesOfJob = status.job_version;
 }
 
@@ -230,6 +230,23 @@ byId('lookup').addEventListener('submit', async event => {
       [element('dt', '', name), element('dd', '', Array.isArray(value) ? value.join(', ') : String(value))]));
   } catch (error) {
     byId('lookup-note').textContent = error.message;
+  }
+});
+
+byId('query').addEventListener('submit', async event => {
+  event.preventDefault();
+  for (const id of ['query-head', 'query-rows']) byId(id).replaceChildren();
+  try {
+    const parameters = new URLSearchParams([...new FormData(event.target)].filter(([, value]) => value));
+    const { epoch, stale, rows, cursor } = await call(`v1/tables/${encodeURIComponent(byId('query-table').value)}/rows?${parameters}`);
+    byId('query-note').textContent =
+      `${rows.length} rows at epoch ${epoch}${stale ? ', which is stale' : ''}.${cursor ? ' There may be more.' : ''}`;
+    if (!rows.length) return;
+    const names = Object.keys(rows[0].row).map(name => element('th', 'n', name));
+    byId('query-head').replaceChildren(element('tr', '', element('th', '', 'Key'), ...names));
+    byId('query-rows').replaceChildren(...rows.map(({ row, ...key }) => tableRow(Object.values(key), Object.values(row).map(String))));
+  } catch (error) {
+    byId('query-note').textContent = error.message;
   }
 });
 

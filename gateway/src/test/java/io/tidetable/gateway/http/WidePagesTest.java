@@ -41,7 +41,7 @@ class WidePagesTest {
                         new Catalog.Table(Outputs.PREFIX + "out", List.of(), 0)),
                 List.of(new Catalog.Source(Outputs.PREFIX + "out", List.of(KEY, VECTOR), true)));
         gateway.node.interceptor = request -> switch (request) {
-            case Request.ScanFrom scan -> rows(scan);
+            case Request.Query scan -> rows(scan);
             case Request.ReadOutput read -> records(read);
             default -> null;
         };
@@ -79,16 +79,16 @@ class WidePagesTest {
         return reply.json();
     }
 
-    private static Reply rows(Request.ScanFrom scan) {
+    private static Reply rows(Request.Query scan) {
         var rows = new ByteArrayOutputStream();
         for (String key : KEYS) {
             byte[] bytes = key.getBytes(StandardCharsets.UTF_8);
-            if (Partitioning.rank(bytes) < scan.rank()) continue;
+            if (Partitioning.rank(bytes) < ((Request.Query.FromRank) scan.order()).rank()) continue;
             rows.write(bytes.length);
             rows.writeBytes(bytes);
             rows.writeBytes(new byte[] {1, 0});
         }
-        return new Reply.Slice(scan.id(), rows.toByteArray(), 1L << Integer.SIZE);
+        return new Reply.Parts(scan.id(), List.of(new Reply.Part(rows.toByteArray(), Reply.Part.END)));
     }
 
     /** All records are in the first shard, and of one epoch. */

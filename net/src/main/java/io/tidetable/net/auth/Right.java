@@ -27,6 +27,7 @@ public enum Right {
             case Request.Read _,
                     Request.ReadRows _,
                     Request.Pin _,
+                    Request.Query _,
                     Request.Scan _,
                     Request.ScanFrom _,
                     Request.ReadOutput _,

@@ -15,6 +15,8 @@ final class AdminActions {
         return switch (request) {
             case Request.Deploy deploy -> describe(deploy.deployment());
             case Request.RestoreJob _ -> "replace the job and the tables with a backup's";
+            case Request.DropTable drop ->
+                (drop.onlyCheck() ? "begin to drop table " : "drop table ") + printable(drop.table());
             case Request.Drain drain -> (drain.draining() ? "drain " : "undrain ") + printable(drain.node());
             case Request.HandOver handOver -> "hand over the partitions of " + printable(handOver.node());
             case Request.Retire retire -> "retire " + printable(retire.node());

@@ -20,6 +20,7 @@ final class TableRights {
                 && account.mayOn(right, catalog.tables().get(table).name());
         return switch (request) {
             case Request.Read read -> mayOn.test(read.table());
+            case Request.Query query -> mayOn.test(query.rows().table());
             case Request.Scan scan -> mayOn.test(scan.table());
             case Request.ScanFrom scan -> mayOn.test(scan.table());
             case Request.ReadOutput read -> mayOn.test(read.table());

@@ -44,6 +44,8 @@ public final class WorkerPool implements Workers {
     private final Semaphore forRelief;
     private final Queue<Runnable> longest = new ConcurrentLinkedQueue<>();
     private final Semaphore forLongest = new Semaphore(0);
+    private final Queue<Runnable> brief = new ConcurrentLinkedQueue<>();
+    private final Semaphore forBrief = new Semaphore(0);
     private final AtomicInteger scanTurns = new AtomicInteger();
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean mayYield = true;
@@ -59,6 +61,7 @@ public final class WorkerPool implements Workers {
         if (priority != WorkerPriority.NORMAL)
             hire("relief-", count, WorkerPriority.NORMAL, forRelief, this::mostUrgent);
         hire("worker-", 1, WorkerPriority.NORMAL, forLongest, longest::poll);
+        hire("query-", 1, WorkerPriority.NORMAL, forBrief, brief::poll);
         threads.forEach(Thread::start);
     }
 
@@ -97,6 +100,12 @@ public final class WorkerPool implements Workers {
         forLongest.release();
     }
 
+    @Override
+    public <T> void runBrief(Supplier<T> work, Consumer<T> then) {
+        brief.add(reporting(work, then));
+        forBrief.release();
+    }
+
     /** The permits of the crew that works now. The relief crew takes over what waits for the other. */
     private Semaphore onDuty() {
         if (mayYield && !starvation.needsRelief()) return forWorkers;
@@ -108,6 +117,7 @@ public final class WorkerPool implements Workers {
     private void wakeAll() {
         forWorkers.release(count);
         forRelief.release(count);
+        forBrief.release();
         forLongest.release();
     }
 

@@ -8,9 +8,14 @@ import io.tidetable.simulator.job.TimedRows;
 import io.tidetable.simulator.time.Show;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.Selection;
+import io.tidetable.wire.TopRows;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +29,9 @@ import java.util.stream.IntStream;
 public final class Scanner {
     private static final int LEASE_MILLIS = 5000;
 
+    private record Top(int table, List<Integer> partitions, TopRows.Order order, int limit, List<TopRows.Entry> rows) {}
+
+    private final List<Top> tops = new ArrayList<>();
     private final Clients clients;
     private final Connections connections;
     private final long scan;
@@ -76,12 +84,69 @@ public final class Scanner {
         Runnable done = () -> {
             if (waiting > 0) return;
             finished = true;
+            tops.forEach(this::compare);
             clients.history.scans.add(new History.Scan(epoch, rows, deadLetters, offsets, timed));
             for (Server owner : owners) connections.call(owner, id -> new Request.Pin(id, scan, epoch, 0), _ -> {});
         };
         readStreams(owners.getFirst(), 0, done);
+        boolean released = clients.dice.chance(0.25);
         for (int partition = 0; partition < clients.world.setup.partitions(); partition++)
-            readPage(partition, Ledger.DEAD_LETTERS, 0, done);
+            if (released) readPage(partition, Ledger.DEAD_LETTERS, 0, done);
+            else readParts(partition, Ledger.DEAD_LETTERS, 0, done);
+        for (Server owner : owners) readTop(owner, done);
+    }
+
+    private void readParts(int partition, int table, long rank, Runnable done) {
+        var order = new Request.Query.FromRank(rank);
+        ask(
+                connections.ownerOf(partition),
+                query(table, List.of(partition), order, Request.Query.UNLIMITED),
+                Reply.Parts.class,
+                reply -> {
+                    reply.parts().forEach(part -> take(table, part.rows()));
+                    if (!reply.parts().getLast().isLast())
+                        readParts(partition, table, reply.parts().getLast().next(), done);
+                    else if (table < lastTable()) readParts(partition, table + 1, 0, done);
+                    else done.run();
+                });
+    }
+
+    private void readTop(Server owner, Runnable done) {
+        List<Integer> owned = IntStream.range(0, clients.world.setup.partitions())
+                .filter(partition -> connections.ownerOf(partition).equals(owner))
+                .boxed()
+                .toList();
+        if (owned.isEmpty()) return;
+        int table = clients.dice.between(Ledger.ACCOUNTS, Ledger.RECEIPTS);
+        var order = new TopRows.Order(clients.dice.between(0, 1), clients.dice.chance(0.5));
+        int limit = clients.dice.between(1, 10);
+        ask(owner, query(table, owned, new Request.Query.ByField(order), limit), Reply.Top.class, reply -> {
+            tops.add(new Top(table, owned, order, limit, reply.rows()));
+            done.run();
+        });
+    }
+
+    private LongFunction<Request> query(int table, List<Integer> partitions, Request.Query.Order order, int limit) {
+        return id -> new Request.Query(
+                id, new Request.Query.Pinned(scan), Selection.allOf(table, false), partitions, order, limit);
+    }
+
+    /** An ordered query must give the first rows of the sorted scan. */
+    private void compare(Top top) {
+        Comparator<Ledger.Key> ascending =
+                Comparator.comparingLong(key -> Objects.requireNonNull(rows.get(key))[top.order.field()]);
+        List<String> sorted = rows.keySet().stream()
+                .filter(key -> key.table() == top.table
+                        && top.partitions.contains(
+                                Partitioning.of(top.table, key.bytes(), clients.world.setup.partitions())))
+                .sorted((top.order.descending() ? ascending.reversed() : ascending).thenComparing(Ledger.Key::name))
+                .limit(top.limit)
+                .map(Ledger.Key::name)
+                .toList();
+        List<String> given = top.rows.stream()
+                .map(row -> new String(row.key(), StandardCharsets.UTF_8))
+                .toList();
+        if (!given.equals(sorted)) throw new Violation("P3Whole", "a query gave " + given + ", and a scan " + sorted);
     }
 
     private void readStreams(Server server, int first, Runnable done) {
@@ -92,6 +157,7 @@ public final class Scanner {
         });
     }
 
+    /** As a client of 0.6.0 does. */
     private void readPage(int partition, int table, int number, Runnable done) {
         Server owner = connections.ownerOf(partition);
         ask(owner, id -> new Request.Scan(id, scan, table, partition, number), Reply.Page.class, page -> {

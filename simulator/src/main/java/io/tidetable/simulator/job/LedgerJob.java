@@ -67,6 +67,8 @@ public final class LedgerJob implements Job {
         Table targets = job.table("targets");
         IntegerField chain = targets.integer("chain");
         IntegerField count = targets.integer("count");
+        accounts.table.rankBy(accounts.chain);
+        targets.rankBy(chain);
         sent.keyBy(transfers.target).combine(transfers::merge).fold("by_target", targets, (transfer, row, _) -> {
             row.set(chain, (row.get(chain) * 31 + transfer.get(transfers.value)) & CHAIN_MASK);
             row.add(count, transfer.get(transfers.count));
@@ -82,6 +84,7 @@ public final class LedgerJob implements Job {
         Table receipts = job.table("receipts");
         IntegerField times = receipts.integer("times");
         IntegerField epoch = receipts.integer("epoch");
+        receipts.rankBy(epoch);
         IntegerField takenBy = receipts.integer("version");
         sent.keyBy(transfers.id).fold("by_id", receipts, (_, row, context) -> {
             row.add(times, 1);

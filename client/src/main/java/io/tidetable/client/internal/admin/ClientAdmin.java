@@ -1,8 +1,10 @@
 package io.tidetable.client.internal.admin;
 
 import io.tidetable.client.Admin;
+import io.tidetable.client.Futures;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.Where;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.net.NodeCall;
 import io.tidetable.client.internal.produce.SendCall;
@@ -25,6 +27,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 
 /** Admin calls, which any node passes on to the controller. */
@@ -135,6 +138,23 @@ public final class ClientAdmin implements Admin {
     @Override
     public void advanceErasures() {
         new Eraser(client, dispatcher).advanceAll();
+    }
+
+    @Override
+    public long deleteRows(String table, List<Where> where, LongConsumer progress) {
+        return new RowDeleter(dispatcher, table, where, progress).run();
+    }
+
+    @Override
+    public long dropTable(String table, LongConsumer progress) {
+        Futures.await(client.refresh());
+        int number = client.table(table).number();
+        change(id -> new Request.DropTable(id, table, true), DEPLOY_TIMEOUT);
+        long rows = deleteRows(table, List.of(), progress);
+        change(id -> new Request.DropTable(id, table, false), DEPLOY_TIMEOUT);
+        // Updates and imports could add rows until the table lost its name.
+        Futures.await(client.refresh());
+        return rows + deleteRows(client.map().catalog().tables().get(number).name(), List.of(), progress);
     }
 
     @Override

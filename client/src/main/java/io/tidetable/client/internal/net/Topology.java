@@ -9,12 +9,14 @@ import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 
 /** One cluster map, arranged for look-ups. Immutable. */
 public final class Topology {
@@ -91,6 +93,20 @@ public final class Topology {
     /** The owner's place among the {@link #addresses}, or -1 while the partition has none. */
     public int ownersPlace(int partition) {
         return owners[partition];
+    }
+
+    /**
+     * The wanted partitions in ascending order, by their owner's address. The caller may change the map.
+     *
+     * @throws RefusedException UNAVAILABLE while one of them has no owner
+     */
+    public Map<String, List<Integer>> byOwner(IntPredicate wanted) {
+        Map<String, List<Integer>> found = new LinkedHashMap<>();
+        for (int partition = 0; partition < owners.length; partition++)
+            if (wanted.test(partition))
+                found.computeIfAbsent(owner(partition), owner -> new ArrayList<>())
+                        .add(partition);
+        return found;
     }
 
     boolean hasOwner(int partition) {

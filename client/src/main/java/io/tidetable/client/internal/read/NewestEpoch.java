@@ -27,22 +27,28 @@ public final class NewestEpoch {
 
     /** Fails unless every member answers at once. */
     public static CompletableFuture<Long> poll(Dispatcher dispatcher) {
-        return poll(dispatcher, MAX_NODES, PATIENCE);
+        return poll(dispatcher, MAX_NODES, PATIENCE, List.of());
+    }
+
+    /** The same, which also fails if that epoch may lack an acknowledged update of the table. */
+    public static CompletableFuture<Long> pollIfSettled(Dispatcher dispatcher, int table) {
+        return poll(dispatcher, Integer.MAX_VALUE, PATIENCE, List.of(table));
     }
 
     /** For a caller that needs every node anyway. */
     public static CompletableFuture<Long> pollPatiently(Dispatcher dispatcher) {
-        return poll(dispatcher, Integer.MAX_VALUE, dispatcher.options().timeout());
+        return poll(dispatcher, Integer.MAX_VALUE, dispatcher.options().timeout(), List.of());
     }
 
-    private static CompletableFuture<Long> poll(Dispatcher dispatcher, int mostNodes, Duration patience) {
+    private static CompletableFuture<Long> poll(
+            Dispatcher dispatcher, int mostNodes, Duration patience, List<Integer> settledTables) {
         Topology topology = dispatcher.view().topology();
         List<String> nodes = topology.addresses();
         if (nodes.isEmpty() || nodes.size() > mostNodes)
             return CompletableFuture.failedFuture(
                     new RefusedException(Refusal.UNAVAILABLE, "cannot poll " + nodes.size() + " nodes"));
         LongFunction<Request> request =
-                id -> new Request.GetEpoch(id, topology.map().generation(), nodes.size());
+                id -> new Request.GetEpoch(id, topology.map().generation(), nodes.size(), settledTables);
         CompletableFuture<Long> newest = CompletableFuture.completedFuture(0L);
         for (String node : nodes) {
             var call = new NodeCall<>(dispatcher, Reply.AtEpoch.class, request).onceTo(node);

@@ -1,37 +1,33 @@
 package io.tidetable.client.internal.scan;
 
-import io.tidetable.client.Query;
-import io.tidetable.client.internal.read.AcknowledgedEpoch;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Objects;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Listing;
+import io.tidetable.client.Query;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowPage;
 import io.tidetable.client.Schema;
-import io.tidetable.client.Tidetable;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.net.MapCall;
 import io.tidetable.client.internal.net.Topology;
+import io.tidetable.client.internal.read.AcknowledgedEpoch;
 import io.tidetable.client.internal.read.NewestEpoch;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Makes one page of a listing. Only the nodes' pin of its epoch is kept between pages, so any client can make the next.
@@ -84,9 +80,16 @@ public final class Lister {
         ResolvedQuery resolved = ResolvedQuery.of(query, topology);
         table = resolved.shown();
         int first = (int) (place >>> Integer.SIZE);
-        topology.byOwner(partition -> partition >= first).forEach((owner, partitions) -> byOwner.put(owner, new PartStream(
-                dispatcher, owner, Request.Pin.ofListings(epoch), resolved.selection(), partitions,
-                partitions.get(0) == first ? place % Reply.Part.END : 0)));
+        topology.byOwner(partition -> partition >= first)
+                .forEach((owner, partitions) -> byOwner.put(
+                        owner,
+                        new PartStream(
+                                dispatcher,
+                                owner,
+                                new Request.Query.Pinned(Request.Pin.ofListings(epoch)),
+                                resolved.selection(),
+                                partitions,
+                                partitions.get(0) == first ? place % Reply.Part.END : 0)));
     }
 
     /** @param firstEpoch chooses the epoch of a first page */
@@ -103,11 +106,14 @@ public final class Lister {
                     return newest;
                 })
                 : resume(dispatcher, cursor >>> PLACE_BITS);
-        Future<?> renewal = dispatcher.loop().schedule(() -> pin(dispatcher, epoch, LEASE), FIRST_LEASE.toMillis() / 4, TimeUnit.MILLISECONDS);
+        Future<?> renewal = dispatcher
+                .loop()
+                .schedule(() -> pin(dispatcher, epoch, LEASE), FIRST_LEASE.toMillis() / 4, TimeUnit.MILLISECONDS);
         try {
             // Only now is the map sure to have the table's number and fields at that epoch.
             Listing page = new Lister(dispatcher, query, keep, epoch, place).fill(query.limit());
-            if (isFirst && page.cursor() != Listing.NO_CURSOR) pin(dispatcher, epoch, LEASE).forEach(Futures::await);
+            if (isFirst && page.cursor() != Listing.NO_CURSOR)
+                pin(dispatcher, epoch, LEASE).forEach(Futures::await);
             return page;
         } finally {
             renewal.cancel(false);
@@ -123,7 +129,8 @@ public final class Lister {
 
     /** A node that has joined since has no pin to renew, which matters only if it is asked for rows. */
     private static long resume(Dispatcher dispatcher, long lowBits) {
-        long newest = dispatcher.await(() -> NewestEpoch.poll(dispatcher).exceptionallyCompose(unanswered -> AcknowledgedEpoch.orNewest(dispatcher, null))
+        long newest = dispatcher.await(() -> NewestEpoch.poll(dispatcher)
+                .exceptionallyCompose(unanswered -> AcknowledgedEpoch.orNewest(dispatcher, null))
                 .exceptionallyCompose(behindBacklog -> NewestEpoch.pollPatiently(dispatcher)));
         long epoch = newest - ((newest - lowBits) & EPOCH_MASK);
         dispatcher.await(() -> dispatcher.submit(MapCall.current(dispatcher, epoch)));
@@ -160,7 +167,9 @@ public final class Lister {
         do read = collect(nextPart(partition, limit), found);
         while (floor(read) == place - start);
         long next = floor(read);
-        carried = read == next ? List.of() : found.stream().filter(entry -> stepOf(entry) >= next).toList();
+        carried = read == next
+                ? List.of()
+                : found.stream().filter(entry -> stepOf(entry) >= next).toList();
         found.removeIf(entry -> stepOf(entry) >= next);
         found.sort(Comparator.comparingLong(entry -> Partitioning.rank(entry.key())));
         int taken = fitting(found, Math.min(limit - rows.size(), withinBytes(found)));

@@ -13,11 +13,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of some partitions of one owner at a pinned epoch, part by part. One request fetches as many parts as a reply holds. */
-final class PartStream {
+/** The rows of some partitions of one owner, part by part. One request fetches as many parts as a reply holds. */
+public final class PartStream {
     private final Dispatcher dispatcher;
     private final String owner;
-    private final long scan;
+    private final Request.Query.At at;
+    private final List<Integer> all;
     private final Selection selection;
     private final Deque<Reply.Part> fetched = new ArrayDeque<>();
 
@@ -25,23 +26,36 @@ final class PartStream {
     private List<Integer> partitions;
 
     private long rank;
+    private int partitionsGiven;
     private @Nullable CompletableFuture<Reply.Parts> asked;
 
-    PartStream(Dispatcher dispatcher, String owner, long scan, Selection selection, List<Integer> partitions, long rank) {
+    public PartStream(
+            Dispatcher dispatcher,
+            String owner,
+            Request.Query.At at,
+            Selection selection,
+            List<Integer> partitions,
+            long rank) {
         this.dispatcher = dispatcher;
         this.owner = owner;
-        this.scan = scan;
+        this.at = at;
+        all = partitions;
         this.selection = selection;
         this.partitions = partitions;
         this.rank = rank;
     }
 
-    boolean hasNext() {
+    public boolean hasNext() {
         return !fetched.isEmpty() || !partitions.isEmpty();
     }
 
+    /** That of the next part. */
+    public int partition() {
+        return all.get(partitionsGiven);
+    }
+
     /** Has the owner start on more parts, unless it is at work or rows are still waiting here. */
-    void askAhead(int limit) {
+    public void askAhead(int limit) {
         if (asked == null && !partitions.isEmpty() && fetched.stream().allMatch(part -> part.rows().length == 0))
             asked = ask(limit);
     }
@@ -52,14 +66,16 @@ final class PartStream {
     }
 
     /** @param limit about how many rows are wanted, if the owner must be asked */
-    Reply.Part next(int limit) {
+    public Reply.Part next(int limit) {
         if (fetched.isEmpty()) {
             CompletableFuture<Reply.Parts> reply = asked != null ? asked : ask(limit);
             asked = null;
             fetched.addAll(Futures.await(reply).parts());
-            partitions = partitions.subList((int) fetched.stream().filter(Reply.Part::isLast).count(), partitions.size());
+            partitions = partitions.subList(
+                    (int) fetched.stream().filter(Reply.Part::isLast).count(), partitions.size());
             rank = fetched.getLast().isLast() ? 0 : fetched.getLast().next();
         }
+        if (fetched.getFirst().isLast()) partitionsGiven++;
         return fetched.removeFirst();
     }
 
@@ -68,11 +84,13 @@ final class PartStream {
         long from = rank;
         return ask(owner, wanted, from, limit).exceptionallyCompose(refusal -> {
             if (!lacksRows(refusal)) return CompletableFuture.failedFuture(refusal);
-            // The partition may have moved around the time of the pin. Whoever owned it then keeps the rows of this epoch.
+            // The partition may have moved around the time of the pin. Whoever owned it then keeps the rows of this
+            // epoch.
             var found = new CompletableFuture<Reply.Parts>();
             var unused = CompletableFuture.allOf(dispatcher.view().topology().addresses().stream()
                             .filter(node -> !node.equals(owner))
-                            .map(node -> ask(node, wanted.subList(0, 1), from, limit).thenAccept(found::complete))
+                            .map(node ->
+                                    ask(node, wanted.subList(0, 1), from, limit).thenAccept(found::complete))
                             .toArray(CompletableFuture<?>[]::new))
                     .whenComplete((done, failure) -> found.completeExceptionally(refusal));
             return found;
@@ -80,11 +98,15 @@ final class PartStream {
     }
 
     private CompletableFuture<Reply.Parts> ask(String node, List<Integer> wanted, long from, int limit) {
-        return QueryCall.ask(dispatcher, node, Reply.Parts.class, limit,
-                id -> new Request.Query(id, new Request.Query.Pinned(scan), selection, wanted, new Request.Query.FromRank(from), limit));
+        return QueryCall.ask(
+                dispatcher,
+                node,
+                Reply.Parts.class,
+                limit,
+                id -> new Request.Query(id, at, selection, wanted, new Request.Query.FromRank(from), limit));
     }
 
-    static boolean lacksRows(Throwable failure) {
+    public static boolean lacksRows(Throwable failure) {
         return Futures.cause(failure) instanceof RefusedException refused
                 && (refused.reason() == Refusal.EPOCH_GONE || refused.reason() == Refusal.NOT_OWNER);
     }

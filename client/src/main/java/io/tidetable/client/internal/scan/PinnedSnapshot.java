@@ -1,9 +1,5 @@
 package io.tidetable.client.internal.scan;
 
-import io.tidetable.wire.Selection;
-import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import io.tidetable.client.Futures;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowPage;
@@ -18,25 +14,26 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.Selection;
 import io.tidetable.wire.catalog.Deadlines;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -197,8 +194,10 @@ public final class PinnedSnapshot implements Snapshot {
         for (int from = 0; !owners.isEmpty(); from += size) {
             int to = from + size;
             for (var owner : owners.entrySet()) {
-                List<Integer> some = owner.getValue().subList(from, Math.min(to, owner.getValue().size()));
-                tasks.add(new PartStream(dispatcher, owner.getKey(), scan, selection, some, 0));
+                List<Integer> some = owner.getValue()
+                        .subList(from, Math.min(to, owner.getValue().size()));
+                tasks.add(
+                        new PartStream(dispatcher, owner.getKey(), new Request.Query.Pinned(scan), selection, some, 0));
             }
             owners.values().removeIf(partitions -> partitions.size() <= to);
         }

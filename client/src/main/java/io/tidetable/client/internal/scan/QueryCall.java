@@ -20,7 +20,9 @@ final class QueryCall<T extends Reply> extends NodeCall<T> {
 
     static <T extends Reply> CompletableFuture<T> ask(
             Dispatcher dispatcher, String node, Class<T> answer, int limit, LongFunction<Request> query) {
-        return dispatcher.submit(new QueryCall<>(dispatcher, answer, query, limit).onlyTo(node).taking(dispatcher.options().timeout()));
+        return dispatcher.submit(new QueryCall<>(dispatcher, answer, query, limit)
+                .onlyTo(node)
+                .taking(dispatcher.options().timeout()));
     }
 
     /** A node that has left the cluster will never answer. */
@@ -28,7 +30,8 @@ final class QueryCall<T extends Reply> extends NodeCall<T> {
     public String route(long now) {
         String node = super.route(now);
         if (!dispatcher.view().topology().addresses().contains(node))
-            throw new RefusedException(Refusal.EPOCH_GONE, node + " has left the cluster, with the epochs that it kept");
+            throw new RefusedException(
+                    Refusal.EPOCH_GONE, node + " has left the cluster, with the epochs that it kept");
         return node;
     }
 

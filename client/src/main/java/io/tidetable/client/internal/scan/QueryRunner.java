@@ -40,7 +40,8 @@ public final class QueryRunner {
         }
     }
 
-    private static Listing byKnownSchema(Dispatcher dispatcher, Query query, Predicate<Listing.Entry> keep, long leastEpoch) {
+    private static Listing byKnownSchema(
+            Dispatcher dispatcher, Query query, Predicate<Listing.Entry> keep, long leastEpoch) {
         LongSupplier acknowledged = () -> Math.max(leastEpoch, acknowledgedEpoch(dispatcher, query.table()));
         if (query.order().isEmpty()) return Lister.page(dispatcher, query, keep, acknowledged);
         return TopQuery.answer(dispatcher, query, query.synced() ? acknowledged.getAsLong() : leastEpoch);
@@ -48,7 +49,8 @@ public final class QueryRunner {
 
     /** An epoch that shows all that has been acknowledged for the table. The newest will do, unless updates of the table wait. */
     private static long acknowledgedEpoch(Dispatcher dispatcher, String table) {
-        return dispatcher.await(() -> NewestEpoch.pollIfSettled(dispatcher, dispatcher.view().topology().table(table).number())
+        return dispatcher.await(() -> NewestEpoch.pollIfSettled(
+                        dispatcher, dispatcher.view().topology().table(table).number())
                 .exceptionallyCompose(unsettled -> AcknowledgedEpoch.find(dispatcher, null)));
     }
 

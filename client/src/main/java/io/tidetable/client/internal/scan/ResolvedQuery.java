@@ -12,11 +12,11 @@ import io.tidetable.wire.codec.MalformedException;
  *
  * @param shown the schema of the answer's rows
  */
-record ResolvedQuery(Selection selection, Schema shown) {
+public record ResolvedQuery(Selection selection, Schema shown) {
     /** @throws RefusedException if a name is unknown, or a value does not fit its field */
-    static ResolvedQuery of(Query query, Topology topology) {
+    public static ResolvedQuery of(Query query, Topology topology) {
         Schema table = topology.table(query.table());
-        Schema shown = query.fields().map(table::select).orElse(table);
+        Schema shown = query.chosenFields().map(table::select).orElse(table);
         var selection = new Selection(
                 table.number(),
                 query.where().stream().map(test -> test.resolve(table)).toList(),

@@ -68,8 +68,15 @@ final class TopQuery {
 
     private Map<String, Reply.Top> ask(Map<String, List<Integer>> owners, Request.Query.Recent at) {
         Map<String, CompletableFuture<Reply.Top>> asked = new HashMap<>();
-        owners.forEach((owner, partitions) -> asked.put(owner, QueryCall.ask(dispatcher, owner, Reply.Top.class, limit,
-                id -> new Request.Query(id, at, query.selection(), partitions, new Request.Query.ByField(order), limit))));
+        owners.forEach((owner, partitions) -> asked.put(
+                owner,
+                QueryCall.ask(
+                        dispatcher,
+                        owner,
+                        Reply.Top.class,
+                        limit,
+                        id -> new Request.Query(
+                                id, at, query.selection(), partitions, new Request.Query.ByField(order), limit))));
         // One refusal ends the wait for all.
         for (CompletableFuture<Reply.Top> call : asked.values()) {
             var unused = call.whenComplete((answer, failure) -> {
@@ -82,14 +89,17 @@ final class TopQuery {
     }
 
     private Listing merge(Collection<Reply.Top> answers, long epoch) {
-        if (answers.stream().anyMatch(answer -> answer.catalogVersion() > topology.map().catalog().version()))
+        if (answers.stream()
+                .anyMatch(answer ->
+                        answer.catalogVersion() > topology.map().catalog().version()))
             throw new RefusedException(Refusal.UNAVAILABLE, "a job was deployed during the query");
         TopRows top = new TopRows(order, limit);
         answers.forEach(answer -> answer.rows().forEach(top::add));
         List<Listing.Entry> rows = top.entries().stream()
                 .map(entry -> new Listing.Entry(entry.key(), new Row(query.shown(), entry.row())))
                 .toList();
-        if (top.isTooLarge() || rows.stream().mapToLong(entry -> entry.row().sizeBytes()).sum() > Listing.PAGE_BYTES)
+        if (top.isTooLarge()
+                || rows.stream().mapToLong(entry -> entry.row().sizeBytes()).sum() > Listing.PAGE_BYTES)
             throw RefusedException.invalid("the first %d rows take more than %d MiB: ask for fewer rows or fewer fields"
                     .formatted(limit, Listing.PAGE_BYTES >> 20));
         return new Listing(epoch, rows, Listing.NO_CURSOR, answers.stream().anyMatch(Reply.Top::stale));

@@ -1,6 +1,8 @@
 package io.tidetable.client.internal.update;
 
+import io.tidetable.client.Listing;
 import io.tidetable.client.MultiReadResult;
+import io.tidetable.client.Query;
 import io.tidetable.client.ReadResult;
 import io.tidetable.client.ReadSet;
 import io.tidetable.client.RefusedException;
@@ -20,6 +22,7 @@ import io.tidetable.client.internal.read.NewestEpoch;
 import io.tidetable.client.internal.read.ReadCall;
 import io.tidetable.client.internal.read.ReadLists;
 import io.tidetable.client.internal.read.Writer;
+import io.tidetable.client.internal.scan.QueryRunner;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -180,6 +183,21 @@ public final class ClientSession implements Session {
     @Override
     public long sync() {
         return dispatcher.await(this::syncAsync);
+    }
+
+    @Override
+    public Listing query(Query query) {
+        return isOwn(query.table())
+                ? queryOwn(query)
+                : dispatcher
+                        .await(() -> readElsewhere(List.of(query.table()), CompletableFuture::completedFuture))
+                        .queryOwn(query);
+    }
+
+    private Listing queryOwn(Query query) {
+        Listing page = QueryRunner.answer(dispatcher, query, row -> true, state.leastEpoch(query.table()));
+        state.onRead(page.epoch());
+        return page;
     }
 
     @Override

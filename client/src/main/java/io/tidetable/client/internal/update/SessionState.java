@@ -53,6 +53,13 @@ final class SessionState {
         return least;
     }
 
+    /** The least epoch for a read of any of the table's rows. A token does not say which tables its updates are of. */
+    synchronized long leastEpoch(String table) {
+        long least = Math.max(known.read(), known.stamp());
+        for (Own update : own) if (update.row.table().equals(table)) least = Math.max(least, update.saved.stamp());
+        return least;
+    }
+
     synchronized void onRead(long epoch) {
         known = known.afterReading(epoch);
         while (!own.isEmpty() && own.getFirst().saved.stamp() <= known.read()) forgetOldest();

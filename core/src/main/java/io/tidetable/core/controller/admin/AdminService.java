@@ -119,6 +119,7 @@ public final class AdminService {
             case Request.AddJob add -> directory.add(call, add);
             case Request.ChangeJob change -> directory.change(call, change.change());
             case Request.RecordJointErasure record -> call.propose(new Decision.RecordJointErasure(record.erasure()));
+            case Request.DropTable drop -> deploys.dropTable(call, drop);
             case Request.GetKeyFields get -> {
                 // Loading the job runs its code, which may hang or fail, so other requests do not wait for it.
                 deploys.findKeyFields(get, call::answer);

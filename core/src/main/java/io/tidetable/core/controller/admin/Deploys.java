@@ -18,6 +18,7 @@ import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.catalog.DroppedTables;
 import io.tidetable.wire.catalog.DutyChange;
 import io.tidetable.wire.catalog.OutputFloors;
 import io.tidetable.wire.catalog.SinkState;
@@ -111,6 +112,43 @@ public final class Deploys {
         check(call, restore.job().jar(), change, UnaryOperator.identity(), () -> previous);
     }
 
+    /** Deploys the running job over a catalog that lacks the table. If the table comes back, the job declares it. */
+    void dropTable(AdminCall call, Request.DropTable drop) {
+        JobVersion running = context.state().job();
+        var changesSince = Deployment.of(running.spec()).changesSince();
+        Optional<String> undated = UndatedWatches.problem(context.state(), changesSince);
+        String table = drop.table();
+        if (running.catalog().tableIndex(table) < 0) call.refuse("there is no such table");
+        else if (Catalog.isBuiltIn(table)) call.refuse("'" + table + "' is built in, so it cannot be dropped");
+        else if (running.spec().restoring().isPresent()) call.refuse("a restore has not finished");
+        else if (undated.isPresent()) call.refuse(undated.get());
+        else {
+            Supplier<Catalog> before = upgrades.runningCatalog(changesSince);
+            giveUpLater(call);
+            describe(
+                    context,
+                    running.spec(),
+                    () -> DroppedTables.without(before.get(), table),
+                    call::refuse,
+                    (_, catalog) -> {
+                        if (catalog.tableIndex(table) >= 0)
+                            call.refuse(
+                                    "the job still declares '%s'. Deploy a job without it first, or empty it with: table delete %<s --all"
+                                            .formatted(table));
+                        else if (drop.onlyCheck()) call.done();
+                        else call.propose(new Decision.Deploy(running.spec(), catalog));
+                        wake.run();
+                    });
+        }
+    }
+
+    private void giveUpLater(AdminCall call) {
+        context.after(context.tuning().stallAfter().toNanos() * 5, () -> {
+            if (call.unsent() == null) call.refuse("the job did not finish defining itself");
+            else putOffIfHeld(call);
+        });
+    }
+
     private void check(
             AdminCall call,
             byte[] jar,
@@ -122,10 +160,7 @@ public final class Deploys {
         else if (!unknown.isEmpty()) call.refuse("the running job has no parameter " + unknown + " to drop");
         else {
             var job = new JobSpec(jar, change.result());
-            context.after(context.tuning().stallAfter().toNanos() * 5, () -> {
-                if (call.unsent() == null) call.refuse("the job did not finish defining itself");
-                else putOffIfHeld(call);
-            });
+            giveUpLater(call);
             describe(context, job, previous, problem -> call.refuse(change.explain(problem)), (before, catalog) -> {
                 var duties = new DutyChange(
                         withSinks(before, context.state().job().spec(), catalog),

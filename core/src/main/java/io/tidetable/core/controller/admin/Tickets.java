@@ -50,6 +50,7 @@ final class Tickets {
             case Request.AddJob add -> "job named " + add.job().name();
             case Request.ChangeJob(long _, JobChange change) ->
                 change.getClass().getSimpleName() + " " + change.job();
+            case Request.DropTable drop -> "table " + drop.table();
             case Request.Drain drain -> "node " + drain.node();
             default -> request.getClass().getSimpleName();
         };

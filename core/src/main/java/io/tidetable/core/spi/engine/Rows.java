@@ -1,6 +1,8 @@
 package io.tidetable.core.spi.engine;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Selection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +25,6 @@ public interface Rows {
         boolean done();
     }
 
-    /** As in {@link Reply.Slice}. */
-    record Slice(byte[] rows, long next) {}
-
     int partition();
 
     /**
@@ -35,7 +34,7 @@ public interface Rows {
      */
     byte @Nullable [] read(int table, byte[] key, long epoch, long timeMillis);
 
-    /** A table's rows, in the form of {@link Reply.Page}. */
+    /** A table's rows, in the form of {@link Reply.Part}. */
     default Cursor scan(int table, long epoch, long timeMillis) {
         return scan(table, epoch, timeMillis, false);
     }
@@ -45,11 +44,29 @@ public interface Rows {
         return scan(table, epoch, timeMillis, deadlines, Long.MAX_VALUE);
     }
 
-    /** @param expiredAfter expired rows are given too, if their deadline is later than this */
-    Cursor scan(int table, long epoch, long timeMillis, boolean deadlines, long expiredAfter);
+    /** @param expiredAfter as for a {@link #reader} */
+    default Cursor scan(int table, long epoch, long timeMillis, boolean deadlines, long expiredAfter) {
+        TableReader reader = reader(Selection.allOf(table, deadlines), epoch, timeMillis, expiredAfter);
+        return new Cursor() {
+            private long rank;
 
-    /** About that many bytes of the same, from a key's rank on. It keeps no state, and may throw {@link GoneException}. */
-    Slice scanFrom(int table, long epoch, long timeMillis, long rank, int bytes);
+            @Override
+            public byte[] next(int bytes) {
+                if (done()) return new byte[0];
+                Reply.Part part = reader.read(rank, bytes);
+                rank = part.next();
+                return part.rows();
+            }
+
+            @Override
+            public boolean done() {
+                return rank == Reply.Part.END;
+            }
+        };
+    }
+
+    /** @param expiredAfter expired rows are given too, if their deadline is later than this */
+    TableReader reader(Selection selection, long epoch, long timeMillis, long expiredAfter);
 
     /** All tables' changes after epoch {@code since}, deletions too, up to {@code epoch}. Since 0, it gives every row. */
     Cursor checkpoint(long since, long epoch);

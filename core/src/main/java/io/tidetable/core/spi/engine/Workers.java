@@ -39,6 +39,11 @@ public interface Workers {
         run(Urgency.BARRIER, work, then);
     }
 
+    /** The same, for about a millisecond of a query's work, which should not wait for a round to end. */
+    default <T> void runBrief(Supplier<T> work, Consumer<T> then) {
+        run(Urgency.SCAN, work, then);
+    }
+
     /** The same, for rare work that touches no rows, and must run even while user code hangs on every worker. */
     default <T> void runApart(Supplier<T> work, Consumer<T> then) {
         run(Urgency.BARRIER, work, then);

@@ -29,13 +29,14 @@ public final class FieldTests {
             case CHOICE -> comparison.accepts(Long.compare(present ? Memory.getInt(at) : 0, Varints.get(value)));
             case STRING, BYTES -> {
                 long bytes = present ? fields + fixedBytes + layout.tailBytesBefore(fields, offset) : 0;
-                yield comparison.accepts(
-                        compare(bytes, present ? Memory.getInt(at) : 0, Varints.after(value), (int) Varints.get(value)));
+                yield comparison.accepts(compare(
+                        bytes, present ? Memory.getInt(at) : 0, Varints.after(value), (int) Varints.get(value)));
             }
             case FLOATS -> {
                 boolean zeros = Varints.get(value) == 0;
                 for (int i = 0; offset + i < layout.offset(field + 1); i += Float.BYTES)
-                    if (!holds(present ? floatAt(at + i) : 0, comparison, zeros ? 0 : floatAt(Varints.after(value) + i)))
+                    if (!holds(
+                            present ? floatAt(at + i) : 0, comparison, zeros ? 0 : floatAt(Varints.after(value) + i)))
                         yield false;
                 yield true;
             }

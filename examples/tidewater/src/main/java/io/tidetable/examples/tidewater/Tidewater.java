@@ -117,6 +117,7 @@ public final class Tidewater implements Job {
             banned = table.bool("banned");
             watchAvg = table.integer("watch_avg");
             abuseScore = table.integer("abuse_score");
+            table.rankBy(abuseScore);
             lastTs = table.integer("last_ts");
             lastVideo = table.string("last_video");
             model = table.floats("model", modelLength);
@@ -185,6 +186,7 @@ public final class Tidewater implements Job {
             dropped = table.integer("dropped");
             declareModeration(table);
             blocked = table.bool("blocked");
+            table.rankBy(counters.byType[Type.VIEW.ordinal()]);
         }
 
         void fold(Tuple tally, Row video, Context context) {

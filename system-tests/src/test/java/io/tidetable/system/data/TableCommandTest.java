@@ -1,0 +1,179 @@
+package io.tidetable.system.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidetable.api.Job;
+import io.tidetable.api.JobBuilder;
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Futures;
+import io.tidetable.client.Listing;
+import io.tidetable.client.Query;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.Where;
+import io.tidetable.system.support.LedgerJob;
+import io.tidetable.system.support.Run;
+import io.tidetable.tools.cluster.LocalCluster;
+import io.tidetable.tools.cluster.LocalNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The ways to free a table's rows. */
+@Timeout(400)
+class TableCommandTest {
+    private static final Duration LONG = Duration.ofMinutes(2);
+    private static final int BATCH = 5000;
+
+    /** Each item gets a wide row, in the table that a parameter names. The job counts that table's changes. */
+    public static final class Stock implements Job {
+        @Override
+        public void define(JobBuilder job) {
+            var arrivals = job.source("arrivals");
+            var item = arrivals.key("item");
+            var serial = arrivals.integer("serial");
+            var items = job.table("items" + job.intParameter("edition", 1));
+            var number = items.integer("number");
+            items.floats("padding", 250);
+            arrivals.keyBy(item).fold("store", items, (arrival, row, _) -> row.set(number, arrival.get(serial)));
+            var changes = items.changes();
+            var counts = job.table("counts");
+            var count = counts.integer("changes");
+            changes.keyBy(changes.key()).fold("count", counts, (_, row, _) -> row.add(count, 1));
+        }
+    }
+
+    @TempDir
+    private Path folder;
+
+    private long sent;
+
+    @Test
+    void deletingAndDroppingLetAFullClusterTakeInputAgain() throws IOException {
+        try (var cluster = LocalCluster.start(folder.resolve("full"), options().with("row-memory-limit", "32MiB"));
+                Tidetable client = cluster.connect()) {
+            fill(client);
+            await().atMost(LONG)
+                    .until(() -> size(cluster, "items1").path("rows").asLong(0) == sent);
+            assertThat(size(cluster, "items1").get("bytes").asLong()).isGreaterThan(1000 * sent);
+
+            JsonNode deleted = Run.on(cluster, "table", "delete", "items1", "--where", "number>=1000")
+                    .json();
+            assertThat(deleted.get("rows").asLong()).isEqualTo(sent - 1000);
+            assertThat(count(client, Query.of("counts").where("changes:2"))).isEqualTo(sent - 1000);
+            await().atMost(LONG).until(() -> send(client));
+
+            fill(client);
+            assertThat(Run.on(cluster, "table", "drop", "items1").error()).contains("the job still declares");
+            deploy(cluster, 2);
+            Run.on(cluster, "table", "drop", "items1").json();
+            await().atMost(LONG).until(() -> size(cluster, "items1").isMissingNode());
+            await().atMost(LONG).until(() -> send(client));
+        }
+    }
+
+    @Test
+    void aDeleteGoesOnThroughAKillAndADroppedTableStaysGone() throws IOException {
+        Path backup = folder.resolve("backup");
+        try (var cluster = LocalCluster.start(folder.resolve("first"), options());
+                Tidetable client = cluster.connect()) {
+            while (sent < 80_000) assertThat(send(client)).isTrue();
+            assertThat(Run.on(cluster, "table", "delete", "items1").error()).contains("--all");
+            assertThat(Run.on(cluster, "table", "drop", "dead_letters").error()).contains("built in");
+            var killed = new AtomicBoolean();
+            client.admin().deleteRows("items1", List.of(Where.parse("number>99"), Where.parse("number<79900")), _ -> {
+                if (!killed.getAndSet(true))
+                    cluster.nodes().getLast().process().orElseThrow().destroyForcibly();
+            });
+            assertThat(count(client, Query.of("items1"))).isEqualTo(200);
+
+            deploy(cluster, 2);
+            assertThat(Run.on(cluster, "table", "drop", "items1")
+                            .json()
+                            .get("rows")
+                            .asInt())
+                    .isEqualTo(200);
+            LocalNode.kill(cluster.nodes());
+            cluster.revive();
+            assertThat(Run.on(cluster, "get", "items1", "i1").error()).contains("items1");
+            Run.on(cluster, "erase", "counts", "i1").json();
+            Run.on(cluster, "backup", backup).json();
+            deploy(cluster, 1);
+            assertThat(count(client, Query.of("items1"))).isZero();
+            assertThat(send(client)).isTrue();
+            assertThat(count(client, Query.of("items1"))).isEqualTo(BATCH);
+        }
+        try (var restored = LocalCluster.start(folder.resolve("second"), options())) {
+            Run.on(restored, "restore", backup).json();
+            await().atMost(LONG)
+                    .until(() -> size(restored, "counts").path("rows").asLong(0) == 79_999);
+            assertThat(size(restored, "items1").isMissingNode()).isTrue();
+        }
+    }
+
+    private LocalCluster.Options options() throws IOException {
+        return LocalCluster.Options.DEFAULTS
+                .with("partitions", 20)
+                .with("interval", "200ms")
+                .with("job", LedgerJob.writeJar(Stock.class, folder.resolve("job.jar")));
+    }
+
+    private void deploy(LocalCluster cluster, int edition) {
+        Run.on(
+                        cluster,
+                        "job",
+                        "deploy",
+                        folder.resolve("job.jar"),
+                        "--param",
+                        "edition=" + edition,
+                        "--drop",
+                        "writers:items" + (3 - edition),
+                        "--drop",
+                        "changes:items" + (3 - edition))
+                .json();
+    }
+
+    private void fill(Tidetable client) {
+        while (send(client)) assertThat(sent).isLessThan(1_000_000);
+    }
+
+    /** Returns false if the cluster is at its memory limit. */
+    private boolean send(Tidetable client) {
+        var batch = new EventBatch(client.source("arrivals"));
+        for (long serial = sent; serial < sent + BATCH; serial++)
+            batch.setString(0, "i" + serial).setLong(1, serial).endEvent();
+        try {
+            sent = Futures.await(client.send("arrivals", sent, batch)).nextOffset();
+            return true;
+        } catch (RefusedException e) {
+            assertThat(e).hasMessageContaining("memory");
+            return false;
+        }
+    }
+
+    private static long count(Tidetable client, Query query) {
+        long rows = 0;
+        for (long cursor = Listing.NO_CURSOR; ; ) {
+            Listing page = client.session()
+                    .query(query.fields().limit(Listing.MOST_ROWS).after(cursor));
+            rows += page.rows().size();
+            cursor = page.cursor();
+            if (cursor == Listing.NO_CURSOR) return rows;
+        }
+    }
+
+    private static JsonNode size(LocalCluster cluster, String table) {
+        JsonNode tables = Run.on(cluster, "table", "list").json().get("tables");
+        return tables.valueStream()
+                .filter(size -> size.get("name").asString().equals(table))
+                .findAny()
+                .orElse(tables.path(table));
+    }
+}
