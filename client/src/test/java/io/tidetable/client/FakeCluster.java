@@ -113,7 +113,7 @@ public final class FakeCluster implements AutoCloseable {
     volatile Consumer<Got> script;
 
     /** Unless a test takes the lists of reads, each is declined, so that its reads reach the script one by one. */
-    volatile Consumer<Got> lists = got -> got.reply(id -> new Reply.Rows(id, 0, false, 1, new byte[0]));
+    volatile Consumer<Got> lists = got -> got.reply(id -> new Reply.Rows(id, 0, false, 1, 0, new byte[0]));
 
     private final List<ServerSocket> servers = new ArrayList<>();
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();

@@ -1,8 +1,5 @@
 package io.tidetable.gateway;
 
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.gateway.http.HttpProtocol;
 import io.tidetable.gateway.http.NodeView;
@@ -16,12 +13,11 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.StreamSupport;
 
 /** A node's HTTP and Redis ports. It starts before the cluster serves, and outlives the node's incarnations. */
 public final class Gateway implements AutoCloseable {
 
-    private final EventLoopGroup loops;
     private final Budgets budgets = new Budgets();
     private final PostedBatches posted = new PostedBatches();
     private final HeavyWork work;
@@ -31,11 +27,8 @@ public final class Gateway implements AutoCloseable {
     private final InetSocketAddress respAddress;
 
     private Gateway(GatewayConfig config) throws IOException {
-        work = new HeavyWork(config.threads(), budgets);
-        loops = new MultiThreadIoEventLoopGroup(
-                config.threads(),
-                new DefaultThreadFactory("gateway"),
-                config.sockets().io());
+        work = new HeavyWork(
+                (int) StreamSupport.stream(config.loops().spliterator(), false).count(), budgets);
         // Its threads gather requests themselves, across accounts and sessions.
         ClientOptions plain = ClientOptions.of(List.of(config.node().address()))
                 .withHome(config.node())
@@ -43,10 +36,11 @@ public final class Gateway implements AutoCloseable {
         clients =
                 new Clients(config.tls().map(tls -> plain.withTls(tls.client())).orElse(plain), config.sockets());
         listener = new Listener(
-                loops,
+                config.loops(),
                 config.gathering(),
                 config.sockets(),
                 config.tls().map(GatewayConfig.Tls::server),
+                config.connections(),
                 budgets,
                 config.registry());
         NodeView node = new NodeView(
@@ -92,7 +86,7 @@ public final class Gateway implements AutoCloseable {
     public void close() {
         listener.stopAccepting();
         clients.close();
-        loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+        listener.closeConnections();
         work.close();
     }
 }

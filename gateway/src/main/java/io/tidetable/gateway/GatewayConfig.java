@@ -1,6 +1,7 @@
 package io.tidetable.gateway;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.tidetable.client.HomeNode;
 import io.tidetable.net.auth.Accounts;
@@ -16,6 +17,8 @@ import java.util.function.BooleanSupplier;
  * @param node this node, from which the gateway learns the cluster
  * @param ready whether this node serves; called on network threads, so it must not block
  * @param registry the node's meters, to which the gateway adds its own and the cluster's; served at /metrics
+ * @param loops the threads that serve the node's other clients too, and outlive the gateway
+ * @param connections the most for each port
  * @param gathering says when a thread sleeps between its turns
  */
 public record GatewayConfig(
@@ -27,7 +30,8 @@ public record GatewayConfig(
         Optional<Tls> tls,
         Accounts accounts,
         Sockets sockets,
-        int threads,
+        EventLoopGroup loops,
+        int connections,
         Gathering gathering) {
 
     /**

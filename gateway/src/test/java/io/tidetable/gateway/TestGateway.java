@@ -2,8 +2,12 @@ package io.tidetable.gateway;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidetable.gateway.http.PostedBatches;
 import io.tidetable.gateway.limits.Budgets;
+import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.net.auth.Accounts;
 import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.Sockets;
@@ -26,6 +30,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** A real gateway and Java client in front of a {@link FakeNode}. */
 public final class TestGateway implements AutoCloseable {
+    static final EventLoopGroup LOOPS =
+            new MultiThreadIoEventLoopGroup(2, new DefaultThreadFactory("gateway", true), Sockets.NIO.io());
+
     public final FakeNode node = new FakeNode();
     public final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     public volatile boolean ready = true;
@@ -49,6 +56,10 @@ public final class TestGateway implements AutoCloseable {
     }
 
     public TestGateway(Accounts accounts) throws IOException {
+        this(accounts, GatewayLimits.CONNECTIONS);
+    }
+
+    public TestGateway(Accounts accounts, int connections) throws IOException {
         InetSocketAddress any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         gateway = Gateway.start(new GatewayConfig(
                 any,
@@ -59,7 +70,8 @@ public final class TestGateway implements AutoCloseable {
                 Optional.empty(),
                 accounts,
                 Sockets.NIO,
-                2,
+                LOOPS,
+                connections,
                 new Gathering(Duration.ofMillis(1))));
     }
 

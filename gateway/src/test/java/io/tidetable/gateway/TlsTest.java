@@ -7,6 +7,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.net.auth.Accounts;
 import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.Sockets;
@@ -48,7 +49,8 @@ class TlsTest {
                         Optional.of(tls),
                         Accounts.openOnLoopback(),
                         Sockets.NIO,
-                        2,
+                        TestGateway.LOOPS,
+                        GatewayLimits.CONNECTIONS,
                         new Gathering(Duration.ofMillis(1))))) {
             assertThat(talk(caller, gateway.respAddress(), "PING\r\nQUIT\r\n")).isEqualTo("+PONG\r\n+OK\r\n");
             assertThat(talk(caller, gateway.httpAddress(), "GET /readyz HTTP/1.0\r\n\r\n"))

@@ -75,6 +75,11 @@ public final class Acceptor implements AutoCloseable {
                 "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
     }
 
+    /** They serve the HTTP and Redis ports too, so that one wake-up does for all three. */
+    EventLoopGroup loops() {
+        return loops;
+    }
+
     int port() {
         return ((InetSocketAddress) listening.orElseThrow().localAddress()).getPort();
     }

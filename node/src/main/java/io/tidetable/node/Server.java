@@ -2,6 +2,7 @@ package io.tidetable.node;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.EventLoopGroup;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.HomeNode;
 import io.tidetable.consensus.ControlConfig;
@@ -159,7 +160,7 @@ public final class Server {
                         config.protocol().seeds(),
                         config.protocol().memory().processBytes(),
                         config.threads().workers());
-                var parent = new ParentRole(process, share, Gateway.start(gatewayConfig(policy)));
+                var parent = new ParentRole(process, share, Gateway.start(gatewayConfig(policy, acceptor.loops())));
                 acceptor.handJobsTo(parent::handOff);
                 yield parent;
             }
@@ -230,7 +231,7 @@ public final class Server {
                 stopped::completeExceptionally);
     }
 
-    private GatewayConfig gatewayConfig(ClientPolicy policy) {
+    private GatewayConfig gatewayConfig(ClientPolicy policy, EventLoopGroup loops) {
         Address self = config.advertised();
         return new GatewayConfig(
                 config.bound(self.http()),
@@ -245,7 +246,8 @@ public final class Server {
                 policy.tls().map(tls -> new GatewayConfig.Tls(tls.server(), tls.client())),
                 policy.accounts(),
                 Transport.SOCKETS,
-                config.threads().network(),
+                loops,
+                config.clients().gatewayConnections(),
                 gathering);
     }
 }

@@ -36,7 +36,7 @@ public record ServerConfig(
     /**
      * @param sharing how many nodes share the machine
      * @param placed whether threads may be confined to some of the cores
-     * @param network the threads that serve clients, and as many again for the gateway and for bulk traffic between nodes
+     * @param network the threads that serve clients, and as many again for bulk traffic between nodes
      */
     public record Threads(
             int sharing,

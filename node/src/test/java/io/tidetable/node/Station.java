@@ -1,7 +1,7 @@
 package io.tidetable.node;
 
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.cluster.Peer;
@@ -45,7 +45,7 @@ public final class Station implements AutoCloseable {
     }
 
     public final BlockingQueue<Received> received = new LinkedBlockingQueue<>();
-    public final MeterRegistry meters = new SimpleMeterRegistry();
+    public final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     public ProtocolThread host;
     public Peer self;
     public TcpLinks links;

@@ -75,7 +75,7 @@ public sealed interface Reply {
 
     /** @param rows as {@code RowList} describes them */
     @Tag(0x41bb)
-    record Rows(long id, long epoch, boolean stale, int catalogVersion, byte[] rows) implements Reply {}
+    record Rows(long id, long epoch, boolean stale, int catalogVersion, int answered, byte[] rows) implements Reply {}
 
     /**
      * On three disks. It takes effect in the first committed epoch at or after the stamp, in order of position.

@@ -46,19 +46,31 @@ public final class PlainReads {
         AskedReads asked = batch.requests;
         int tables = seen.catalog().tables().size();
         long selected = 0;
+        long own = 0;
         for (int read = 0; read < batch.size(); read++) {
             int table = asked.table(read);
             // Table 0 has the dead letters, which are not placed by their hash.
             if (table <= 0 || table >= tables || asked.cluster(read) != seen.cluster()) continue;
             if (seen.replaced(table) || (asked.own(read) && !holdsReadLease)) continue;
             if (asked.exact(read) ? asked.epoch(read) != newest : asked.epoch(read) > newest) continue;
-            long hash = batch.hashKey(read);
-            int partition = Partitioning.ofHash(hash, seen.served().length);
-            if (!asked.own(read)
-                    || ownReads.surelyHolds(newest, partition, asked.account(read), RowUpdate.rowHash(table, hash)))
-                selected |= 1L << read;
+            batch.hashKey(read);
+            selected |= 1L << read;
+            if (asked.own(read)) own |= 1L << read;
         }
-        return selected;
+        return selected & ~mayLackOwnUpdates(batch, own, newest, seen.served().length);
+    }
+
+    /** Each read misses the cache here, so this has a short loop of its own. */
+    private long mayLackOwnUpdates(Lookups batch, long own, long newest, int partitions) {
+        long lacking = 0;
+        for (long left = own; left != 0; left &= left - 1) {
+            int read = Long.numberOfTrailingZeros(left);
+            long hash = batch.hash(read);
+            long row = RowUpdate.rowHash(batch.requests.table(read), hash);
+            if (!ownReads.surelyHolds(newest, Partitioning.ofHash(hash, partitions), batch.requests.account(read), row))
+                lacking |= 1L << read;
+        }
+        return lacking;
     }
 
     /** Each read misses the cache three times here. The loop does nothing else, so that the misses of several overlap. */

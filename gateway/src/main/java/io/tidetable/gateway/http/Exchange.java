@@ -258,9 +258,7 @@ final class Exchange implements Call {
             @Override
             public void write(ChannelHandlerContext context) {
                 byte[] body = head.method().equals(HttpMethod.HEAD) ? NO_BODY : response.body();
-                byte[] headers = headOf(response).toBytes();
-                ByteBuf whole = context.alloc().ioBuffer(headers.length + body.length);
-                var _ = context.write(whole.writeBytes(headers).writeBytes(body), context.voidPromise());
+                var _ = context.write(headOf(response).with(body, context.alloc()), context.voidPromise());
             }
 
             @Override

@@ -15,6 +15,7 @@ record Response(int status, CharSequence type, byte[] body, boolean isFailure) {
     private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
     private static final String PAGE_POLICY =
             "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+    private static final ResponseHead USUAL_HEAD = head(200, HttpHeaderValues.APPLICATION_JSON);
 
     static Response ok(CharSequence type, byte[] body) {
         return new Response(200, type, body, false);
@@ -37,9 +38,14 @@ record Response(int status, CharSequence type, byte[] body, boolean isFailure) {
 
     /** The status line, and the headers that follow from this response alone. */
     ResponseHead head() {
+        boolean usual = status == 200 && HttpHeaderValues.APPLICATION_JSON.contentEquals(type);
+        return (usual ? new ResponseHead(USUAL_HEAD) : head(status, type))
+                .add(HttpHeaderNames.CONTENT_LENGTH, Integer.toString(body.length));
+    }
+
+    private static ResponseHead head(int status, CharSequence type) {
         ResponseHead head = new ResponseHead(HttpResponseStatus.valueOf(status))
                 .add(HttpHeaderNames.CONTENT_TYPE, type)
-                .add(HttpHeaderNames.CONTENT_LENGTH, Integer.toString(body.length))
                 .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .add(CONTENT_TYPE_OPTIONS, NO_SNIFF);
         if (!HttpHeaderValues.APPLICATION_JSON.contentEquals(type))

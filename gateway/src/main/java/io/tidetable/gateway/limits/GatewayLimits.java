@@ -6,7 +6,7 @@ import java.time.Duration;
 
 /** The limits that docs/http.md and docs/redis.md state. Together they cap the gateway's memory. */
 public final class GatewayLimits {
-    /** For each of the two ports. */
+    /** For each of the two ports, unless a setting gives another number. */
     public static final int CONNECTIONS = 4096;
 
     /** So many more may be open for a moment, in case they are probes or ask for metrics or the status. */

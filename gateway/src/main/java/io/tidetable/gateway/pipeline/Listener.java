@@ -13,9 +13,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
@@ -35,7 +33,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 
@@ -51,17 +48,20 @@ public final class Listener {
     private final Latencies durations;
     private final Budgets budgets;
     private final ChannelGroup ports = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+    private final ChannelGroup served = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final Map<String, Budget> connectionsByPort = new ConcurrentSkipListMap<>();
-    private final Map<EventLoop, PollCycles> pollCycles = new ConcurrentHashMap<>();
+    private final int maxConnections;
 
     public Listener(
             EventLoopGroup loops,
             Gathering gathering,
             Sockets sockets,
             Optional<SslContext> tls,
+            int maxConnections,
             Budgets budgets,
             PrometheusMeterRegistry registry) {
         durations = RequestMeters.durations(registry);
+        this.maxConnections = maxConnections;
         this.budgets = budgets;
         this.loops = loops;
         this.gathering = gathering;
@@ -81,7 +81,7 @@ public final class Listener {
 
     /** Returns the address that was bound. */
     public InetSocketAddress listen(InetSocketAddress address, Protocol protocol) throws IOException {
-        Budget connections = new Budget(GatewayLimits.CONNECTIONS);
+        Budget connections = new Budget(maxConnections);
         gauge("connections", "Open connections", connections, "protocol", protocol.name());
         connectionsByPort.put(protocol.name(), connections);
         Budget probes = new Budget(GatewayLimits.PROBE_CONNECTIONS);
@@ -127,24 +127,23 @@ public final class Listener {
         ports.close().awaitUninterruptibly(2, TimeUnit.SECONDS);
     }
 
+    public void closeConnections() {
+        served.flush().close().awaitUninterruptibly(2, TimeUnit.SECONDS);
+    }
+
     private void serve(Channel channel, Protocol protocol, List<ChannelHandler> decoders, RequestMeters meters) {
+        served.add(channel);
         ChannelPipeline handlers = channel.pipeline();
         Intake intake = new Intake(budgets.pipelined());
         tls.ifPresent(context -> handlers.addLast(context.newHandler(channel.alloc())));
         handlers.addLast(new UnreadReplies(budgets.unread(), intake, protocol), intake);
         decoders.forEach(handlers::addLast);
-        PollCycles turns = pollCycles.computeIfAbsent(channel.eventLoop(), this::newPollCycles);
-        handlers.addLast(new Pipeline(intake, turns, budgets, meters));
-    }
-
-    private PollCycles newPollCycles(EventLoop loop) {
-        return new PollCycles((SingleThreadEventLoop) loop, gathering::turnNanos);
+        handlers.addLast(new Pipeline(intake, gathering.turnsOf(channel.eventLoop()), budgets, meters));
     }
 
     /** Under TLS only those that may be probes get a message, since a handshake is the cost that the limit is there to spare. */
     private void turnAway(Channel channel, Protocol protocol, Budget probes, RequestMeters meters) {
-        Failure full =
-                Failure.Kind.BUSY.because("this port has its limit of " + GatewayLimits.CONNECTIONS + " connections");
+        Failure full = Failure.Kind.BUSY.because("this port has its limit of " + maxConnections + " connections");
         List<ChannelHandler> decoders = new ArrayList<>(protocol.probeHandlers(budgets.uploads(), full));
         if (!decoders.isEmpty() && probes.tryTake(1)) {
             channel.closeFuture().addListener(_ -> probes.giveBack(1));

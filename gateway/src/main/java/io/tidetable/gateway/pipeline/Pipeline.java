@@ -16,6 +16,7 @@ import io.tidetable.gateway.request.Call;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.gateway.request.Footprint;
 import io.tidetable.gateway.request.RequestMeters;
+import io.tidetable.net.transport.Turns;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,7 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
     private int startedWrites;
     private long newestEpoch;
     private boolean advancing;
+    private boolean flushQueued;
     private boolean inputEnded;
     private boolean closing;
     private ByteBuf lastBytes = Unpooled.EMPTY_BUFFER;
@@ -174,7 +176,7 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
         }
         boolean mayBeWide = slot.call.mayReadWideRows();
         int wideRows = mayBeWide ? wideReads.take(weight, startedWeight) : 0;
-        turns.started();
+        turns.begin();
         var _ = start(slot.call).handle((answer, error) -> {
             budgets.inFlight().giveBack(weight);
             wideReads.giveBack(wideRows);
@@ -246,7 +248,13 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
                         .addListener(_ -> budgets.largeReplies().giveBack(charged));
             wrote = true;
         }
-        if (wrote) turns.flush(context);
+        if (!wrote || flushQueued) return;
+        // All of a turn's answers leave in one packet.
+        flushQueued = true;
+        turns.atEnd(() -> {
+            flushQueued = false;
+            context.flush();
+        });
     }
 
     private void write(ChannelHandlerContext context, Slot slot) {

@@ -10,8 +10,10 @@ public final class Utf8 {
 
     /** @throws Failure if the bytes are not UTF-8, rather than storing something else in their place */
     public static String text(byte[] bytes, String what) {
-        if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), StandardCharsets.UTF_8))
+        String text = new String(bytes, StandardCharsets.UTF_8);
+        // Decoding puts this character in place of any bytes that are not UTF-8.
+        if (text.indexOf('\uFFFD') >= 0 && !ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), StandardCharsets.UTF_8))
             throw Failure.Kind.INVALID.because(what + " is not valid UTF-8");
-        return new String(bytes, StandardCharsets.UTF_8);
+        return text;
     }
 }

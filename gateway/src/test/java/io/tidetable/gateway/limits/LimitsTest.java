@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tidetable.gateway.TestGateway;
+import io.tidetable.net.auth.Accounts;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.IOException;
@@ -188,6 +189,18 @@ class LimitsTest {
         assertThat(gateway.get("/readyz").body()).contains("does not serve");
         assertThat(gateway.fullPorts()).containsExactly("http");
         assertThat(TestGateway.talk(gateway.respPort(), "PING\r\n")).isEqualTo("+PONG\r\n");
+    }
+
+    @Test
+    void theLimitOnConnectionsCanBeSet() throws IOException {
+        try (var small = new TestGateway(Accounts.openOnLoopback(), 1)) {
+            assertThat(send(small.respPort(), "PING\r\n").getInputStream().readNBytes(5))
+                    .asString()
+                    .isEqualTo("+PONG");
+            assertThat(send(small.respPort(), "").getInputStream().readAllBytes())
+                    .asString()
+                    .contains("limit of 1 connections");
+        }
     }
 
     @Test

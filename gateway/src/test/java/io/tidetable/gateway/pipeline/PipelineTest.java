@@ -16,6 +16,7 @@ import io.tidetable.gateway.request.Failure;
 import io.tidetable.gateway.request.Footprint;
 import io.tidetable.gateway.request.Operation;
 import io.tidetable.gateway.request.RequestMeters;
+import io.tidetable.net.transport.Turns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -96,11 +97,13 @@ class PipelineTest {
 
     private static final class AtOnce implements Turns {
         @Override
-        public void started() {}
+        public long begin() {
+            return 0;
+        }
 
         @Override
-        public void flush(ChannelHandlerContext connection) {
-            connection.flush();
+        public void atEnd(Runnable task) {
+            task.run();
         }
     }
 

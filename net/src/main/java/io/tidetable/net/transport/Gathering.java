@@ -1,6 +1,10 @@
 package io.tidetable.net.transport;
 
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadEventLoop;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -26,6 +30,7 @@ public final class Gathering {
     private final long turnNanos;
     private final LongAdder savedPackets = new LongAdder();
     private final LongAdder batchNanos = new LongAdder();
+    private final Map<EventLoop, Turns> turns = new ConcurrentHashMap<>();
     private volatile boolean pays;
     private volatile boolean batchesRun;
     private volatile int lingerDivisor = 4;
@@ -54,6 +59,10 @@ public final class Gathering {
      */
     public int lingerDivisor() {
         return lingerDivisor;
+    }
+
+    public Turns turnsOf(EventLoop loop) {
+        return turns.computeIfAbsent(loop, _ -> new PacedTurns((SingleThreadEventLoop) loop, this::turnNanos));
     }
 
     /** Counts a packet from a client. */

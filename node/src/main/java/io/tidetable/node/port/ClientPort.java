@@ -3,7 +3,6 @@ package io.tidetable.node.port;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
@@ -108,8 +107,7 @@ public final class ClientPort implements AutoCloseable {
     }
 
     ReadBatch readBatch(EventLoop loop) {
-        return readBatches.computeIfAbsent(
-                loop, _ -> new ReadBatch((SingleThreadEventLoop) loop, gathering, reads, meters()));
+        return readBatches.computeIfAbsent(loop, _ -> new ReadBatch(loop, gathering.turnsOf(loop), reads, meters()));
     }
 
     Gathering gathering() {

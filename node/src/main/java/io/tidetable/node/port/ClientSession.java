@@ -1,6 +1,5 @@
 package io.tidetable.node.port;
 
-import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -8,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.tidetable.core.metadata.upgrade.ReleasedCommands;
 import io.tidetable.core.spi.Caller;
+import io.tidetable.gateway.request.Latencies;
 import io.tidetable.net.auth.Account;
 import io.tidetable.net.auth.Right;
 import io.tidetable.net.transport.SparseLog;
@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,7 +32,7 @@ import org.slf4j.LoggerFactory;
 
 /** One client's connection: who it is, what it may ask, and what it is still owed. */
 final class ClientSession extends ChannelInboundHandlerAdapter implements Caller, RequestDecoder.Listener {
-    private record Open(Timer timer, long arrivedNanos) {}
+    private record Open(Latencies.Series timer, long arrivedNanos) {}
 
     private static final Logger AUDIT = LoggerFactory.getLogger("audit");
     private static final SparseLog LOG = new SparseLog(ClientSession.class);
@@ -356,8 +355,10 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         open.put(request.id(), new Open(port.meters().timer(request), arrivedNanos));
     }
 
-    private void answer(Reply reply, Timer timer, long sinceNanos) {
-        timer.record(System.nanoTime() - sinceNanos, TimeUnit.NANOSECONDS);
+    private void answer(Reply reply, Latencies.Series timer, long sinceNanos) {
+        int requests = reply instanceof Reply.Rows listed ? listed.answered() : 1;
+        packetRequests += requests - 1;
+        timer.record(requests, System.nanoTime() - sinceNanos);
         write(reply);
     }
 

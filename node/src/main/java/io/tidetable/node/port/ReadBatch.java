@@ -1,29 +1,27 @@
 package io.tidetable.node.port;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.SingleThreadEventLoop;
+import io.netty.channel.EventLoop;
 import io.tidetable.core.spi.engine.Lookups;
-import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.SparseLog;
 import io.tidetable.net.transport.Transport;
+import io.tidetable.net.transport.Turns;
 import io.tidetable.wire.frame.ReadFrames;
 import io.tidetable.wire.frame.RowFrames;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
  * Gathers the reads that one event loop finds on all its connections in one turn, so that their rows are fetched from
- * memory together. While {@link Gathering} says so, the loop also takes its turns at a pace, as a network card coalesces interrupts: each wake-up costs
- * as much as a dozen reads, and puts a worker off its core. It lives on that loop.
+ * memory together. It lives on that loop.
  */
 final class ReadBatch {
     private static final SparseLog LOG = new SparseLog(ReadBatch.class);
 
-    private final SingleThreadEventLoop loop;
-    private final Gathering gathering;
+    private final EventLoop loop;
+    private final Turns turns;
     private final Consumer<Lookups> node;
     private final RequestMeters meters;
     private final ReadFrames frames = new ReadFrames();
@@ -33,9 +31,9 @@ final class ReadBatch {
     private boolean endQueued;
     private long turnNanos;
 
-    ReadBatch(SingleThreadEventLoop loop, Gathering gathering, Consumer<Lookups> node, RequestMeters meters) {
+    ReadBatch(EventLoop loop, Turns turns, Consumer<Lookups> node, RequestMeters meters) {
         this.loop = loop;
-        this.gathering = gathering;
+        this.turns = turns;
         this.node = node;
         this.meters = meters;
     }
@@ -46,7 +44,7 @@ final class ReadBatch {
         askers[lookups.size() - 1] = asker;
         if (!endQueued) {
             endQueued = true;
-            turnNanos = System.nanoTime();
+            turnNanos = turns.begin();
             Transport.submit(loop, this::endTurn);
         }
         if (lookups.size() == ReadFrames.CAPACITY) {
@@ -123,8 +121,5 @@ final class ReadBatch {
         answer();
         unflushed.forEach(ClientSession::flush);
         unflushed.clear();
-        long paceNanos = gathering.turnNanos();
-        if (paceNanos > 0 && !loop.isShuttingDown())
-            loop.executeAfterEventLoopIteration(() -> LockSupport.parkNanos(turnNanos + paceNanos - System.nanoTime()));
     }
 }

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  * use what their own node's requests leave. See journal/placed-threads.md.
  */
 final class ThreadPlacement {
-    private static final Pattern REQUEST_THREAD = Pattern.compile("(clients|protocol|journal|gateway)-\\d.*");
+    private static final Pattern REQUEST_THREAD = Pattern.compile("(clients|protocol|journal)-\\d.*");
 
     /** A child process inherits the cores of the thread that starts it, so such a thread keeps them all. */
     private static final Pattern STARTS_PROCESSES = Pattern.compile("jobs.*|java");

@@ -85,12 +85,8 @@ class ClientPortTest {
         Set<Reply> replies = new HashSet<>();
         for (int i = 0; i < count; i++) replies.add(client.receive());
         assertThat(replies).hasSize(count).allMatch(reply -> ((Reply.AtEpoch) reply).epoch() == -reply.id());
-        assertThat(station.meters
-                        .get("tidetable.node.request.duration")
-                        .tag("kind", "other")
-                        .timer()
-                        .count())
-                .isEqualTo(count);
+        assertThat(station.meters.scrape())
+                .contains("tidetable_node_request_duration_seconds_count{kind=\"other\"} " + count + "\n");
     }
 
     @Test
@@ -248,7 +244,7 @@ class ClientPortTest {
     void pastALimitComesARefusal() throws IOException {
         Queue<Runnable> held = new ConcurrentLinkedQueue<>();
         setup.node = (request, caller) -> held.add(() -> caller.reply(new Reply.Done(request.id())));
-        setup.limits = new ClientLimits(1, 2, 1 << 20);
+        setup.limits = new ClientLimits(1, 1, 2, 1 << 20);
         RawClient client = anonymous();
         assertRefused(connect().hello("", ""), Refusal.BUSY, "limit of 1 connections");
         assertRefused(client.call(update(1, 4 << 20)), Refusal.BUSY, "large requests");

@@ -52,7 +52,7 @@ class SlowReadersTest {
         var setup = new Station.Setup();
         byte[] row = new byte[rowBytes];
         setup.node = (request, caller) -> caller.reply(new Reply.Row(request.id(), 1, false, 1, true, row));
-        setup.limits = new ClientLimits(100, 65_536, BUDGET_BYTES);
+        setup.limits = new ClientLimits(100, 100, 65_536, BUDGET_BYTES);
         station = new Station(setup);
     }
 

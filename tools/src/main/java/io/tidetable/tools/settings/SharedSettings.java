@@ -74,7 +74,7 @@ public final class SharedSettings {
             paramLabel = "N",
             converter = Units.Count.class,
             description =
-                    "Threads for Java clients; as many for HTTP and Redis, and for bulk traffic. Default: one for four cores.")
+                    "Threads for Java, HTTP and Redis clients, and as many for bulk traffic. Default: one for four cores.")
     Optional<Integer> networkThreads = Optional.empty();
 
     @Option(
@@ -91,6 +91,13 @@ public final class SharedSettings {
             converter = Units.Count.class,
             description = "Connections on a node's client port.")
     int connections = ClientLimits.DEFAULTS.connections();
+
+    @Option(
+            names = "--max-gateway-connections",
+            paramLabel = "N",
+            converter = Units.Count.class,
+            description = "Connections on a node's HTTP port, and as many on its Redis port.")
+    int gatewayConnections = ClientLimits.DEFAULTS.gatewayConnections();
 
     @Option(
             names = "--max-in-flight",
@@ -140,6 +147,7 @@ public final class SharedSettings {
     public ClientLimits clientLimits() {
         return new ClientLimits(
                 connections,
+                gatewayConnections,
                 inFlight,
                 clientBufferBytes.orElse(memoryLimits().scaled(ClientLimits.DEFAULTS.bufferBytes())));
     }

@@ -20,6 +20,7 @@ public final class RowList implements RowSink {
     private final byte[] bytes = new byte[MAX_BYTES];
     private int end;
     private int places;
+    private int answered;
     private long epoch;
     private boolean stale;
     private int catalogVersion;
@@ -41,6 +42,7 @@ public final class RowList implements RowSink {
         if (overtaken || place - places + Varint.varintSize(code) + rowBytes > bytes.length - end) return false;
         for (; places < place; places++) bytes[end++] = DECLINED;
         places++;
+        answered++;
         end = Packed.putVarint(bytes, end, code) + rowBytes;
         return true;
     }
@@ -58,9 +60,10 @@ public final class RowList implements RowSink {
     public void clear() {
         end = 0;
         places = 0;
+        answered = 0;
     }
 
     public Reply.Rows toReply(long id) {
-        return new Reply.Rows(id, epoch, stale, catalogVersion, Arrays.copyOf(bytes, end));
+        return new Reply.Rows(id, epoch, stale, catalogVersion, answered, Arrays.copyOf(bytes, end));
     }
 }

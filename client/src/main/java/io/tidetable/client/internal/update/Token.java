@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a session has seen and done (R10). Merging takes maxima and a union, so its order does not matter. It is not
@@ -29,6 +30,12 @@ record Token(long read, long stamp, BitSet filter) {
     private static final int PROBES = 3;
     private static final int BYTES = 1 + 3 * Long.BYTES + FILTER_BYTES + Integer.BYTES;
     private static final int CHARS = BYTES / 3 * 4;
+
+    /** A token of that cluster, and its text. */
+    private record Spelled(Token token, long cluster, String text) {}
+
+    /** All sessions that only read have the same token during an epoch, and an HTTP port parses and prints one for each request. */
+    private static volatile @Nullable Spelled lastPrinted;
 
     static Token ofUpdate(RowKey row, long stamp) {
         return new Token(0, stamp, bits(row));
@@ -52,6 +59,8 @@ record Token(long read, long stamp, BitSet filter) {
 
     /** @throws RefusedException if it is malformed, or from another cluster */
     static Token parse(String text, long cluster) {
+        Spelled last = lastPrinted;
+        if (last != null && last.cluster == cluster && last.text.equals(text)) return last.token;
         ByteBuffer in = checked(text);
         if (in.getLong() != cluster)
             throw new RefusedException(Refusal.OTHER_CLUSTER, "the session token belongs to another cluster");
@@ -61,6 +70,14 @@ record Token(long read, long stamp, BitSet filter) {
     }
 
     String print(long cluster) {
+        Spelled last = lastPrinted;
+        if (last != null && last.cluster == cluster && last.token.equals(this)) return last.text;
+        String text = encode(cluster);
+        if (stamp == 0) lastPrinted = new Spelled(this, cluster, text);
+        return text;
+    }
+
+    private String encode(long cluster) {
         ByteBuffer out = ByteBuffer.allocate(BYTES)
                 .put(VERSION)
                 .putLong(cluster)
@@ -73,8 +90,11 @@ record Token(long read, long stamp, BitSet filter) {
     }
 
     Token merge(Token other) {
-        BitSet union = (BitSet) filter.clone();
-        union.or(other.filter);
+        BitSet union = filter;
+        if (!other.filter.isEmpty()) {
+            union = (BitSet) filter.clone();
+            union.or(other.filter);
+        }
         return new Token(Math.max(read, other.read), Math.max(stamp, other.stamp), union);
     }
 

@@ -1,0 +1,53 @@
+package io.tidetable.net.transport;
+
+import io.netty.channel.SingleThreadEventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+
+/**
+ * A packet or a wake-up costs several times what a read does. So while {@link Gathering} says so, a thread sleeps from the end
+ * of one turn until its next, and requests and answers gather in the sockets, as a network card coalesces interrupts.
+ */
+final class PacedTurns implements Turns {
+    private final SingleThreadEventLoop loop;
+    private final LongSupplier turnNanos;
+    private final Queue<Runnable> lastTasks = new ArrayDeque<>();
+    private final Runnable end = this::end;
+    private boolean inTurn;
+    private long beganNanos;
+
+    /** @param turnNanos the time from one turn to the next, or 0 if the thread is not to sleep */
+    PacedTurns(SingleThreadEventLoop loop, LongSupplier turnNanos) {
+        this.loop = loop;
+        this.turnNanos = turnNanos;
+    }
+
+    @Override
+    public long begin() {
+        if (inTurn || loop.isShutdown()) return beganNanos;
+        inTurn = true;
+        beganNanos = System.nanoTime();
+        loop.executeAfterEventLoopIteration(end);
+        return beganNanos;
+    }
+
+    @Override
+    public void atEnd(Runnable task) {
+        begin();
+        lastTasks.add(task);
+    }
+
+    private void end() {
+        try {
+            // A task may add others.
+            for (Runnable task; (task = lastTasks.poll()) != null; ) task.run();
+        } finally {
+            inTurn = false;
+            if (!lastTasks.isEmpty()) begin();
+        }
+        long paceNanos = turnNanos.getAsLong();
+        if (paceNanos > 0 && !loop.isShuttingDown()) LockSupport.parkNanos(beganNanos + paceNanos - System.nanoTime());
+    }
+}

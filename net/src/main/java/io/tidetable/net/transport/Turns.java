@@ -1,0 +1,10 @@
+package io.tidetable.net.transport;
+
+/** The turns of one network thread, which all its connections share. Called on that thread. */
+public interface Turns {
+    /** Says that this turn serves reads, so that the thread may sleep after it. Returns when that was first said. */
+    long begin();
+
+    /** Runs the task after this turn's other work, and before any sleep. */
+    void atEnd(Runnable task);
+}

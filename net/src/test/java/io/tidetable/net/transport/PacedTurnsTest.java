@@ -1,0 +1,38 @@
+package io.tidetable.net.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SingleThreadEventLoop;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class PacedTurnsTest {
+    private final EventLoopGroup loops = Transport.loops("test", 1);
+    private final SingleThreadEventLoop loop = (SingleThreadEventLoop) loops.next();
+    private final BlockingQueue<String> seen = new LinkedBlockingQueue<>();
+    private final Turns turns = new PacedTurns(loop, () -> 1_000_000);
+
+    @AfterEach
+    void stop() {
+        Transport.stop(loops);
+    }
+
+    @Test
+    void aTurnEndsAfterTheTasksThatItQueuedThoughNoFurtherRequestComes() throws InterruptedException {
+        for (int turn = 0; turn < 2; turn++) {
+            loop.execute(() -> {
+                turns.atEnd(() -> turns.atEnd(() -> seen.add("flushed")));
+                loop.execute(() -> seen.add("answered"));
+                seen.add("arrived");
+            });
+            for (String event : List.of("arrived", "answered", "flushed"))
+                assertThat(seen.take()).isEqualTo(event);
+        }
+    }
+}
