@@ -3,7 +3,6 @@ package io.tidetable.engine.task;
 import io.tidetable.core.spi.engine.Program;
 import io.tidetable.engine.store.Partition;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +68,8 @@ public final class TaskState {
     }
 
     public List<Long> digests() {
-        return Arrays.stream(digests).boxed().toList();
+        List<Long> list = new ArrayList<>(digests.length);
+        for (long digest : digests) list.add(digest);
+        return list;
     }
 }
