@@ -128,8 +128,13 @@ final class CheckpointPace {
         return givesWay() ? forDebt : Math.max(forDebt, forRepair);
     }
 
-    /** A part is sent in one burst, which requests wait behind. So a slower pace has smaller parts as well as fewer. */
+    /**
+     * A part is sent in one burst, which requests wait behind, so a slower pace has smaller parts as well as fewer. But each part
+     * costs three syncs, so parts are no smaller than the bursts of lineage that each epoch sends anyway.
+     */
     private Pace atShare(double share) {
-        return new Pace((int) Math.ceil(tuning.chunkBytes() * Math.sqrt(share)), share * tuning.bulkBytesPerSecond());
+        int forPace = (int) Math.ceil(tuning.chunkBytes() * Math.sqrt(share));
+        int partBytes = Math.clamp(replicas.totals().epochBytes(), forPace, tuning.chunkBytes());
+        return new Pace(partBytes, share * tuning.bulkBytesPerSecond());
     }
 }

@@ -33,6 +33,9 @@ public final class Replica {
     /** The last committed epoch that changed it. */
     long head;
 
+    /** The size of that epoch's lineage, if this replica ran it as the owner. */
+    long headBytes;
+
     /** The epoch that a standby has folded beyond its head, until it is known to have committed or is taken back. */
     Replay.@Nullable Folded ahead;
 
@@ -158,5 +161,6 @@ public final class Replica {
         fileRequestIds();
         if (updates.entries().length > 0) unfiled = updates;
         debt.add(busyNanos, lineageBytes, now);
+        headBytes = lineageBytes;
     }
 }
