@@ -73,9 +73,15 @@ final class EpochLineage implements EpochRun.Listener {
     public void finished(EpochRun.Outcome outcome) {
         int place = groups.placeOf(outcome.partition());
         List<LogEntry> applied = withVerdicts(outcome);
-        List<byte[]> unsent =
-                outcome.inputs().subList(earlyParts[place], outcome.inputs().size());
-        var lineage = new Lineage(jobVersion, epoch.timeMillis(), applied, outcome.digests());
+        List<byte[]> unsent = new ArrayList<>();
+        List<Integer> inputRounds = new ArrayList<>();
+        for (int round = 0; round < outcome.inputs().size(); round++) {
+            byte[] input = outcome.inputs().get(round);
+            if (input.length == 0) continue;
+            inputRounds.add(round);
+            if (round >= earlyParts[place]) unsent.add(input);
+        }
+        var lineage = new Lineage(jobVersion, epoch.timeMillis(), applied, outcome.digests(), inputRounds);
         send(place, lineage.toChunk(nextId(outcome.partition(), place, true), unsent));
         requestIds[place] = IdempotencyTable.Applied.of(applied, epoch.timeMillis());
         partitions[place] = outcome.partition();

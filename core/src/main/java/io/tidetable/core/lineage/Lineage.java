@@ -8,23 +8,34 @@ import io.tidetable.core.spi.storage.HistoryChunk;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.codec.BigEndian;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.StoredCodec;
 import io.tidetable.wire.codec.Varint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
- * What it takes to run one partition's task of one epoch again, apart from its shuffled input. It is the first section
- * of the last part of a lineage, and the inputs are all other sections, in order. It holds the epoch's updates, so the update log can forget them.
+ * What it takes to run one partition's task of one epoch again, apart from its shuffled input. It is the first section of
+ * the last part of a lineage, and all other sections of all parts are input. It holds the epoch's updates, so the update log
+ * can forget them.
+ *
+ * @param inputRounds for each section of input, in order, the round that folded it. A round's input is its sections joined, so
+ *     it may have none, or be cut anywhere. 0.6.0 and earlier releases left this out, and wrote one section for each round.
  */
-public record Lineage(int jobVersion, long timeMillis, List<LogEntry> updates, List<Long> digests) {
+public record Lineage(
+        int jobVersion,
+        long timeMillis,
+        List<LogEntry> updates,
+        List<Long> digests,
+        @Since(Format.V6) List<Integer> inputRounds) {
+    private static final byte[] NO_INPUT = {};
     private static final StoredCodec<Lineage> CODEC = StoredCodec.of(Lineage.class);
 
-    /** Its format, a version and a time, and two counts of zero in a byte each. */
-    private static final byte[] EMPTY = CODEC.encode(new Lineage(0, 0, List.of(), List.of()));
+    /** Its format, a version and a time, and three counts of zero in a byte each. */
+    private static final byte[] EMPTY = CODEC.encode(new Lineage(0, 0, List.of(), List.of(), List.of()));
 
     private static final int JOB_VERSION = StoredCodec.headBytes(EMPTY);
     private static final int TIME = JOB_VERSION + Integer.BYTES;
@@ -41,33 +52,51 @@ public record Lineage(int jobVersion, long timeMillis, List<LogEntry> updates, L
         return decode(chunk.sections().getFirst());
     }
 
-    /** The updates in a last part. They are decoded on demand, and the part's inputs are not held meanwhile. */
-    public static Supplier<List<LogEntry>> updatesOf(HistoryChunk chunk) {
-        byte[] section = chunk.sections().getFirst();
-        return () -> decode(section).updates();
-    }
-
     /** Reads only that field, which is the first. */
     public static int jobVersion(HistoryChunk chunk) {
         byte[] section = chunk.sections().getFirst();
         return ByteBuffer.wrap(section).getInt(StoredCodec.headBytes(section));
     }
 
-    public static List<byte[]> inputs(HistoryChunk chunk) {
-        return chunk.sections()
-                .subList(chunk.id().last() ? 1 : 0, chunk.sections().size());
+    /** The input of each round, up to the last round that had any, from all the parts of this lineage. */
+    public List<byte[]> inputs(List<HistoryChunk> parts) {
+        List<byte[]> sections = new ArrayList<>();
+        for (HistoryChunk part : parts)
+            for (int i = part.id().last() ? 1 : 0; i < part.sections().size(); i++)
+                sections.add(part.sections().get(i));
+        if (inputRounds.isEmpty()) return sections;
+        List<byte[]> inputs = new ArrayList<>();
+        for (int from = 0, to = 0; from < sections.size(); from = to) {
+            while (to < sections.size() && inputRounds.get(to) <= inputs.size()) to++;
+            inputs.add(join(sections.subList(from, to)));
+        }
+        return inputs;
+    }
+
+    private static byte[] join(List<byte[]> sections) {
+        if (sections.size() <= 1) return sections.isEmpty() ? NO_INPUT : sections.getFirst();
+        ByteBuffer joined = ByteBuffer.allocate(
+                sections.stream().mapToInt(section -> section.length).sum());
+        sections.forEach(joined::put);
+        return joined.array();
     }
 
     /** What the codec would write. The updates are copied as the bytes that they are. */
     private byte[] encode() {
         FlatEntries entries = FlatEntries.of(updates);
-        int counts = Varint.varintSize(entries.size()) + Varint.varintSize(digests.size());
-        byte[] bytes = Arrays.copyOf(EMPTY, UPDATES + counts + entries.bytes() + digests.size() * Long.BYTES);
+        int counts = Varint.varintSize(entries.size())
+                + Varint.varintSize(digests.size())
+                + Varint.varintSize(inputRounds.size());
+        int lists = entries.bytes() + digests.size() * Long.BYTES + inputRounds.size() * Integer.BYTES;
+        byte[] bytes = Arrays.copyOf(EMPTY, UPDATES + counts + lists);
         BigEndian.INTS.set(bytes, JOB_VERSION, jobVersion);
         BigEndian.LONGS.set(bytes, TIME, timeMillis);
         int at = entries.copyTo(bytes, Packed.putVarint(bytes, UPDATES, entries.size()));
         at = Packed.putVarint(bytes, at, digests.size());
         for (int i = 0; i < digests.size(); i++) BigEndian.LONGS.set(bytes, at + i * Long.BYTES, (long) digests.get(i));
+        at = Packed.putVarint(bytes, at + digests.size() * Long.BYTES, inputRounds.size());
+        for (int i = 0; i < inputRounds.size(); i++)
+            BigEndian.INTS.set(bytes, at + i * Integer.BYTES, (int) inputRounds.get(i));
         return bytes;
     }
 
@@ -81,10 +110,14 @@ public record Lineage(int jobVersion, long timeMillis, List<LogEntry> updates, L
         List<Long> digests = new ArrayList<>();
         for (int left = in.length(); left > 0; left--)
             digests.add((long) BigEndian.LONGS.get(section, in.skip(Long.BYTES)));
+        List<Integer> inputRounds = new ArrayList<>();
+        for (int left = in.length(); left > 0; left--)
+            inputRounds.add((int) BigEndian.INTS.get(section, in.skip(Integer.BYTES)));
         return new Lineage(
                 (int) BigEndian.INTS.get(section, JOB_VERSION),
                 (long) BigEndian.LONGS.get(section, TIME),
                 entries,
-                digests);
+                digests,
+                inputRounds);
     }
 }

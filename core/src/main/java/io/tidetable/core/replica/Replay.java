@@ -8,7 +8,6 @@ import io.tidetable.core.spi.Host;
 import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.storage.HistoryChunk;
 import io.tidetable.wire.Catalog;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,13 +35,10 @@ record Replay(Catalog catalog, Map<Integer, Program> programs, long wholeEpoch, 
     Folded fold(Replica replica, List<HistoryChunk> parts, boolean keepVersions) {
         long start = host.nanos();
         long epoch = parts.getLast().id().to();
-        List<byte[]> inputs = new ArrayList<>();
         long bytes = 0;
-        for (HistoryChunk part : parts) {
-            inputs.addAll(Lineage.inputs(part));
-            bytes += part.bytes();
-        }
+        for (HistoryChunk part : parts) bytes += part.bytes();
         Lineage lineage = Lineage.of(parts.getLast());
+        List<byte[]> inputs = lineage.inputs(parts);
         replica.idempotency()
                 .expire(Math.min(parts.getLast().id().from(), wholeEpoch), lineage.timeMillis(), uncounted);
         var task =
