@@ -2,6 +2,7 @@ package io.tidetable.client;
 
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.jobs.JobDirectory;
 import java.time.Duration;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -13,16 +14,22 @@ import org.jspecify.annotations.Nullable;
  * @param address as the cluster's map gives it
  * @param cutOffFor for how long the node has had no lease, or zero. The client sends no write meanwhile (P7).
  * @param catalogVersion the newest that the node knows, or 0
+ * @param jobs the newest directory that the node knows
  */
-public record HomeNode(String address, Reads reads, Supplier<Duration> cutOffFor, IntSupplier catalogVersion) {
+public record HomeNode(
+        String address,
+        Reads reads,
+        Supplier<Duration> cutOffFor,
+        IntSupplier catalogVersion,
+        Supplier<JobDirectory> jobs) {
     /** For a client that may write whatever becomes of its node. */
     public HomeNode(String address, Reads reads) {
-        this(address, reads, () -> Duration.ZERO, () -> 0);
+        this(address, reads, () -> Duration.ZERO, () -> 0, () -> JobDirectory.EMPTY);
     }
 
     /** The same node, all of whose reads go through the socket at that address, where rights are checked. */
     public HomeNode bySocketAt(String process) {
-        return new HomeNode(process, read -> null, cutOffFor, catalogVersion);
+        return new HomeNode(process, read -> null, cutOffFor, catalogVersion, jobs);
     }
 
     /** The node checks no rights here, so whoever uses the client must. */

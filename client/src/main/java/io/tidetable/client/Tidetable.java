@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client of one cluster: its connections and its map of who owns what. Safe to share between threads.
@@ -47,6 +48,10 @@ public interface Tidetable extends Operator {
     }
 
     CompletableFuture<Tidetable> jobOfAsync(String table);
+
+    /** As {@link #jobOf}, if that job's client is connected and knows the table. Otherwise null. */
+    @Nullable
+    Tidetable connectedJobOf(String table);
 
     /** The client of main if that job reads the source, or else that of the only job which does. */
     CompletableFuture<Tidetable> jobOfSourceAsync(String source);

@@ -44,7 +44,11 @@ public final class Gateway implements AutoCloseable {
                 budgets,
                 config.registry());
         NodeView node = new NodeView(
-                config.node().address(), config.ready(), config.node().catalogVersion(), config.registry());
+                config.node().address(),
+                config.ready(),
+                config.node().catalogVersion(),
+                config.node().jobs(),
+                config.registry());
         try {
             httpAddress =
                     listener.listen(config.http(), new HttpProtocol(config.accounts(), clients, work, node, posted));

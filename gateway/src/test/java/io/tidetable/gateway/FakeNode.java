@@ -15,6 +15,7 @@ import io.tidetable.wire.Status;
 import io.tidetable.wire.codec.Varint;
 import io.tidetable.wire.frame.ReadList;
 import io.tidetable.wire.frame.RowList;
+import io.tidetable.wire.jobs.JobDirectory;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -112,7 +113,8 @@ public final class FakeNode implements AutoCloseable {
                         ? answerEach(listed, atHome::apply)
                         : atHome.apply((Request.Read) read),
                 () -> cutOff ? Duration.ofMinutes(1) : Duration.ZERO,
-                () -> 0);
+                () -> 0,
+                () -> JobDirectory.EMPTY);
     }
 
     public List<Received> received() {

@@ -240,7 +240,11 @@ public final class Server {
                         self.toString(),
                         home().reads(),
                         this::cutOffFor,
-                        () -> current().map(Incarnation::catalogVersion).orElse(0)),
+                        () -> current().map(Incarnation::catalogVersion).orElse(0),
+                        () -> current()
+                                .flatMap(Incarnation::outline)
+                                .map(known -> known.namedJobs().directory())
+                                .orElse(JobDirectory.EMPTY)),
                 () -> current().filter(Incarnation::ready).isPresent(),
                 registry,
                 policy.tls().map(tls -> new GatewayConfig.Tls(tls.server(), tls.client())),

@@ -13,6 +13,7 @@ import io.tidetable.node.DataFolder;
 import io.tidetable.storage.io.Durably;
 import io.tidetable.tools.backup.BackupCatalog;
 import io.tidetable.tools.backup.BackupChecksums;
+import io.tidetable.tools.backup.BackupJobs;
 import io.tidetable.tools.backup.BackupKeys;
 import io.tidetable.tools.backup.BackupManifest;
 import io.tidetable.tools.backup.BackupOutputs;
@@ -25,24 +26,34 @@ import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.jobs.NamedJob;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "backup",
         description =
-                "Copies a live cluster's tables, job, stream offsets and idempotency keys to a folder, all at one epoch.")
+                "Copies a live cluster's jobs to a folder: for each its tables, jar, stream offsets and idempotency keys, all at one epoch.")
 public final class BackupCommand extends DataCommand {
     @Parameters(paramLabel = "FOLDER", description = "A new or empty folder. Only its owner may read it.")
     private Path folder = Path.of("");
+
+    @Option(names = "--job", paramLabel = "NAME", description = "Back up this job alone. Default: all jobs.")
+    private @Nullable String onlyJob;
 
     @Override
     public void run(Tidetable client) throws IOException {
@@ -52,21 +63,40 @@ public final class BackupCommand extends DataCommand {
             throw new IOException(folder + " is named as a file, and a backup is a folder. Leave the ending out.");
         if (Files.exists(folder) && !(Files.isDirectory(folder) && PathUtils.isEmptyDirectory(folder)))
             throw new IOException(folder + " is not an empty folder");
-        ExpiredRows.requireKnown(client.map().catalog());
-        int versionBefore = client.admin().job().version();
-        BackupManifest manifest = client.withSnapshot(snapshot -> copy(client, snapshot, versionBefore));
+        Tidetable top = onlyJob == null ? client : client.job(onlyJob);
+        Futures.await(client.refresh());
+        List<NamedJob> named = onlyJob == null
+                ? client.map().jobs().jobs().stream()
+                        .filter(job -> !job.isStarting())
+                        .toList()
+                : List.of();
+        Map<Tidetable, Path> folders = new LinkedHashMap<>(Map.of(top, folder));
+        for (NamedJob job : named) folders.put(client.job(job.name()), BackupJobs.folderOf(folder, job.name()));
+        Map<String, BackupManifest> manifests = new TreeMap<>();
+        for (Tidetable job : folders.keySet()) manifests.put(job.jobId().name(), copy(job, folders.get(job)));
+        BackupManifest manifest =
+                Objects.requireNonNull(manifests.remove(top.jobId().name()));
+        List<BackupJobs.Entry> entries = new ArrayList<>();
+        for (NamedJob job : named) {
+            BackupManifest own = Objects.requireNonNull(manifests.get(job.name()));
+            own.write(BackupJobs.folderOf(folder, job.name()));
+            entries.add(new BackupJobs.Entry(job.name(), job.resources(), own.id()));
+        }
+        new BackupJobs(entries).write(folder);
         manifest.write(folder);
         DataFolder.inMemory(folder).ifPresent(danger -> remark(danger + ": copy the backup to a disk"));
-        report("backed up " + manifest.summary(), manifest.summaryJson());
+        var summary = new BackupSummary(manifest, manifests);
+        report("backed up " + summary.text(), summary.json());
     }
 
     /** Without expiry and timers an idle cluster commits no epochs, so the time of its last says nothing. */
-    public static BackupManifest.Clock clock(Snapshot snapshot, ClientOptions cluster) {
+    public static BackupManifest.Clock clock(Snapshot snapshot, ClientOptions cluster, String job) {
         Catalog catalog = snapshot.catalog();
         if (!catalog.hasTimers() && !catalog.rowsMayExpire()) return BackupManifest.Clock.UNKNOWN;
         try (Operator operator = Operator.of(cluster)) {
             // A controller that has just taken over knows only the epochs that it has committed itself.
-            List<Status.EpochTiming> epochs = Futures.await(operator.status()).recentEpochs();
+            List<Status.EpochTiming> epochs =
+                    Futures.await(operator.status(job)).recentEpochs();
             long newest = epochs.stream()
                     .mapToLong(Status.EpochTiming::timeMillis)
                     .max()
@@ -82,14 +112,22 @@ public final class BackupCommand extends DataCommand {
         }
     }
 
-    private BackupManifest copy(Tidetable client, Snapshot snapshot, int versionBefore) throws IOException {
+    private BackupManifest copy(Tidetable job, Path target) throws IOException {
+        ExpiredRows.requireKnown(job.map().catalog());
+        int versionBefore = job.admin().job().version();
+        return job.withSnapshot(snapshot -> copy(job, snapshot, versionBefore, target));
+    }
+
+    private BackupManifest copy(Tidetable client, Snapshot snapshot, int versionBefore, Path folder)
+            throws IOException {
         Reply.CurrentJob current = client.admin().job();
         if (current.version() != versionBefore) throw new IOException("a job was being deployed; run this again");
         if (current.job().restoring().isPresent())
             throw new IOException("a restore of this cluster has not finished, so its tables are only partly there");
         Files.setPosixFilePermissions(Durably.createFolder(folder), PosixFilePermissions.fromString("rwx------"));
         // Before the long copy, since a restore tells by this time which rows had expired.
-        BackupManifest.Clock clock = clock(snapshot, cluster.clientOptions());
+        BackupManifest.Clock clock =
+                clock(snapshot, cluster.clientOptions(), client.jobId().name());
         List<BackupManifest.Offset> streams = BackupStreams.write(snapshot, folder);
         BackupKeys.write(client, snapshot.epoch(), folder);
         List<BackupManifest.Table> tables = new ArrayList<>();

@@ -2,7 +2,9 @@ package io.tidetable.cli.data;
 
 import io.tidetable.cli.command.DataCommand;
 import io.tidetable.client.Tidetable;
+import io.tidetable.node.jobs.FirstJob;
 import io.tidetable.tools.backup.BackupCatalog;
+import io.tidetable.tools.backup.BackupJobs;
 import io.tidetable.tools.backup.BackupKeys;
 import io.tidetable.tools.backup.BackupManifest;
 import io.tidetable.tools.backup.BackupOutputs;
@@ -13,12 +15,21 @@ import io.tidetable.tools.backup.RestoreTarget;
 import io.tidetable.tools.backup.upgrade.RestoredSources;
 import io.tidetable.tools.input.Spool;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.catalog.SinkState;
+import io.tidetable.wire.jobs.JobDirectory;
+import io.tidetable.wire.jobs.JobResources;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,10 +37,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "restore",
         description = {
-            "Loads a backup into an empty cluster of any size: its job, tables and stream offsets.",
+            "Loads a backup into an empty cluster of any size: its jobs, tables and stream offsets.",
             "Start producers and services only afterwards. If it is interrupted, run it again."
         })
 public final class RestoreCommand extends DataCommand {
+
+    private record Part(String job, JobResources resources, Path folder, BackupManifest manifest) {}
 
     @Parameters(paramLabel = "FOLDER")
     private Path folder = Path.of("");
@@ -44,9 +57,55 @@ public final class RestoreCommand extends DataCommand {
                     "Count expiry from the restore. By default a row expires when it would have, which may be past.")
     private boolean restartLifetimes;
 
+    @Option(
+            names = "--job",
+            paramLabel = "NAME",
+            description = "Restore only this job, which must be new or empty. The others may be in use.")
+    private @Nullable String onlyJob;
+
     @Override
     public void run(Tidetable client) throws IOException {
-        BackupManifest manifest = BackupManifest.read(folder);
+        BackupManifest top = BackupManifest.read(folder);
+        List<BackupJobs.Entry> named = BackupJobs.read(folder).jobs();
+        List<Part> parts = new ArrayList<>(List.of(new Part(
+                onlyJob != null && named.isEmpty() ? onlyJob : JobDirectory.MAIN, JobResources.DEFAULTS, folder, top)));
+        for (BackupJobs.Entry job : named)
+            parts.add(new Part(
+                    job.name(), job.resources(), BackupJobs.folderOf(folder, job.name()), job.manifest(folder)));
+        if (onlyJob != null) parts.removeIf(part -> !part.job.equals(onlyJob));
+        if (parts.isEmpty()) throw new IOException("the backup has no job '" + onlyJob + "'");
+        prepare(client, parts);
+        // No job runs before all are loaded, so a run that is interrupted leaves none that has changed.
+        Map<Tidetable, Runnable> finishes = new LinkedHashMap<>();
+        for (Part part : parts) {
+            Tidetable job = client.job(part.job);
+            finishes.put(job, load(job, part.folder, part.manifest));
+        }
+        finishes.values().forEach(Runnable::run);
+        Map<String, BackupManifest> others = new TreeMap<>();
+        parts.stream().skip(1).forEach(part -> others.put(part.job, part.manifest));
+        var summary = new BackupSummary(parts.getFirst().manifest, others);
+        report("restored " + summary.text(), summary.json());
+    }
+
+    /** Starts the jobs that the cluster lacks, without tables, once those that it has are known to be empty. */
+    private static void prepare(Tidetable cluster, List<Part> parts) {
+        List<Part> missing = new ArrayList<>();
+        for (Part part : parts) {
+            if (part.job.equals(JobDirectory.MAIN)
+                    || cluster.map()
+                            .jobs()
+                            .named(part.job)
+                            .filter(job -> !job.isStarting())
+                            .isPresent()) new RestoreTarget(cluster.job(part.job), part.manifest).state();
+            else missing.add(part);
+        }
+        for (Part part : missing)
+            cluster.jobs().deploy(part.job, Deployment.of(new JobSpec(FirstJob.emptyJar(), List.of())), part.resources);
+    }
+
+    /** Loads one job's backup, and returns the step that lets the job run. */
+    private Runnable load(Tidetable client, Path folder, BackupManifest manifest) throws IOException {
         JobSpec job = manifest.job(folder);
         Catalog catalog = BackupCatalog.read(folder, manifest);
         var checksums = BackupStreams.readChecksums(folder, manifest);
@@ -54,7 +113,7 @@ public final class RestoreCommand extends DataCommand {
         var sinks = BackupSinks.read(folder);
         boolean dated = manifest.hasDeadlinesAndKeys() && !restartLifetimes;
         var target = new RestoreTarget(client, manifest);
-        target.state(); // Refuses a cluster that is in use before the rows are read, which may take long.
+        Runnable finish = () -> {};
         try (var rows = new BackupRows(folder, manifest, catalog, dated, this::remark)) {
             rows.readAll();
             RestoreTarget.State state = target.state();
@@ -81,12 +140,12 @@ public final class RestoreCommand extends DataCommand {
                 BackupOutputs.markGaps(client, folder, target.streamPrefix(), target::batchMillis);
                 target.markLoaded();
                 BackupStreams.restore(client, manifest.streams(), checksums, sourceHere);
-                target.finish(job);
+                finish = () -> target.finish(job);
             }
         }
         if (job.parameters().stream().anyMatch(parameter -> parameter.name().startsWith(SinkState.PARAMETER_PREFIX)))
             remarkOnSinks(sinks);
-        report("restored " + manifest.summary(), manifest.summaryJson());
+        return finish;
     }
 
     private void remarkOnSinks(BackupSinks sinks) {

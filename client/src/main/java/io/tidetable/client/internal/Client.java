@@ -66,6 +66,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link Tidetable}. Nothing in this package is for users. */
 public final class Client implements Tidetable {
@@ -155,6 +156,11 @@ public final class Client implements Tidetable {
     @Override
     public CompletableFuture<Tidetable> jobOfSourceAsync(String source) {
         return jobs.ofSource(source);
+    }
+
+    @Override
+    public @Nullable Tidetable connectedJobOf(String table) {
+        return hasTable(table) ? this : jobs.connectedTo(table);
     }
 
     @Override

@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** What each {@link Decision} does to a {@link ClusterState}. */
 final class Transitions {
@@ -108,7 +109,16 @@ final class Transitions {
         }
         if (!state.jobs.isEmpty())
             state.previousJob = state.previousJob.afterSwitch(state.job().spec(), deploy.job());
+        if (state.jobs.size() > 1 && leftNoTrace(state.job())) state.jobs.removeLast();
         state.jobs.add(new JobVersion(deploy.job(), catalog, state.nextEpoch));
+    }
+
+    /** No replay needs a version under which only empty epochs have committed, and loading it may be what crashes the nodes. */
+    private boolean leftNoTrace(JobVersion job) {
+        return job.firstEpoch() <= state.committed()
+                && !job.catalog().rowsMayExpire()
+                && IntStream.range(0, state.partitions())
+                        .allMatch(partition -> state.head(partition) < job.firstEpoch());
     }
 
     private void resume(long timeMillis) {

@@ -20,7 +20,7 @@ record Endpoints(Clients clients, DataEndpoints data, StatusEndpoints status) {
                 client(request).thenCompose(client -> data.update(client, request, update.row()));
             case Route.SendEvents events -> {
                 CompletableFuture<Tidetable> connected = client(request);
-                PostOrder.Turn turn = request.postOrder().next(events);
+                PostOrder.Turn turn = request.postOrder().next(request.job(), events);
                 yield connected
                         .thenCompose(client -> data.send(client, request, events, turn))
                         .whenComplete((_, _) -> turn.end());
@@ -30,9 +30,10 @@ record Endpoints(Clients clients, DataEndpoints data, StatusEndpoints status) {
                 client(request).thenCompose(client -> ErasureEndpoints.progress(client, get.number()));
             case Route.ResumeErasure resume ->
                 client(request).thenCompose(client -> ErasureEndpoints.resume(client, request, resume.number()));
-            case Route.Fixed.STATUS -> status.status(operator(request));
+            case Route.Fixed.STATUS -> status.status(operator(request), request.job());
             case Route.Fixed.TABLES -> client(request).thenCompose(status::tables);
-            case Route.Fixed.METRICS -> status.metrics(operator(request));
+            case Route.Fixed.METRICS ->
+                status.metrics(operator(request), request.login().account());
             case Route.Fixed.HEALTH -> CompletableFuture.completedFuture(status.health());
             case Route.Fixed.READINESS -> CompletableFuture.completedFuture(status.readiness());
             case Route.Page page -> status.page(page);
@@ -56,7 +57,8 @@ record Endpoints(Clients clients, DataEndpoints data, StatusEndpoints status) {
         return clients.operator(request.login(), request.loop());
     }
 
+    /** The client of the job that the request is for. */
     private CompletableFuture<Tidetable> client(Exchange request) {
-        return clients.of(request.login(), request.loop());
+        return Stages.then(clients.of(request.login(), request.loop()), main -> JobChoice.of(request, main));
     }
 }

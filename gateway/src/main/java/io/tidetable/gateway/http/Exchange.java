@@ -29,6 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,7 @@ final class Exchange implements Call {
     private final PostOrder postOrder;
     private final List<byte[]> body = new ArrayList<>(1);
     private @Nullable Route route;
+    private Optional<String> job = Optional.empty();
     private @Nullable Login login;
     private @Nullable RuntimeException refusal;
     private @Nullable Session session;
@@ -76,8 +78,14 @@ final class Exchange implements Call {
         this.postOrder = postOrder;
     }
 
-    void setRoute(Route known) {
-        route = known;
+    void setTarget(Router.Target target) {
+        route = target.route();
+        job = target.job();
+    }
+
+    /** The job that the query names. */
+    Optional<String> job() {
+        return job;
     }
 
     void setLogin(Login checked) {

@@ -3,6 +3,7 @@ package io.tidetable.gateway.http;
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.Futures;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -14,7 +15,7 @@ import java.util.function.Supplier;
 final class PostOrder {
     private static final long NOT_SENT = -1;
 
-    private record Stream(String source, String name) {}
+    private record Stream(Optional<String> job, String source, String name) {}
 
     /**
      * @param sent the offset after the post, once it is on its way
@@ -28,8 +29,8 @@ final class PostOrder {
     private final Map<Stream, Progress> last = new ConcurrentHashMap<>();
 
     /** Call in the order of the requests. */
-    Turn next(Route.SendEvents post) {
-        return new Turn(new Stream(post.source(), post.stream()));
+    Turn next(Optional<String> job, Route.SendEvents post) {
+        return new Turn(new Stream(job, post.source(), post.stream()));
     }
 
     /** One post's place in its stream. Any thread. */

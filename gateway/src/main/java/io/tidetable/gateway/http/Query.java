@@ -60,6 +60,11 @@ final class Query {
         return Objects.requireNonNullElse(unread.remove(name), List.of());
     }
 
+    /** For a parameter that is not named in refusals, since few callers need it. */
+    Optional<String> ifGiven(String name) {
+        return unread.containsKey(name) ? get(name) : Optional.empty();
+    }
+
     long number(String name, long otherwise) {
         return get(name).map(text -> Listings.number(text, name)).orElse(otherwise);
     }

@@ -97,10 +97,11 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
 
     private void admit(HttpRequest head, Exchange exchange) {
         HttpHeaders headers = head.headers();
-        Route route = Router.route(head.method(), head.uri());
+        Router.Target target = Router.route(head.method(), head.uri());
+        Route route = target.route();
         if (portFull != null && !route.isMonitoring()) throw portFull;
         admission.refuseOtherSites(headers, route);
-        exchange.setRoute(route);
+        exchange.setTarget(target);
         if (!route.isProbe()) {
             Login login = admission.logIn(headers);
             login.require(route.right());

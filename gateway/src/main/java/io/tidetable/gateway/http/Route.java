@@ -6,6 +6,7 @@ import io.tidetable.client.RowKey;
 import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.gateway.request.Operation;
 import io.tidetable.net.auth.Right;
+import io.tidetable.wire.Outputs;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -58,6 +59,21 @@ sealed interface Route {
             case UPDATE -> Right.UPDATE;
             case INGEST -> Right.INGEST;
             case READ, OTHER -> Right.READ;
+        };
+    }
+
+    default boolean takesJob() {
+        return !isProbe() && this != Fixed.METRICS && !(this instanceof Page);
+    }
+
+    /** The table whose job serves it, if the address tells. */
+    default Optional<String> subject() {
+        return switch (this) {
+            case GetRow get -> Optional.of(get.row.selection(0).table());
+            case UpdateRow update -> Optional.of(update.row.table());
+            case ListRows list -> Optional.of(list.table());
+            case ReadOutput read -> Optional.of(Outputs.PREFIX + read.output);
+            default -> Optional.empty();
         };
     }
 

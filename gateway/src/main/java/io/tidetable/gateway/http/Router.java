@@ -34,17 +34,21 @@ final class Router {
             "/dashboard.css", new Route.Page("dashboard.css", "text/css; charset=utf-8"),
             "/dashboard.js", new Route.Page("dashboard.js", "text/javascript; charset=utf-8"));
 
+    /** @param job the one that the query names */
+    record Target(Route route, Optional<String> job) {}
+
     private Router() {}
 
     /**
      * @param target one character for each byte of the request line
      * @throws Failure or {@link RefusedException}, naming what is wrong
      */
-    static Route route(HttpMethod method, String target) {
+    static Target route(HttpMethod method, String target) {
         Query query = Query.of(target);
         Route route = route(method, target, query);
+        Optional<String> job = route.takesJob() ? query.ifGiven("job") : Optional.empty();
         query.refuseUnread();
-        return route;
+        return new Target(route, job);
     }
 
     private static Route route(HttpMethod method, String target, Query query) {

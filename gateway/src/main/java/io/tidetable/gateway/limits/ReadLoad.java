@@ -57,9 +57,11 @@ public final class ReadLoad {
     private long rowBytes(Selection selection) {
         if (client == null) return UNKNOWN;
         if (selection.equals(lastSelection)) return lastRowBytes;
+        Tidetable job = client.connectedJobOf(selection.table());
+        if (job == null) return UNKNOWN;
         lastSelection = selection;
         try {
-            Schema chosen = selection.in(client.table(selection.table()));
+            Schema chosen = selection.in(job.table(selection.table()));
             lastRowBytes =
                     chosen.declaredBytes() + (long) Long.BYTES * chosen.fields().size();
         } catch (UnknownNameException _) {

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.tidetable.client.JobId;
 import io.tidetable.gateway.limits.Budgets;
 import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.gateway.limits.Intake;
@@ -18,6 +19,8 @@ import io.tidetable.gateway.request.Footprint;
 import io.tidetable.gateway.request.RequestMeters;
 import io.tidetable.net.transport.Turns;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +45,7 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
     private final ArrayDeque<Slot> started = new ArrayDeque<>();
     private int startedWeight;
     private int startedWrites;
-    private long newestEpoch;
+    private final Map<JobId, Long> newestEpochs = new HashMap<>();
     private boolean advancing;
     private boolean flushQueued;
     private boolean inputEnded;
@@ -259,13 +262,15 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
 
     private void write(ChannelHandlerContext context, Slot slot) {
         Objects.requireNonNull(slot.answer).write(context);
-        if (slot.answer instanceof Answer.AtEpoch read) newestEpoch = read.epoch();
+        if (slot.answer instanceof Answer.AtEpoch read) newestEpochs.put(read.job(), read.epoch());
         for (Failure.Kind kind : slot.answer.failedParts()) meters.failed(kind);
         meters.answered(slot.call.operation(), slot.call.requests(), System.nanoTime() - slot.arrivalNanos);
     }
 
     /** Reads that run side by side reach different owners, so a later one can come back with an earlier epoch. */
     private boolean isOutdated(Slot slot) {
-        return !closing && slot.answer instanceof Answer.AtEpoch read && read.epoch() < newestEpoch;
+        return !closing
+                && slot.answer instanceof Answer.AtEpoch read
+                && read.epoch() < newestEpochs.getOrDefault(read.job(), 0L);
     }
 }

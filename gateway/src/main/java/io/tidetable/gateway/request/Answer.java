@@ -1,6 +1,7 @@
 package io.tidetable.gateway.request;
 
 import io.netty.channel.ChannelHandlerContext;
+import io.tidetable.client.JobId;
 import java.util.List;
 
 /** A reply, ready to be written. */
@@ -24,8 +25,8 @@ public interface Answer {
         return List.of();
     }
 
-    /** An answer that must not follow one of a later epoch on its connection. */
-    record AtEpoch(long epoch, long fetchedBytes, Answer answer) implements Answer {
+    /** An answer that must not follow one of a later epoch of its job on its connection. */
+    record AtEpoch(JobId job, long epoch, long fetchedBytes, Answer answer) implements Answer {
         @Override
         public void write(ChannelHandlerContext context) {
             answer.write(context);

@@ -19,6 +19,7 @@ import io.tidetable.gateway.request.Stages;
 import io.tidetable.net.auth.Account;
 import io.tidetable.net.auth.Right;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +59,15 @@ final class ReadRun implements Call {
         return query.statesAge() == statesAge
                 && load.weight() < MAX_WEIGHT
                 && !load.mayBeWide()
-                && load.isNarrow(query.selection());
+                && load.isNarrow(query.selection())
+                && isSameJobs(query.selection().table());
+    }
+
+    private boolean isSameJobs(String table) {
+        String first = reads.selection(0).table();
+        Tidetable client = connection.client();
+        return table.equals(first)
+                || (client != null && Objects.equals(client.connectedJobOf(table), client.connectedJobOf(first)));
     }
 
     /** Where the next command's rows go. */
@@ -104,7 +113,11 @@ final class ReadRun implements Call {
 
     @Override
     public CompletableFuture<Answer> start() {
-        SharedSessions.Seat seat = connection.seat(Right.READ);
+        return Stages.then(
+                connection.seat(Right.READ).inJobOf(reads.selection(0).table()), this::start);
+    }
+
+    private CompletableFuture<Answer> start(SharedSessions.Seat seat) {
         boolean takesStale = statesAge || connection.isReadOnly();
         RespWriter out = connection.reply();
         CompletableFuture<SharedSessions.Open> caughtUp =
@@ -124,7 +137,7 @@ final class ReadRun implements Call {
      */
     private CompletableFuture<RowSet> fetch(Session session, Account account, boolean takesStale, HeldRows held) {
         CompletableFuture<RowSet> fetched = fetch(session, held);
-        if (!takesStale || account.may(Right.UPDATE)) return fetched;
+        if (!takesStale || account.maySomewhere(Right.UPDATE)) return fetched;
         return fetched.thenCompose(
                 rows -> rows.anyStale(0, rows.size()) ? fetch(session.seeingUpdatesOf(account.name()), held) : fetched);
     }
@@ -145,7 +158,9 @@ final class ReadRun implements Call {
         return Stages.then(
                 client.whenEverywhere(rows.epoch()),
                 _ -> work.format(
-                        held, () -> new Answer.AtEpoch(rows.epoch(), rows.sizeBytes(), write(rows, takesStale, out))));
+                        held,
+                        () -> new Answer.AtEpoch(
+                                client.jobId(), rows.epoch(), rows.sizeBytes(), write(rows, takesStale, out))));
     }
 
     private RespWriter write(RowSet rows, boolean takesStale, RespWriter out) {

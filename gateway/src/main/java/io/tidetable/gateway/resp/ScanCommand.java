@@ -52,7 +52,7 @@ record ScanCommand(Connection connection, Listings listings) {
             RespWriter out = connection.reply();
             return connection
                     .seat(Right.READ)
-                    .forAnyEpoch()
+                    .inJobOf(query.table()).thenCompose(SharedSessions.Seat::forAnyEpoch)
                     .thenCompose(open -> listings.page(open.client().session(), query))
                     .thenApply(page -> write(page, pattern.table(), out));
         });

@@ -2,6 +2,7 @@ package io.tidetable.gateway.resp;
 
 import io.netty.channel.EventLoop;
 import io.tidetable.client.Futures;
+import io.tidetable.client.JobId;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.gateway.limits.GatewayLimits;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,20 +50,21 @@ final class SharedSessions {
         Name name = new Name(login.account().name(), clientName);
         Shared shared = byName.computeIfAbsent(name, _ -> new Shared());
         shared.connections++;
-        return new Seat(name, shared, login, loop);
+        return new Seat(name, shared, login, loop, () -> clients.of(login, loop));
     }
 
     private synchronized Open open(Shared shared, Tidetable client, Account account) {
         if (shared.session == null) shared.session = client.session().withTimeout(GatewayLimits.DEADLINE);
         Session session = shared.session.through(client);
         // The pool may have connections to other nodes too, whose updates only each row's owner knows of.
-        return new Open(client, account.may(Right.UPDATE) ? session.seeingUpdatesOf(account.name()) : session);
+        return new Open(client, account.maySomewhere(Right.UPDATE) ? session.seeingUpdatesOf(account.name()) : session);
     }
 
     /** An account that cannot update has no updates of its own to wait for. */
     private static CompletableFuture<Open> catchUp(Open open, Login login) {
         Session session = open.session();
-        return orUnavailable(login.account().may(Right.UPDATE) ? session.syncAsync() : session.catchUpAsync(), open);
+        return orUnavailable(
+                login.account().maySomewhere(Right.UPDATE) ? session.syncAsync() : session.catchUpAsync(), open);
     }
 
     private static CompletableFuture<Open> orUnavailable(CompletableFuture<Long> newestEpoch, Open open) {
@@ -83,12 +86,16 @@ final class SharedSessions {
         private final Shared shared;
         private final Login login;
         private final EventLoop loop;
+        private final Supplier<CompletableFuture<Tidetable>> connect;
+        private final Map<JobId, Seat> inNamedJobs = new HashMap<>();
         private @Nullable CompletableFuture<Open> opened;
         private @Nullable CompletableFuture<Open> caughtUp;
         private @Nullable CompletableFuture<Open> waited;
         private @Nullable CompletableFuture<Open> polled;
 
-        private Seat(Name name, Shared shared, Login login, EventLoop loop) {
+        private Seat(
+                Name name, Shared shared, Login login, EventLoop loop, Supplier<CompletableFuture<Tidetable>> connect) {
+            this.connect = connect;
             this.name = name;
             this.shared = shared;
             this.login = login;
@@ -107,9 +114,25 @@ final class SharedSessions {
                     : null;
         }
 
+        /** A connection catches up in a named job when it first reads there, so that no job waits for another. */
+        CompletableFuture<Seat> inJobOf(String table) {
+            Tidetable main = client();
+            if (main != null && main.hasTable(table)) return CompletableFuture.completedFuture(this);
+            return forUpdates()
+                    .thenCompose(open -> open.client().jobOfAsync(table).thenApply(job -> {
+                        if (job.jobId().isMain()) return this;
+                        inNamedJobs
+                                .keySet()
+                                .removeIf(known -> open.client().map().jobs().wasRemoved(known.number()));
+                        return inNamedJobs.computeIfAbsent(
+                                job.jobId(),
+                                _ -> new Seat(name, shared, login, loop, () -> CompletableFuture.completedFuture(job)));
+                    }));
+        }
+
         CompletableFuture<Open> forUpdates() {
             if (opened == null || opened.isCompletedExceptionally())
-                opened = clients.of(login, loop).thenApply(client -> open(shared, client, login.account()));
+                opened = connect.get().thenApply(client -> open(shared, client, login.account()));
             return opened;
         }
 

@@ -34,7 +34,8 @@ record UpdateCommands(Connection connection, HeavyWork work) {
             RespWriter out = connection.reply();
             return connection
                     .seat(Right.UPDATE)
-                    .forUpdates()
+                    .inJobOf(key.table())
+                    .thenCompose(SharedSessions.Seat::forUpdates)
                     .thenCompose(open ->
                             parse(open.client(), key, command, asJson ? 3 : 2).thenCompose(open.session()::updateAsync))
                     .thenApply(saved -> asJson

@@ -65,8 +65,7 @@ public final class ParentRole implements ProcessRole {
     public Reply answer(Request.ForProcess request) {
         if (!SocketHandoff.isPossible())
             return new Reply.Refused(request.id(), Refusal.INVALID, "named jobs need nodes that run on Linux");
-        if (!Boolean.getBoolean("tidetable.namedJobs"))
-            return new Reply.Refused(request.id(), Refusal.INVALID, "this build starts no named jobs yet");
+
         if (request instanceof Request.CheckJob check) return check(check);
         return new Reply.Room(
                 request.id(),

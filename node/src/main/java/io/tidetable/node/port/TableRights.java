@@ -4,7 +4,7 @@ import io.tidetable.net.auth.Account;
 import io.tidetable.net.auth.Right;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.RowUpdateReader;
 import io.tidetable.wire.codec.MalformedException;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -21,6 +21,8 @@ final class TableRights {
         return switch (request) {
             case Request.Read read -> mayOn.test(read.table());
             case Request.Query query -> mayOn.test(query.rows().table());
+            case Request.ReadRows listed ->
+                !listed.targets().isEmpty() && listed.targets().stream().allMatch(target -> mayOn.test(target.table()));
             case Request.Scan scan -> mayOn.test(scan.table());
             case Request.ScanFrom scan -> mayOn.test(scan.table());
             case Request.ReadOutput read -> mayOn.test(read.table());
@@ -36,7 +38,7 @@ final class TableRights {
 
     private static int tableOf(Request.Update update) {
         try {
-            return RowUpdate.CODEC.decode(update.body()).table();
+            return new RowUpdateReader().open(update.body()).table();
         } catch (MalformedException _) {
             return -1;
         }

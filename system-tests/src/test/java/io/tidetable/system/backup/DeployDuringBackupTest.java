@@ -13,6 +13,7 @@ import io.tidetable.system.support.LedgerJob;
 import io.tidetable.system.support.Run;
 import io.tidetable.tools.cluster.LocalCluster;
 import io.tidetable.wire.catalog.Deadlines;
+import io.tidetable.wire.jobs.JobDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -84,8 +85,8 @@ class DeployDuringBackupTest {
                 Snapshot snapshot = withALiveRow(client)) {
             while (client.withSnapshot(DeployDuringBackupTest::liveRows) > 0) Thread.sleep(100);
 
-            long batchMillis =
-                    BackupCommand.clock(snapshot, cluster.clientOptions()).batchMillis();
+            long batchMillis = BackupCommand.clock(snapshot, cluster.clientOptions(), JobDirectory.MAIN)
+                    .batchMillis();
             LongAccumulator deadline = new LongAccumulator(Math::max, 0);
             snapshot.scanWithDeadlines(
                     "sessions",

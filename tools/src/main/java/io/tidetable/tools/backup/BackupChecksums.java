@@ -23,7 +23,7 @@ public final class BackupChecksums {
     static ObjectNode addTo(ObjectNode manifest, Path dir) throws IOException {
         ObjectNode files = manifest.putObject(FILES);
         try (Stream<Path> listed = Files.list(dir)) {
-            for (Path file : listed.sorted().toList())
+            for (Path file : listed.filter(Files::isRegularFile).sorted().toList())
                 files.put(file.getFileName().toString(), of(file));
         }
         return manifest.put(OWN, of(manifest));

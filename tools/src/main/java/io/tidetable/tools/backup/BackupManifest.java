@@ -14,6 +14,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * What a backup folder holds. It is written last, so a folder without it is no backup.
@@ -123,7 +124,7 @@ public record BackupManifest(
                 + epoch;
     }
 
-    public Object summaryJson() {
+    public ObjectNode summaryJson() {
         return JsonObjects.object()
                 .put("epoch", epoch)
                 .put("rows", rows())

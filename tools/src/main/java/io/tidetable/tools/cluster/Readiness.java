@@ -4,6 +4,7 @@ import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Operator;
 import io.tidetable.client.TidetableException;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.jobs.JobStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -17,7 +18,9 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
@@ -28,6 +31,9 @@ import javax.net.ssl.TrustManagerFactory;
 /** Asks a local cluster whether it serves. */
 final class Readiness {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    /** A named job that is still down after this long is reported, and does not fail the start of the others. */
+    private static final Duration JOBS_START = Duration.ofMinutes(1);
 
     private final ClientOptions client;
     private final Optional<SSLSocketFactory> tls;
@@ -50,8 +56,23 @@ final class Readiness {
                         !status.controller().isEmpty() && status.partitions().recovering() == 0)
                 : Optional.empty();
         if (whole.isEmpty()) lastIncompleteNanos = System.nanoTime();
-        stale = whole.filter(status -> !status.serving());
-        return whole.isPresent() && (stale.isEmpty() || System.nanoTime() - lastIncompleteNanos > catchUp.toNanos());
+        long waitedNanos = System.nanoTime() - lastIncompleteNanos;
+        boolean jobsAreUp =
+                whole.isPresent() && whole.get().jobs().stream().skip(1).allMatch(job -> isUp(job, nodes));
+        stale = whole.filter(status -> !jobsAreUp || status.jobs().stream().anyMatch(JobStatus::stale));
+        return whole.isPresent() && (stale.isEmpty() || waitedNanos > (jobsAreUp ? catchUp : JOBS_START).toNanos());
+    }
+
+    private boolean isUp(JobStatus job, List<LocalNode> nodes) {
+        return job.hasController()
+                && ask(cluster -> cluster.status(job.name()))
+                        .filter(status -> status.partitions().recovering() == 0)
+                        .map(status -> status.nodes().stream()
+                                .filter(node -> !node.state().equals("down"))
+                                .map(Status.NodeStatus::id)
+                                .toList())
+                        .filter(joined -> nodes.stream().map(LocalNode::id).allMatch(joined::contains))
+                        .isPresent();
     }
 
     /** What the status named, if reads were stale at the last look. */
@@ -92,8 +113,12 @@ final class Readiness {
 
     /** Empty if no node answers. */
     private Optional<Status> status() {
+        return ask(Operator::status);
+    }
+
+    private Optional<Status> ask(Function<Operator, CompletableFuture<Status>> question) {
         try (Operator cluster = Operator.of(client)) {
-            return Optional.of(cluster.status().join());
+            return Optional.of(question.apply(cluster).join());
         } catch (TidetableException | CompletionException unreachable) {
             return Optional.empty();
         }

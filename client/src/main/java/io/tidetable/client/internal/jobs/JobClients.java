@@ -1,5 +1,6 @@
 package io.tidetable.client.internal.jobs;
 
+import io.tidetable.client.HomeNode;
 import io.tidetable.client.JobId;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The clients of a cluster's jobs. The one for main is given, and one for a named job connects when it is first needed, on the
@@ -49,8 +51,9 @@ public final class JobClients {
     /** It needs no quorum if the node that is asked knows the job. */
     public CompletableFuture<Tidetable> named(String name) {
         if (name.equals(JobDirectory.MAIN)) return CompletableFuture.completedFuture(main);
-        return anyMap().thenCompose(done ->
-                        directory().named(name).isPresent() ? CompletableFuture.completedFuture(null) : main.refresh())
+        return anyMap().thenCompose(done -> directory().named(name).isPresent() && !isBehindHome()
+                        ? CompletableFuture.completedFuture(null)
+                        : main.refresh())
                 .thenCompose(done -> of(directory().named(name).orElseThrow(() -> unknownJob(name))));
     }
 
@@ -67,24 +70,36 @@ public final class JobClients {
     /** The client of the job that has a table, which may be an output's log. The asker's own tables come first. */
     public CompletableFuture<Tidetable> ofTable(Tidetable asker, String table) {
         Optional<NamedJob> listed = listing(table);
-        if (listed.isEmpty()) return byCurrentMaps(asker, table);
+        if (listed.isEmpty() || isBehindHome()) return byCurrentMaps(asker, table);
         return of(listed.get())
                 .thenCompose(client -> client.hasTable(table)
                         ? CompletableFuture.completedFuture(client)
                         : byCurrentMaps(asker, table));
     }
 
+    /** As {@link #ofTable}, if that needs no wait. Otherwise null. */
+    public @Nullable Tidetable connectedTo(String table) {
+        if (main.hasTable(table)) return main;
+        if (isBehindHome()) return null;
+        CompletableFuture<Tidetable> client =
+                listing(table).map(job -> byNumber.get(job.number())).orElse(null);
+        return client != null
+                        && client.isDone()
+                        && !client.isCompletedExceptionally()
+                        && client.join().hasTable(table)
+                ? client.join()
+                : null;
+    }
+
     /** The client of main if that job reads the source, or else that of the only job that does. */
     public CompletableFuture<Tidetable> ofSource(String source) {
-        if (main.map().catalog().names().sources().contains(source)
-                && directory().jobs().isEmpty()) return CompletableFuture.completedFuture(main);
+        if (main.map().catalog().names().sources().contains(source)) return CompletableFuture.completedFuture(main);
         if (source.startsWith(Catalog.IMPORT_PREFIX))
             return main.jobOfAsync(source.substring(Catalog.IMPORT_PREFIX.length()));
         // Events that went to the wrong job could not be taken back, so the choice rests on a current map.
-        return main.refresh().thenCompose(done -> {
-            List<NamedJob> readers = directory().jobs().stream()
-                    .filter(job -> job.names().sources().contains(source))
-                    .toList();
+        boolean settled = isLevelWithHome() && readersOf(source).size() == 1;
+        return (settled ? CompletableFuture.<Void>completedFuture(null) : main.refresh()).thenCompose(done -> {
+            List<NamedJob> readers = readersOf(source);
             if (directory().jobs().isEmpty()
                     || main.map().catalog().names().sources().contains(source))
                 return CompletableFuture.completedFuture(main);
@@ -124,8 +139,17 @@ public final class JobClients {
         byNumber.keySet().forEach(this::drop);
     }
 
-    CompletableFuture<?> anyMap() {
-        return dispatcher.submit(MapCall.any(dispatcher));
+    /** An operator's client starts without one. */
+    private CompletableFuture<?> anyMap() {
+        return dispatcher.view().isConnected()
+                ? CompletableFuture.completedFuture(null)
+                : dispatcher.submit(MapCall.any(dispatcher));
+    }
+
+    /** A client inside a node learns of a removal from that node, and need not first fail to reach the job. */
+    private boolean isBehindHome() {
+        HomeNode home = dispatcher.options().home();
+        return home != null && home.jobs().get().revision() > directory().revision();
     }
 
     private synchronized CompletableFuture<Tidetable> connectTo(NamedJob job) {
@@ -152,6 +176,19 @@ public final class JobClients {
                         return client;
                     }));
         });
+    }
+
+    private boolean isLevelWithHome() {
+        HomeNode home = dispatcher.options().home();
+        return home != null
+                && !isBehindHome()
+                && home.catalogVersion().getAsInt() == main.map().catalog().version();
+    }
+
+    private List<NamedJob> readersOf(String source) {
+        return directory().jobs().stream()
+                .filter(job -> job.names().sources().contains(source))
+                .toList();
     }
 
     private Optional<NamedJob> listing(String table) {

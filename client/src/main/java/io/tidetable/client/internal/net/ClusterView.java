@@ -31,6 +31,10 @@ public final class ClusterView {
         return route;
     }
 
+    public boolean isConnected() {
+        return topology != null;
+    }
+
     public JobId job() {
         return route == null ? JobId.MAIN : route.job();
     }

@@ -1,0 +1,110 @@
+package io.tidetable.system.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidetable.client.Futures;
+import io.tidetable.client.Tidetable;
+import io.tidetable.system.support.TeamJob;
+import io.tidetable.tools.cluster.LocalNode;
+import io.tidetable.wire.Problem;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One named job's trouble is its own, a rollback ends it, and no child outlives its node. */
+@Timeout(300)
+class JobTroubleTest {
+    @TempDir
+    static Path folder;
+
+    private static Teams teams;
+
+    @BeforeAll
+    static void start() throws IOException {
+        teams = Teams.start(folder.resolve("cluster"), options -> options.with("interval", "1s"));
+        teams.deploy("good").json();
+        teams.deploy("bad").json();
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        teams.close();
+    }
+
+    @BeforeEach
+    void awaitHealthy() {
+        teams.awaitHealthy();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"loop", "memory"})
+    void aRollbackEndsTheProcessThatABadFoldHeld(String trouble) throws IOException {
+        try (Tidetable client = teams.connect();
+                var neighbour = new CheckedLoad(client, "good")) {
+            teams.deploy("bad", "--param", "trouble=" + trouble).json();
+            List<ProcessHandle> before = teams.processesOf("bad");
+            Tidetable bad = client.job("bad");
+            List<String> keys = List.of(TeamJob.POISON, trouble);
+            var _ = Teams.add(bad, trouble, 0, keys, 1);
+            await().atMost(Teams.PATIENCE)
+                    .until(() -> teams.listed("bad").get("stale").asBoolean());
+
+            teams.run("job", "rollback", "bad").json();
+
+            await().atMost(Teams.PATIENCE).until(() -> !before.stream().allMatch(ProcessHandle::isAlive));
+            Futures.await(Teams.add(bad, trouble, 0, keys, 1));
+            assertThat(Teams.sums(client, "bad")).containsEntry(trouble, 1L);
+            neighbour.awaitProgress();
+            assertThat(neighbour.staleOrRefused()).isZero();
+        }
+    }
+
+    @Test
+    void aJobThatCrashesAtEveryStartCanBeRolledBack() throws IOException {
+        Path marker = folder.resolve("crash");
+        try (Tidetable client = teams.connect();
+                var neighbour = new CheckedLoad(client, "good")) {
+            Teams.add(client.job("bad"), "kept", 3);
+            teams.deploy("bad", "--param", "crash_while=" + marker).json();
+            Files.createFile(marker);
+            teams.processesOf("bad").forEach(ProcessHandle::destroyForcibly);
+            await().atMost(Teams.PATIENCE)
+                    .until(() ->
+                            Futures.await(client.status("main")).problemCodes().contains(Problem.Code.JOB_PROCESS));
+
+            teams.run("job", "rollback", "bad").json();
+
+            assertThat(Teams.sums(client, "bad")).containsEntry("kept", 3L);
+            neighbour.awaitProgress();
+            assertThat(neighbour.staleOrRefused()).isZero();
+        }
+    }
+
+    @Test
+    void evenAStoppedChildEndsWithItsNode() throws Exception {
+        LocalNode node = teams.cluster().node("n2");
+        List<ProcessHandle> children = Teams.childrenOf(node);
+        assertThat(children).hasSize(2);
+        assertThat(new ProcessBuilder(
+                                "sh", "-c", "kill -STOP " + children.getFirst().pid())
+                        .start()
+                        .waitFor())
+                .isZero();
+
+        node.kill();
+
+        Teams.awaitEnd(children);
+        teams.cluster().revive();
+        assertThat(Teams.childrenOf(teams.cluster().node("n2"))).hasSize(2);
+    }
+}
