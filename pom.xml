@@ -24,6 +24,9 @@
     <module>examples/tidewater</module>
     <module>examples/trending</module>
     <module>examples/sessions</module>
+    <module>examples/teams/counters</module>
+    <module>examples/teams/watchtime</module>
+    <module>examples/teams/abuse</module>
     <module>tools</module>
     <module>bench</module>
     <module>cli</module>

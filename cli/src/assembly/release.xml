@@ -16,6 +16,8 @@
         <include>docs/**</include>
         <include>examples/*/pom.xml</include>
         <include>examples/*/src/**</include>
+        <include>examples/teams/*/pom.xml</include>
+        <include>examples/teams/*/src/**</include>
         <include>journal/**</include>
       </includes>
     </fileSet>

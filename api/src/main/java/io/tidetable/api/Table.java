@@ -21,4 +21,12 @@ public interface Table extends Schema {
 
     /** The same, on the clock of the table's stages {@linkplain KeyedFlow#inEventTime in event time}. */
     Timer eventTimer(String name);
+
+    /**
+     * Lets other jobs keep {@linkplain JobBuilder#copyOf copies} of these fields. It sends the table's {@link #changes} to the output
+     * {@code TABLE_feed}, so call it after declaring every stage that folds into the table.
+     *
+     * @param keepFor for how long the changes are held in memory. A follower that falls further behind loads the whole table again.
+     */
+    Table publish(Duration keepFor, Field... fields);
 }

@@ -11,21 +11,21 @@ import java.util.concurrent.TimeUnit;
 
 /** Fetches nothing while the job is paused. P6: what waits outside meanwhile counts as lag. */
 final class PausableSources implements Sources {
-    private final Sources fetched;
+    private final List<Sources> fetched;
     private volatile OptionalLong lackingSinceNanos = OptionalLong.empty();
 
-    PausableSources(Sources fetched) {
+    PausableSources(List<Sources> fetched) {
         this.fetched = fetched;
     }
 
     @Override
     public void check(List<JobSpec.Parameter> parameters, Catalog catalog) {
-        fetched.check(parameters, catalog);
+        fetched.forEach(each -> each.check(parameters, catalog));
     }
 
     @Override
     public void probe(List<JobSpec.Parameter> parameters, Catalog catalog) {
-        fetched.probe(parameters, catalog);
+        fetched.forEach(each -> each.probe(parameters, catalog));
     }
 
     @Override
@@ -36,14 +36,13 @@ final class PausableSources implements Sources {
         else if (lackingSinceNanos.isEmpty())
             lackingSinceNanos =
                     OptionalLong.of(System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(2L * plan.intervalMillis()));
-        fetched.follow(
-                paused ? new Plan(plan.parameters(), plan.catalog(), List.of(), plan.intervalMillis()) : plan,
-                positions);
+        Plan shared = paused ? new Plan(plan.parameters(), plan.catalog(), List.of(), plan.intervalMillis()) : plan;
+ fetched.forEach(each -> each.follow(shared, positions));
     }
 
     @Override
     public Lag lag() {
-        Lag lag = fetched.lag();
+        Lag lag = fetched.stream().map(Sources::lag).reduce(Lag.NONE, Lag::and);
         OptionalLong since = lackingSinceNanos;
         return lag.fetches() && since.isPresent()
                 ? new Lag(true, System.nanoTime() - since.getAsLong(), lag.sent())
@@ -52,11 +51,11 @@ final class PausableSources implements Sources {
 
     @Override
     public List<Behind> behind() {
-        return fetched.behind();
+        return fetched.stream().flatMap(each -> each.behind().stream()).toList();
     }
 
     @Override
     public List<Problem> problems() {
-        return fetched.problems();
+        return fetched.stream().flatMap(each -> each.problems().stream()).toList();
     }
 }

@@ -1,5 +1,8 @@
 package io.tidetable.testkit;
 
+import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.Feeds;
+import java.util.HashMap;
 import io.tidetable.api.Job;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.OutputRecord;
@@ -86,6 +89,14 @@ public final class JobTester implements AutoCloseable {
         batch.endEvent();
         partitions.route(deployed.program, number, batch.toBytes());
         return this;
+    }
+
+    /** Has the next epoch set a row of a {@linkplain io.tidetable.api.JobBuilder#copyOf copy}, as its feed would. */
+    public JobTester feed(String copy, String key, Map<String, ?> fields) {
+        Map<String, Object> change = new HashMap<>(fields);
+        change.put("key", key);
+        change.put(Feeds.EXISTS, true);
+        return send(Feed.PREFIX + copy, change);
     }
 
     /** Adds a point update, which the next epoch applies before its events. */

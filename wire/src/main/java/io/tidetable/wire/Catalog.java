@@ -1,5 +1,7 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.Feeds;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.jobs.JobNames;
@@ -173,7 +175,11 @@ public record Catalog(
         return new Catalog(version + 1, tables, sources, duties, undatedWatches, declarations, times);
     }
 
-    /** The names that the job has given, without those that every job has or that the engine makes up. */
+    public Feeds feeds() {
+ return declarations.feeds();
+ }
+
+ /** The names that the job has given, without those that every job has or that the engine makes up. */
     public JobNames names() {
         Predicate<String> given = name -> !name.contains(":");
         return new JobNames(
@@ -189,7 +195,7 @@ public record Catalog(
                         .filter(Source::live)
                         .map(Source::name)
                         .filter(given)
-                        .toList());
+                        .toList(), feeds().followed().stream().map(Feed::output).toList());
     }
 
     /** Such a table is named after its source, and several jobs may have a source of one name. */

@@ -1,5 +1,6 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.jobs.Feeds;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,14 +29,15 @@ public record Declarations(
         Map<String, List<String>> waitingFields,
         Map<String, List<Catalog.Field>> waitingOrder,
         Map<String, Long> unnamedChanges,
-        Map<String, List<String>> ranked) {
+        Map<String, List<String>> ranked, Feeds feeds) {
     public static final Declarations NONE =
-            new Declarations(List.of(), 0, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+            new Declarations(List.of(), 0, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Feeds.NONE);
 
     /** A copy that may be changed; see {@link Catalog#declaring}. */
     public static final class Draft {
         public List<String> order;
         public int sharedRoundsFrom;
+ public Feeds feeds;
         public final Map<String, Integer> firstWidths;
         public final Map<String, List<String>> everDropped;
         public final Map<String, List<String>> undeclared;
@@ -46,6 +48,7 @@ public record Declarations(
 
         Draft(Declarations from) {
             order = from.order;
+ feeds = from.feeds;
             sharedRoundsFrom = from.sharedRoundsFrom;
             firstWidths = new TreeMap<>(from.firstWidths);
             everDropped = new TreeMap<>(from.everDropped);
@@ -66,7 +69,7 @@ public record Declarations(
                     waitingFields,
                     waitingOrder,
                     unnamedChanges,
-                    ranked);
+                    ranked, feeds);
         }
     }
 }

@@ -45,7 +45,8 @@ public record Problem(Code code, Severity severity, String text) {
         KAFKA_SOURCE,
         KAFKA_SINK,
         FULL_PORT,
-        JOB_PROCESS;
+        JOB_PROCESS,
+ FEED;
 
         public Problem fault(String text) {
             return new Problem(this, Severity.FAULT, text);

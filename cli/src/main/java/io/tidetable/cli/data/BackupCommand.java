@@ -1,5 +1,18 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.jobs.FeedPosition;
+import io.tidetable.wire.jobs.JobDirectory;
+import java.util.Optional;
+import io.tidetable.wire.Outputs;
+import io.tidetable.tools.backup.UnfedRecords;
+import io.tidetable.tools.backup.BackupJobs;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.tidetable.wire.jobs.NamedJob;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import picocli.CommandLine.Option;
+import java.util.TreeMap;
 import io.tidetable.cli.command.DataCommand;
 import io.tidetable.cli.command.LocalPaths;
 import io.tidetable.client.ClientOptions;
@@ -55,6 +68,9 @@ public final class BackupCommand extends DataCommand {
     @Option(names = "--job", paramLabel = "NAME", description = "Back up this job alone. Default: all jobs.")
     private @Nullable String onlyJob;
 
+ /** Of the followers that have been copied so far. */
+ private final Map<UnfedRecords, Optional<FeedPosition>> feeds = new LinkedHashMap<>();
+
     @Override
     public void run(Tidetable client) throws IOException {
         if (!Files.isDirectory(folder)
@@ -73,9 +89,13 @@ public final class BackupCommand extends DataCommand {
         Map<Tidetable, Path> folders = new LinkedHashMap<>(Map.of(top, folder));
         for (NamedJob job : named) folders.put(client.job(job.name()), BackupJobs.folderOf(folder, job.name()));
         Map<String, BackupManifest> manifests = new TreeMap<>();
-        for (Tidetable job : folders.keySet()) manifests.put(job.jobId().name(), copy(job, folders.get(job)));
-        BackupManifest manifest =
-                Objects.requireNonNull(manifests.remove(top.jobId().name()));
+        // A follower must hold nothing that its upstream's backup lacks.
+        for (var job : JobDirectory.upstreamFirst(folders.entrySet(), each -> each.getKey().map().catalog().names()).reversed())
+            manifests.put(job.getKey().jobId().name(), copy(job.getKey(), job.getValue()));
+        for (UnfedRecords unfed : feeds.keySet())
+            if (!unfed.areSaved())
+                remark("the backup lacks the records that job '" + unfed.follower().jobId().name() + "' had yet to get, so after a restore " + unfed.feed().describe() + " waits for an operator");
+        BackupManifest manifest = Objects.requireNonNull(manifests.remove(top.jobId().name()));
         List<BackupJobs.Entry> entries = new ArrayList<>();
         for (NamedJob job : named) {
             BackupManifest own = Objects.requireNonNull(manifests.get(job.name()));
@@ -129,6 +149,9 @@ public final class BackupCommand extends DataCommand {
         BackupManifest.Clock clock =
                 clock(snapshot, cluster.clientOptions(), client.jobId().name());
         List<BackupManifest.Offset> streams = BackupStreams.write(snapshot, folder);
+        for (var feed : feeds.entrySet())
+            if (client.hasTable(Outputs.PREFIX + feed.getKey().feed().output()) ) feed.getKey().write(client, feed.getValue().orElseThrow(() -> new IOException(feed.getKey().feed().describe() + " has not started yet; run this again")), snapshot.epoch());
+        for (UnfedRecords own : UnfedRecords.of(client, snapshot.catalog(), folder)) feeds.put(own, own.positionIn(snapshot));
         BackupKeys.write(client, snapshot.epoch(), folder);
         List<BackupManifest.Table> tables = new ArrayList<>();
         Catalog catalog = BackupCatalog.of(snapshot.catalog());

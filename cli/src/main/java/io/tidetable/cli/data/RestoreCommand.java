@@ -1,5 +1,17 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.tools.backup.UnfedRecords;
+import java.util.ArrayList;
+import io.tidetable.tools.backup.BackupJobs;
+import io.tidetable.wire.Deployment;
+import io.tidetable.node.jobs.FirstJob;
+import io.tidetable.wire.jobs.JobDirectory;
+import io.tidetable.wire.jobs.JobResources;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
 import io.tidetable.cli.command.DataCommand;
 import io.tidetable.client.Tidetable;
 import io.tidetable.node.jobs.FirstJob;
@@ -74,30 +86,45 @@ public final class RestoreCommand extends DataCommand {
                     job.name(), job.resources(), BackupJobs.folderOf(folder, job.name()), job.manifest(folder)));
         if (onlyJob != null) parts.removeIf(part -> !part.job.equals(onlyJob));
         if (parts.isEmpty()) throw new IOException("the backup has no job '" + onlyJob + "'");
-        prepare(client, parts);
+        List<Part> left = parts.stream().filter(part -> !hasFinished(client, part)).toList();
+        // Jobs that an interrupted run has let go may have changed since, and that must not keep the others from finishing.
+        if (left.isEmpty() && dueFeeds(client, parts).isEmpty()) left = parts;
+        prepare(client, left);
         // No job runs before all are loaded, so a run that is interrupted leaves none that has changed.
-        Map<Tidetable, Runnable> finishes = new LinkedHashMap<>();
-        for (Part part : parts) {
-            Tidetable job = client.job(part.job);
-            finishes.put(job, load(job, part.folder, part.manifest));
-        }
-        finishes.values().forEach(Runnable::run);
+        List<Runnable> finishes = new ArrayList<>();
+        for (Part part : left) finishes.add(load(client.job(part.job), part.folder, part.manifest));
+        finishes.forEach(Runnable::run);
+ for (UnfedRecords unfed : dueFeeds(client, parts)) unfed.restore();
         Map<String, BackupManifest> others = new TreeMap<>();
         parts.stream().skip(1).forEach(part -> others.put(part.job, part.manifest));
         var summary = new BackupSummary(parts.getFirst().manifest, others);
         report("restored " + summary.text(), summary.json());
     }
 
+    private static boolean exists(Tidetable cluster, Part part) {
+        return part.job.equals(JobDirectory.MAIN) || cluster.map().jobs().named(part.job).filter(job -> !job.isStarting()).isPresent();
+    }
+
+    private static boolean hasFinished(Tidetable cluster, Part part) {
+        return exists(cluster, part) && new RestoreTarget(cluster.job(part.job), part.manifest).hasFinished();
+    }
+
+    /** A job that is restored alone does not meet the upstream of its backup. */
+    private List<UnfedRecords> dueFeeds(Tidetable cluster, List<Part> parts) {
+        List<UnfedRecords> all = new ArrayList<>();
+        for (Part part : onlyJob == null ? parts : List.<Part>of()) {
+            Tidetable job = cluster.job(part.job);
+            all.addAll(UnfedRecords.of(job, job.map().catalog(), part.folder));
+        }
+        return all.stream().filter(UnfedRecords::areDue).toList();
+    }
+
     /** Starts the jobs that the cluster lacks, without tables, once those that it has are known to be empty. */
     private static void prepare(Tidetable cluster, List<Part> parts) {
         List<Part> missing = new ArrayList<>();
         for (Part part : parts) {
-            if (part.job.equals(JobDirectory.MAIN)
-                    || cluster.map()
-                            .jobs()
-                            .named(part.job)
-                            .filter(job -> !job.isStarting())
-                            .isPresent()) new RestoreTarget(cluster.job(part.job), part.manifest).state();
+            if (exists(cluster, part))
+                new RestoreTarget(cluster.job(part.job), part.manifest).state();
             else missing.add(part);
         }
         for (Part part : missing)

@@ -1,5 +1,6 @@
 package io.tidetable.core.ingest;
 
+import io.tidetable.core.metadata.FeedGate;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
@@ -54,6 +55,7 @@ public final class IngestService {
     private long routingVersion = -1;
     private long version = -1;
     private boolean paused;
+ private boolean onlyFeeds;
     private long heldBytes;
     private int heldBatches;
 
@@ -261,6 +263,7 @@ public final class IngestService {
             version = state.version();
             fullOutputs = new Sinks(state).full();
             paused = state.job().spec().paused();
+ onlyFeeds = FeedGate.isClosed(state);
             boolean rewind = routingVersion != state.routingVersion();
             routingVersion = state.routingVersion();
             if (rewind) reporter.rewind();
@@ -301,10 +304,10 @@ public final class IngestService {
             stream.abandon(whyItWaits(id));
         });
         // No epoch is open at a tick. So if this node knows the state of the tick, no epoch can take what it drops now.
-        if ((paused || !full.isEmpty())
+        if ((paused || onlyFeeds || !full.isEmpty())
                 && tick.version() == version
                 && !state.arrears().any()) streams.forEach(this::refuseHeld);
-        if (paused || !only.isEmpty() || !full.isEmpty()) answer();
+        if (paused || onlyFeeds || !only.isEmpty() || !full.isEmpty()) answer();
         reporter.tick(tick);
     }
 
@@ -317,11 +320,13 @@ public final class IngestService {
 
     private boolean isKeptOut(StreamId stream) {
         if (paused) return !SinkState.isStream(stream.name());
+ if (onlyFeeds && !FeedGate.passes(stream)) return true;
         return !full.isEmpty() && !stream.freesMemory(state.job().catalog());
     }
 
     private Reply.Refused keptOut(long id) {
         if (paused) return new Reply.Refused(id, Refusal.BUSY, "no events are taken, because the job is paused");
+ if (onlyFeeds && full.isEmpty()) return new Reply.Refused(id, Refusal.BUSY, "no events are taken until the job's feeds have loaded");
         return new Reply.Refused(
                 id,
                 Refusal.BUSY,

@@ -1,5 +1,6 @@
 package io.tidetable.core.read;
 
+import io.tidetable.core.metadata.FeedGate;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.metadata.ClusterState;
@@ -106,7 +107,8 @@ public final class Reads {
 
     private View current() {
         Layout layout = state.layout();
-        return new View(
+ long freshUntilNanos = FeedGate.isClosed(state) ? Lease.never(context.now()) : lease.freshUntilNanos();
+ return new View(
                 state.cluster(),
                 state.job().catalog(),
                 state.readable(context.tuning().readableEpochs()),
@@ -115,7 +117,7 @@ public final class Reads {
                 layout.routing().nodeOfPartition(),
                 layout.owners().indexOf(context.self()),
                 // However long the interval is, epochs may go on without a node once it has lost its read lease.
-                Math.min(lease.freshUntilNanos(), lease.readLeaseUntilNanos()),
+                Math.min(freshUntilNanos, lease.readLeaseUntilNanos()),
                 state.job().spec().restoring().isPresent());
     }
 

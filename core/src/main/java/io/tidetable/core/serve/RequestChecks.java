@@ -43,6 +43,17 @@ final class RequestChecks {
                 "a stream's name takes 1 to " + Limits.STREAM_NAME_BYTES + " bytes");
     }
 
+    static void notACopy(String table, Catalog catalog) {
+        if (!catalog.feeds().followed().isEmpty() && catalog.feeds().filling(table).isPresent())
+            throw new MalformedException("table '" + table + "' is a copy of another job's table, so only its feed can write it");
+    }
+
+    static void importsNoCopy(Request.Produce batch, View view) {
+        String source = view.catalog().sources().get(batch.source()).name();
+        if (batch.count() > 0 && source.startsWith(Catalog.IMPORT_PREFIX) && !view.beingRestored())
+            notACopy(source.substring(Catalog.IMPORT_PREFIX.length()), view.catalog());
+    }
+
     static void liveSource(int source, Catalog catalog) {
         require(catalog.sources().get(source).live(), "the current job does not read this source");
     }

@@ -149,7 +149,7 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
         });
     }
 
-    private static Field handle(Field like, String name, int id) {
+    static Field handle(Field like, String name, int id) {
         return switch (like) {
             case IntegerField _ -> new IntegerField(name, id);
             case DoubleField _ -> new DoubleField(name, id);

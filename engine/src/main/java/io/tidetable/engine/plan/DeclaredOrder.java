@@ -38,7 +38,8 @@ public final class DeclaredOrder {
         Stream<String> fields = Stream.concat(
                 before.places.keySet().stream().filter(entry -> entry.startsWith(FIELD)), fieldEntries(job));
         Catalog catalog = SourceFields.deploy(job, ChangeLetters.deploy(job, Catalogs.extend(job, previous)), previous);
-        if (previous != null) catalog = WatchDates.deploy(catalog, previous);
+        catalog = DeclaredFeeds.deploy(job, catalog);
+ if (previous != null) catalog = WatchDates.deploy(catalog, previous);
         List<String> order =
                 Stream.concat(stageEntries(job).stream(), fields.distinct()).toList();
         return job.timing.withDates(

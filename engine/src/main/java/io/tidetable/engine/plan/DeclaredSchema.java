@@ -96,6 +96,16 @@ class DeclaredSchema implements Schema {
         fields.sort(Comparator.comparing(Catalog.Field::name, byName));
     }
 
+    List<Field> handles() {
+        return List.copyOf(handles);
+    }
+
+    /** Declares a field of the name and type that one of another schema has. */
+    Field addLike(DeclaredSchema other, Field field) {
+        Catalog.Field declared = other.fields.stream().filter(each -> each.name().equals(field.name())).findFirst().orElseThrow();
+        return add(declared, DeclaredChanges.handle(field, field.name(), nextId));
+    }
+
     boolean declares(Field handle) {
         return handles.contains(handle);
     }

@@ -1,5 +1,7 @@
 package io.tidetable.engine.plan;
 
+import io.tidetable.api.Field;
+import java.util.List;
 import io.tidetable.api.Changes;
 import io.tidetable.api.DoubleField;
 import io.tidetable.api.Field;
@@ -60,6 +62,12 @@ final class DeclaredTable extends DeclaredSchema implements Table {
     @Override
     int bytes(Catalog.Field field) {
         return RowLayout.width(field);
+ }
+
+ @Override
+    public Table publish(Duration keepFor, Field... published) {
+        job.feeds.publish(this, keepFor, List.of(published));
+        return this;
     }
 
     void noteWriter(String stage, int round) {

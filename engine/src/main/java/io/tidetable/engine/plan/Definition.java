@@ -32,6 +32,8 @@ public final class Definition implements JobBuilder {
     final List<DeclaredStage> stages = new ArrayList<>();
     final DeclaredTiming timing;
     int schemaCount;
+ final DeclaredFeeds feeds = new DeclaredFeeds(this);
+    
 
     private final Map<String, String> parameters = new TreeMap<>();
     private final Set<String> askedFor = new TreeSet<>();
@@ -69,7 +71,8 @@ public final class Definition implements JobBuilder {
             throw new IllegalArgumentException(
                     "the job cannot be loaded: " + e + (e.getCause() == null ? "" : ", caused by " + e.getCause()), e);
         }
-        definition.defined = true;
+        definition.feeds.finish();
+ definition.defined = true;
         definition.check();
         return definition;
     }
@@ -116,6 +119,20 @@ public final class Definition implements JobBuilder {
     }
 
     @Override
+    public Source follow(String output) {
+        DeclaredSource source = own(source(output), DeclaredSource.class);
+        feeds.follow(source);
+        return source;
+    }
+
+    @Override
+    public Table copyOf(String table, String name) {
+        DeclaredTable copy = own(table(name), DeclaredTable.class);
+        feeds.copy(table, copy);
+        return copy;
+    }
+
+    @Override
     public Output output(String name, Duration keepFor) {
         return add(new DeclaredOutput(this, name, keepFor));
     }
@@ -141,7 +158,11 @@ public final class Definition implements JobBuilder {
         return schema;
     }
 
-    boolean isPaused() {
+    boolean isBeingRestored() {
+ return parameters.containsKey(JobSpec.RESTORING);
+ }
+
+ boolean isPaused() {
         return JobSpec.PAUSED.value().equals(parameters.get(JobSpec.PAUSED.name()));
     }
 

@@ -22,7 +22,7 @@ record QueryCommand(Connection connection, Listings listings) {
             RespWriter out = connection.reply();
             return connection
                     .seat(Right.READ)
-                    .forAnyEpoch()
+                    .inJobOf(query.table()).thenCompose(SharedSessions.Seat::forAnyEpoch)
                     .thenCompose(open -> listings.page(open.session(), query))
                     .thenApply(page -> write(page, out));
         });

@@ -23,8 +23,8 @@ public record Account(String name, Set<Right> rights, Set<Grant> limited) {
     /** The controller's node, which finishes pending erasures. No account in a file can have this name. */
     public static final Account ERASURES = new Account("(erasures)", Set.of(Right.READ, Right.UPDATE, Right.ADMIN));
 
-    /** A named job's processes, which claim its names from the job main. No account in a file can have this name. */
-    public static final Account JOBS = new Account("(jobs)", Set.of(Right.ADMIN));
+    /** The nodes themselves, which check named jobs and claim their names. No account in a file can have this name. */
+    public static final Account JOBS = new Account("(jobs)", Set.of(Right.READ, Right.ADMIN));
 
     public Account {
         // Each request asks it, and an enum set answers with one bit.

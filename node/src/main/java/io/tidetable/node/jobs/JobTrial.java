@@ -1,5 +1,6 @@
 package io.tidetable.node.jobs;
 
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.codec.Codec;
 import io.tidetable.wire.codec.Tag;
@@ -20,7 +21,7 @@ public final class JobTrial {
     sealed interface Verdict {}
 
     @Tag(1)
-    record Loads(JobNames names) implements Verdict {}
+    record Loads(Catalog catalog) implements Verdict {}
 
     @Tag(2)
     record Fails(String cause) implements Verdict {}
@@ -34,12 +35,12 @@ public final class JobTrial {
      * @param isNew whether to check the job against its Kafka topics too, as a running job does for its later versions
      * @throws IllegalArgumentException with the cause, if the job cannot be deployed
      */
-    static JobNames run(JobSpec job, Path folder, boolean isNew) {
+    static Catalog run(JobSpec job, Path folder, boolean isNew) {
         try {
             Path answer = Files.createTempFile(folder, "trial", null);
             try {
                 return switch (verdict(job, answer, isNew)) {
-                    case Loads(JobNames names) -> names;
+                    case Loads(Catalog catalog) -> catalog;
                     case Fails(String cause) -> throw new IllegalArgumentException(cause);
                 };
             } finally {
@@ -97,7 +98,7 @@ public final class JobTrial {
 
     private static Verdict judge(JobSpec job, boolean isNew) {
         try {
-            return new Loads((isNew ? FirstJob.checkDeploysAndFitsInput(job) : FirstJob.describe(job)).names());
+            return new Loads(isNew ? FirstJob.checkDeploysAndFitsInput(job) : FirstJob.describe(job));
         } catch (IllegalArgumentException e) {
             return new Fails(String.valueOf(e.getMessage()));
         }

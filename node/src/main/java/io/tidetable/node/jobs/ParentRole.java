@@ -1,5 +1,7 @@
 package io.tidetable.node.jobs;
 
+import io.tidetable.wire.Catalog;
+import io.tidetable.node.feeds.FeedSources;
 import io.netty.channel.Channel;
 import io.tidetable.core.spi.cluster.NameRegistry;
 import io.tidetable.core.spi.input.Sources;
@@ -91,7 +93,9 @@ public final class ParentRole implements ProcessRole {
 
     private Reply check(Request.CheckJob check) {
         try {
-            return new Reply.CheckedJob(check.id(), JobTrial.run(check.job(), node.folder(), true));
+            Catalog catalog = JobTrial.run(check.job(), node.folder(), true);
+            FeedSources.requireUpstreams(catalog.feeds().followed(), catalog, node.clients().apply(node.address()));
+            return new Reply.CheckedJob(check.id(), catalog.names());
         } catch (IllegalArgumentException e) {
             return new Reply.Refused(check.id(), Refusal.INVALID, String.valueOf(e.getMessage()));
         }

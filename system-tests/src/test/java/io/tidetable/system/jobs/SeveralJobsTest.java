@@ -51,7 +51,7 @@ class SeveralJobsTest {
     static void start() throws IOException {
         teams = Teams.start(folder.resolve("cluster"), options -> options.with("interval", "250ms"));
         client = teams.connect();
-        teams.deploy("red", "--param", "reports=1").json();
+        teams.deploy("red", "--param", "reports=600").json();
         teams.deploy("blue").json();
         // The jobs' epochs must differ, or mixing them up would go unnoticed.
         for (int i = 0; i < 5; i++) Teams.add(client.job("red"), "ahead", 1);

@@ -1,5 +1,7 @@
 package io.tidetable.system.support;
 
+import io.tidetable.api.StringField;
+import io.tidetable.api.Source;
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import java.nio.file.Files;
@@ -9,7 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Sums amounts by key into the table that {@code table} names, and reports each event to an output. With {@code trouble} it goes
+ * Sums amounts by key into the table that {@code table} names. With {@code reports} it publishes that table, and sends each event
+ * to an output, both kept for so many seconds. With {@code follows} it takes both of the job of that name.
+ * With {@code trouble} it goes
  * wrong on the key "poison": it loops, fills the heap or ends its process. With {@code crash_while} it ends its process whenever it
  * is loaded while that file exists.
  */
@@ -36,13 +40,43 @@ public final class TeamJob implements Job {
             if (event.get(amount) < 0) throw new IllegalArgumentException("a negative amount");
             row.add(sum, event.get(amount));
         });
-        if (job.intParameter("reports", 0) == 0) return;
-        var seen = job.output(name + "_seen", Duration.ofMinutes(10));
+        String upstream = job.parameter("follows", "");
+        if (!upstream.isEmpty()) follow(job, name, upstream, events, key);
+        int keptSeconds = job.intParameter("reports", 0);
+        if (keptSeconds == 0) return;
+        table.publish(Duration.ofSeconds(keptSeconds), sum);
+        var seen = job.output(name + "_seen", Duration.ofSeconds(keptSeconds));
         var seenAmount = seen.integer("amount");
         events.sendTo(seen, (event, out) -> {
             out.set(seen.key(), event, key);
             out.set(seenAmount, event.get(amount));
         });
+    }
+
+    private static void follow(JobBuilder job, String name, String upstream, Source events, StringField key) {
+        var copy = job.copyOf(upstream, name + "_copy");
+        var copied = copy.integer("sum");
+        var found = job.schema("found");
+        var foundKey = found.string("key");
+        var foundSum = found.integer("sum");
+        var looks = job.table(name + "_looks");
+        var lastSeen = looks.integer("sum");
+        events.keyBy(key)
+                .lookUp("look", copy, found, (event, row, context) -> {
+                    var out = context.blank();
+                    out.set(foundKey, event, key);
+                    out.set(foundSum, row.get(copied));
+ context.emit(out);
+                })
+                .keyBy(foundKey)
+                .fold("note", looks, (record, row, _) -> row.set(lastSeen, record.get(foundSum)));
+
+        var reports = job.follow(upstream + "_seen");
+        var reportKey = reports.key("key");
+        var amount = reports.integer("amount");
+        var heard = job.table(name + "_heard");
+        var sum = heard.integer("sum");
+        reports.keyBy(reportKey).fold("hear", heard, (report, row, _) -> row.add(sum, report.get(amount)));
     }
 
     private static void cause(String trouble) {

@@ -66,6 +66,11 @@ public record RestoreTarget(Tidetable client, BackupManifest manifest) {
         });
     }
 
+    /** Whether an earlier run has loaded all of this backup and let its job go. */
+    public boolean hasFinished() {
+        return has(Mark.LOADED) && client.admin().job().job().restoring().isEmpty();
+    }
+
     /** About the cluster's batch time, once the restore has begun. */
     public long batchMillis() {
         return manifest.restoring().batchMillisAt(System.currentTimeMillis());

@@ -1,5 +1,10 @@
 package io.tidetable.wire.jobs;
 
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.function.Function;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -53,12 +58,28 @@ public record JobDirectory(long revision, long lastNumber, List<NamedJob> jobs) 
         return jobs.stream().mapToLong(job -> job.resources().memoryBytes()).sum();
     }
 
-    /** The refusal for giving those names to the job of that number, if another named job has one of them. */
-    public Optional<String> clash(long number, JobNames names) {
-        return jobs.stream()
-                .filter(other -> other.number() != number)
-                .flatMap(other -> names.clashWith(other.name(), other.names()).stream())
-                .findFirst();
+    /** The refusal for giving those names to the job of that number, if one is taken or its feeds would form a cycle. */
+    public Optional<String> clash(long number, JobNames names, JobNames ofMain) {
+        Map<String, JobNames> others = new LinkedHashMap<>();
+        if (number != MAIN_NUMBER) others.put(MAIN, ofMain);
+        for (NamedJob other : jobs) if (other.number() != number) others.put(other.name(), other.names());
+        Optional<String> taken = others.entrySet().stream().flatMap(other -> names.clashWith(other.getKey(), other.getValue()).stream()).findFirst();
+        List<JobNames> all = Stream.concat(others.values().stream(), Stream.of(names)).toList();
+        return taken.isPresent() || upstreamFirst(all, Function.identity()).size() == all.size()
+                ? taken
+                : Optional.of("the job would follow itself, directly or through other jobs, and feeds must form no cycle");
+    }
+
+    /** Those jobs, each after all that it follows. The jobs of a cycle, and their followers, are left out. */
+    public static <T> List<T> upstreamFirst(Collection<T> jobs, Function<T, JobNames> names) {
+        List<T> left = new ArrayList<>(jobs);
+        List<T> sorted = new ArrayList<>();
+        while (true) {
+            Optional<T> next = left.stream().filter(job -> left.stream().noneMatch(other -> names.apply(job).follows(names.apply(other)))).findFirst();
+            if (next.isEmpty()) return sorted;
+            left.remove(next.get());
+            sorted.add(next.get());
+        }
     }
 
     /** Why such a job cannot be added, if it cannot. */
@@ -69,8 +90,7 @@ public record JobDirectory(long revision, long lastNumber, List<NamedJob> jobs) 
         if (jobs.size() >= MAX_JOBS) return Optional.of("a cluster runs at most " + MAX_JOBS + " jobs beside main");
         return nameProblem(job.name())
                 .or(job.resources()::problem)
-                .or(() -> job.names().clashWith(MAIN, ofMain))
-                .or(() -> clash(lastNumber + 1, job.names()))
+                .or(() -> clash(lastNumber + 1, job.names(), ofMain))
                 .or(() -> lackOfMemory(job.name(), job.resources().memoryBytes(), roomBytes - memoryBytes()));
     }
 
@@ -79,7 +99,7 @@ public record JobDirectory(long revision, long lastNumber, List<NamedJob> jobs) 
         NamedJob job = numbered(change.job()).orElse(null);
         if (job == null) return Optional.of("the job has been removed");
         if (change instanceof JobChange.Claim claim)
-            return claim.names().clashWith(MAIN, ofMain).or(() -> clash(job.number(), claim.names()));
+            return clash(job.number(), claim.names(), ofMain);
         if (change instanceof JobChange.Resize resize)
             return objectionToResizing(job, resize.resources(), resize.roomBytes());
         return Optional.empty();

@@ -1,5 +1,6 @@
 package io.tidetable.wire.jobs;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -9,8 +10,9 @@ import java.util.stream.Stream;
  *
  * @param version the job version that has these names
  * @param deployed false while they are only reserved for a deploy, which may yet fail
+ * @param follows the other jobs' outputs that its feeds read
  */
-public record JobNames(int version, boolean deployed, List<String> tables, List<String> outputs, List<String> sources) {
+public record JobNames(int version, boolean deployed, List<String> tables, List<String> outputs, List<String> sources, List<String> follows) {
     /** A job's reports may arrive in any order. Two reservations for one version are both kept, since either may be the one that is deployed. */
     public JobNames after(JobNames report) {
         if (report.version != version) return report.version > version ? report : this;
@@ -25,16 +27,20 @@ public record JobNames(int version, boolean deployed, List<String> tables, List<
                 false,
                 union(tables, other.tables),
                 union(outputs, other.outputs),
-                union(sources, other.sources));
+                union(sources, other.sources), union(follows, other.follows));
     }
 
     public boolean containsAll(JobNames other) {
         return tables.containsAll(other.tables)
                 && outputs.containsAll(other.outputs)
-                && sources.containsAll(other.sources);
+                && sources.containsAll(other.sources) && follows.containsAll(other.follows);
     }
 
-    /** The refusal for these names, if the job of that name has one of the tables or outputs. */
+    public boolean follows(JobNames upstream) {
+ return !Collections.disjoint(follows, upstream.outputs);
+ }
+
+ /** The refusal for these names, if the job of that name has one of the tables or outputs. */
     public Optional<String> clashWith(String job, JobNames taken) {
         return Stream.concat(
                         tables.stream().filter(taken.tables::contains).map(name -> "table '" + name + "'"),

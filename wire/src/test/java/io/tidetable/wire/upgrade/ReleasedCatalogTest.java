@@ -1,5 +1,6 @@
 package io.tidetable.wire.upgrade;
 
+import io.tidetable.wire.jobs.Feeds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.wire.Catalog;
@@ -49,8 +50,7 @@ class ReleasedCatalogTest {
                         Map.of("events", List.of("b")),
                         Map.of("x", List.of("c")),
                         Map.of("t:held:x", List.of(entry("key", 0))),
-                        Map.of("t", 7L),
-                        Map.of()));
+                        Map.of("t", 7L), Map.of(), Feeds.NONE));
         var timers = new TimerDates(TimerDates.Kind.NAMED, Map.of("t.due", 10L), 0, 13, new TimerDates.Gap(11, 12));
         assertThat(catalog.times()).isEqualTo(new DeployTimes(timers, Map.of("t", 14L), Map.of("output:o", 15L), 9000));
     }

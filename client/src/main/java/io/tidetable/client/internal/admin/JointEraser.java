@@ -45,7 +45,10 @@ public final class JointEraser {
         Map<Tidetable, List<RowKey>> byJob = byJob(rows);
         Map<Tidetable, Erasure> begun = new LinkedHashMap<>();
         try {
-            byJob.forEach((job, own) -> begun.put(job, eraser(job).erase(own)));
+            byJob.forEach((job, own) -> {
+                begun.forEach((upstream, erasure) -> FedRows.awaitFed(job, upstream, erasure.number()));
+                begun.put(job, eraser(job).erase(own));
+            });
             return joined(number(begun), begun, rows);
         } catch (RefusedException e) {
             if (begun.isEmpty()) throw e;
@@ -76,9 +79,12 @@ public final class JointEraser {
     }
 
     private Map<Tidetable, List<RowKey>> byJob(List<RowKey> rows) {
-        return rows.stream()
-                .collect(Collectors.groupingBy(
-                        row -> asker.jobOf(row.table()), LinkedHashMap::new, Collectors.toList()));
+        Map<Tidetable, List<RowKey>> unordered = FedRows.withCopies(rows, jobs).stream().collect(Collectors.groupingBy(row -> asker.jobOf(row.table())));
+        Map<Tidetable, List<RowKey>> ordered = new LinkedHashMap<>();
+        for (var job : JobDirectory.upstreamFirst(unordered.entrySet(), each -> each.getKey().map().catalog().names())) ordered.put(job.getKey(), job.getValue());
+        // Maps of different ages can show a cycle.
+        ordered.putAll(unordered);
+        return ordered;
     }
 
     /** An erasure in main alone keeps its own number. */

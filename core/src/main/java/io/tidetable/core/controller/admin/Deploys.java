@@ -178,7 +178,7 @@ public final class Deploys {
         Supplier<Optional<String>> objection = () -> context.state()
                 .namedJobs()
                 .directory()
-                .clash(JobDirectory.MAIN_NUMBER, wanted)
+                .clash(JobDirectory.MAIN_NUMBER, wanted, wanted)
                 .or(() -> objection(duties));
         Consumer<Optional<String>> propose = refusal -> {
             call.propose(deploy, () -> refusal.or(objection));

@@ -1,5 +1,6 @@
 package io.tidetable.core.controller.input;
 
+import io.tidetable.core.metadata.FeedGate;
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.context.Manifest;
 import io.tidetable.core.controller.context.Reports;
@@ -85,7 +86,8 @@ public final class InputAdmission {
         boolean needsTime = catalog.hasTimers() || catalog.rowsMayExpire();
         ShuffleBudgets.Plan plan = shuffleBudgets.open(reports, needsTime, hasRoom);
         admitsInput = hasRoom && plan.shuffleBudget().work() == ShuffleBudget.Work.ALL;
-        manifest = Manifest.admitting(reports.byMember(), state, plan.admissible());
+        boolean onlyFeeds = FeedGate.isClosed(state);
+        manifest = Manifest.admitting(reports.byMember(), state, plan.admissible().and(range -> !onlyFeeds || range.events() == 0 || FeedGate.passes(range.stream())));
         behind = BehindStreams.of(
                 reports.byMember().values(),
                 shuffleBudgets.storedStream().filter(stream -> catalog.hasEventTime(stream.source())));

@@ -1,5 +1,6 @@
 package io.tidetable.core.spi.input;
 
+import java.util.stream.Stream;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
@@ -25,6 +26,10 @@ public interface Sources {
      */
     record Lag(boolean fetches, long unsentNanos, List<Sent> sent) {
         public static final Lag NONE = new Lag(false, 0, List.of());
+
+        public Lag and(Lag other) {
+            return new Lag(fetches || other.fetches, Math.max(unsentNanos, other.unsentNanos), Stream.concat(sent.stream(), other.sent.stream()).toList());
+        }
     }
 
     record Sent(int source, String stream, List<Step> steps) {}

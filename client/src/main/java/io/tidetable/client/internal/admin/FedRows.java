@@ -1,0 +1,80 @@
+package io.tidetable.client.internal.admin;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.time.Duration;
+import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.FeedPosition;
+import io.tidetable.wire.jobs.Feeds;
+import io.tidetable.client.Futures;
+import java.util.HashMap;
+import io.tidetable.client.internal.jobs.JobClients;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.Map;
+import io.tidetable.wire.jobs.NamedJob;
+import io.tidetable.client.OutputCursor;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Refusal;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.RowKey;
+import java.util.Set;
+import io.tidetable.client.Tidetable;
+/** What an erasure must know of feeds, which carry a key into other jobs. */
+final class FedRows {
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final Duration POLL = Duration.ofMillis(100);
+
+    private FedRows() {}
+
+    /** Those rows, and their copies in other jobs, and the copies of those. */
+    static List<RowKey> withCopies(List<RowKey> rows, JobClients jobs) {
+        Map<String, List<String>> copies = new HashMap<>();
+        Set<RowKey> all = new LinkedHashSet<>();
+        for (Deque<RowKey> left = new ArrayDeque<>(rows); !left.isEmpty(); ) {
+            RowKey row = left.remove();
+            if (!all.add(row)) continue;
+            for (String copy : copies.computeIfAbsent(row.table(), table -> copiesOf(table, jobs))) left.add(new RowKey(copy, row.key()));
+        }
+        return List.copyOf(all);
+    }
+
+    /**
+     * Waits until the follower has all records of the upstream's epochs up to that one. Any of them could bring an erased key back.
+     *
+     * @throws RefusedException if a feed does not get so far
+     */
+    static void awaitFed(Tidetable follower, Tidetable upstream, long epoch) {
+        long startNanos = System.nanoTime();
+        Futures.await(follower.refresh());
+        for (Feed feed : follower.map().catalog().feeds().followed()) {
+            while (upstream.hasTable(Outputs.PREFIX + feed.output()) && !hasPassed(feed, follower, upstream, epoch)) {
+                if (System.nanoTime() - startNanos > PATIENCE.toNanos())
+                    throw new RefusedException(Refusal.UNAVAILABLE, "in job '" + follower.jobId().name() + "', " + feed.describe() + " is paused or behind");
+                LockSupport.parkNanos(POLL.toNanos());
+            }
+        }
+    }
+
+    private static boolean hasPassed(Feed feed, Tidetable follower, Tidetable upstream, long epoch) {
+        return FeedPosition.of(Futures.await(follower.stream(feed.source(), Feed.STREAM)).state().bytes())
+                .filter(at -> at.whole() && at.origin().cluster() == upstream.map().cluster())
+                .map(at -> upstream.readOutput(feed.output(), OutputCursor.parse(at.cursor()), 1, Duration.ZERO))
+                .filter(page -> page.next().completeEpoch() >= epoch && page.records().stream().allMatch(next -> next.epoch() > epoch))
+                .isPresent();
+    }
+
+    private static List<String> copiesOf(String table, JobClients jobs) {
+        List<Tidetable> followers = new ArrayList<>(List.of(jobs.main()));
+        for (NamedJob job : jobs.directory().jobs())
+            if (job.names().follows().contains(Feeds.outputOf(table))) followers.add(Futures.await(jobs.of(job)));
+        followers.forEach(job -> Futures.await(job.refresh()));
+        return followers.stream()
+                .flatMap(job -> job.map().catalog().feeds().followed().stream())
+                .filter(feed -> feed.fillsCopy() && feed.upstream().equals(table))
+                .map(Feed::copy)
+                .toList();
+    }
+}

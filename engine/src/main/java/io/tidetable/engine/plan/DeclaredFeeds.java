@@ -1,0 +1,112 @@
+package io.tidetable.engine.plan;
+
+import java.util.ArrayList;
+import io.tidetable.api.BinaryField;
+import io.tidetable.api.BooleanField;
+import io.tidetable.wire.Catalog;
+import io.tidetable.api.ChoiceField;
+import io.tidetable.api.DoubleField;
+import java.time.Duration;
+import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.Feeds;
+import io.tidetable.api.FloatsField;
+import io.tidetable.api.IntegerField;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import io.tidetable.api.StringField;
+import io.tidetable.api.Field;
+import io.tidetable.api.Changes;
+import io.tidetable.api.Flow;
+/** The tables that a job publishes, and what it follows. Both are built from ordinary sources, stages and outputs. */
+public final class DeclaredFeeds {
+    private final Definition job;
+    private final List<Feeds.Published> published = new ArrayList<>();
+    private final List<DeclaredSource> outputs = new ArrayList<>();
+
+    /** The upstream table of each. */
+    private final Map<DeclaredTable, String> copies = new LinkedHashMap<>();
+
+    DeclaredFeeds(Definition job) {
+        this.job = job;
+    }
+
+    /** That catalog, which still has its predecessor's feeds, with those of the job. */
+    static Catalog deploy(Definition job, Catalog catalog) {
+        var declared = new Feeds(job.isBeingRestored() ? List.of() : job.feeds.published, job.feeds.followed());
+        return catalog.declaring(draft -> draft.feeds = declared.after(draft.feeds, catalog.version()));
+    }
+
+    void publish(DeclaredTable table, Duration keepFor, List<Field> fields) {
+        Definition.require(!fields.isEmpty(), table + " must publish at least one field");
+        Changes changes = table.changes();
+        var output = job.own(job.output(Feeds.outputOf(table.name), keepFor), DeclaredOutput.class);
+        BooleanField exists = output.bool(Feeds.EXISTS);
+        Flow.Mapper[] values = fields.stream().map(field -> copier(changes.after(field), output.addLike(table, field))).toArray(Flow.Mapper[]::new);
+        changes.sendTo(output, (change, record) -> {
+            record.set(output.key(), change, changes.key());
+            record.set(exists, change.get(changes.exists()));
+            for (Flow.Mapper value : values) value.map(change, record);
+        });
+        published.add(new Feeds.Published(table.name, sortedNames(fields), 0));
+    }
+
+    void follow(DeclaredSource source) {
+        outputs.add(source);
+    }
+
+    void copy(String upstream, DeclaredTable copy) {
+        Definition.checkName("table", upstream, Stream.empty());
+        copies.put(copy, upstream);
+    }
+
+    /** Call when the job has declared itself, since a copy's fields are known only then. */
+    void finish() {
+        copies.keySet().forEach(this::addFillingStage);
+        for (Feed feed : followed()) if (!feed.fillsCopy()) job.parameter(feed.skipParameter(), "");
+    }
+
+    private List<Feed> followed() {
+        List<Feed> feeds = new ArrayList<>();
+        outputs.forEach(source -> feeds.add(new Feed(source.name, "", sortedNames(source.handles()), 0)));
+        copies.forEach((copy, upstream) -> feeds.add(new Feed(upstream, copy.name, sortedNames(copy.handles()), 0)));
+        return feeds;
+    }
+
+    private void addFillingStage(DeclaredTable copy) {
+        Definition.require(copy.folds.isEmpty() && copy.expiryMillis == 0, copy + " is a copy, so no stage may write it, and it has no lifetime of its own");
+        Definition.require(!copy.fields.isEmpty(), copy + " is a copy, and must declare at least one field");
+        DeclaredSource source = job.addBuiltIn(new DeclaredSource(job, Feed.PREFIX + copy.name));
+        StringField key = source.key(Catalogs.KEY.name());
+        BooleanField exists = source.bool(Feeds.EXISTS);
+        Flow.Mapper[] values = copy.handles().stream().map(field -> copier(source.addLike(copy, field), field)).toArray(Flow.Mapper[]::new);
+        source.flow.addBuiltInStage(source.name, key, copy, (change, row, _) -> {
+            if (!change.get(exists)) row.delete();
+            else for (Flow.Mapper value : values) value.map(change, row);
+        });
+    }
+
+    private static List<String> sortedNames(List<Field> fields) {
+        return fields.stream().map(Field::name).sorted().toList();
+    }
+
+    /** Copies between two fields of one type. */
+    private static Flow.Mapper copier(Field from, Field to) {
+        return switch (from) {
+            case IntegerField field -> (in, out) -> out.set((IntegerField) to, in.get(field));
+            case DoubleField field -> (in, out) -> out.set((DoubleField) to, in.get(field));
+            case BooleanField field -> (in, out) -> out.set((BooleanField) to, in.get(field));
+            case BinaryField field -> (in, out) -> out.set((BinaryField) to, in, field);
+            case ChoiceField<?> field -> choiceCopier(field, to);
+            case FloatsField field -> (in, out) -> {
+                for (int i = 0; i < field.length(); i++) out.set((FloatsField) to, i, in.get(field, i));
+            };
+        };
+    }
+
+    private static <E extends Enum<E>> Flow.Mapper choiceCopier(ChoiceField<E> from, Field to) {
+        var target = new ChoiceField<>(to.name(), to.id(), from.choices());
+        return (in, out) -> out.set(target, in.get(from));
+    }
+}

@@ -1,0 +1,48 @@
+package io.tidetable.node.feeds;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.time.Duration;
+import java.util.List;
+import io.tidetable.core.spi.input.Sources;
+import io.tidetable.wire.jobs.Feed;
+/** P6: what the follower may lack of a feed. A record counts from when its upstream epoch could be read. Any thread. */
+final class FeedLag {
+    private static final int KEPT_BATCHES = 8;
+
+    private record Batch(long endOffset, long sinceNanos) {}
+
+    private final int source;
+    private final Deque<Batch> sent = new ArrayDeque<>();
+
+    /** All that the upstream had committed by then has been sent, and the upstream was fresh. */
+    private long coveredNanos;
+
+    /** Nothing is known of the time before, so it starts as late as a read may be. */
+    FeedLag(int source, Duration interval) {
+        this.source = source;
+        coveredNanos = System.nanoTime() - 2 * interval.toNanos();
+    }
+
+    synchronized void covered(long nanos) {
+        coveredNanos = nanos;
+    }
+
+    /** More batches are kept than a {@link FeedStream} has under way. */
+    synchronized void sent(long endOffset) {
+        sent.add(new Batch(endOffset, coveredNanos));
+        if (sent.size() > KEPT_BATCHES) sent.remove();
+    }
+
+    /** The batches that were under way may never commit, and their offsets will mean other things. */
+    synchronized void interrupted() {
+        if (!sent.isEmpty()) coveredNanos = sent.element().sinceNanos;
+        sent.clear();
+    }
+
+    synchronized Sources.Lag now() {
+        long now = System.nanoTime();
+        List<Sources.Step> steps = sent.stream().map(batch -> new Sources.Step(batch.endOffset, now - batch.sinceNanos)).toList();
+        return new Sources.Lag(true, now - coveredNanos, List.of(new Sources.Sent(source, Feed.STREAM, steps)));
+    }
+}

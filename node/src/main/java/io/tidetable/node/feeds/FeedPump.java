@@ -1,0 +1,168 @@
+package io.tidetable.node.feeds;
+
+import java.util.ArrayList;
+import io.tidetable.wire.Catalog;
+import io.tidetable.client.ClientOptions;
+import java.time.Duration;
+import io.tidetable.wire.jobs.FeedPosition;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.Objects;
+import java.util.Optional;
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputPage;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Problem;
+import io.tidetable.wire.Reply;
+import io.tidetable.core.spi.input.Sources;
+import io.tidetable.net.transport.SparseLog;
+import io.tidetable.client.Tidetable;
+import io.tidetable.wire.jobs.Feed;
+/** Runs one feed on a thread of its own, until it is closed. After any failure it starts again from the committed position. */
+final class FeedPump implements AutoCloseable {
+    private static final SparseLog LOG = new SparseLog(FeedPump.class);
+    private static final int PAGE_RECORDS = 50_000;
+    private static final String OLDEST = OutputCursor.oldest().toString();
+    private static final int POLLS_PER_INTERVAL = 5;
+
+    /**
+     * @param catalog the follower's
+     * @param skip the value of {@link Feed#skipParameter}
+     */
+    record Task(Feed feed, Catalog catalog, String skip, Duration interval) {}
+
+    /** The feed cannot go on as it is. */
+    private static final class Stuck extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Stuck(String why) {
+            super(why);
+        }
+    }
+
+    private final Task task;
+    private final Feed feed;
+    private final FeedLag lag;
+    private final List<Tidetable> clients = new ArrayList<>();
+    private volatile Optional<String> problem = Optional.empty();
+    private volatile boolean closed;
+
+    FeedPump(Task task, ClientOptions ownJob, ClientOptions cluster) {
+        this.task = task;
+        feed = task.feed;
+        lag = new FeedLag(task.catalog.sourceIndex(feed.source()), task.interval);
+        Thread.ofPlatform().name("feed").daemon().start(() -> run(ownJob, cluster));
+    }
+
+    Sources.Lag lag() {
+        return lag.now();
+    }
+
+    Optional<Problem> problem() {
+        return problem.map(text -> Problem.Code.FEED.fault(feed.describe() + " " + text));
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        disconnect();
+    }
+
+    private void run(ClientOptions ownJob, ClientOptions cluster) {
+        while (!closed) {
+            try {
+                pump(connect(ownJob), connect(cluster).jobOf(Outputs.PREFIX + feed.output()));
+            } catch (RuntimeException e) {
+                if (closed) return;
+                lag.interrupted();
+                problem = Optional.of("waits: " + Objects.requireNonNullElse(e.getMessage(), e.toString()));
+                LOG.warn("{} will be tried again: {}", feed.describe(), e.toString());
+                LockSupport.parkNanos(task.interval.toNanos());
+            } finally {
+                disconnect();
+            }
+        }
+    }
+
+    private void pump(Tidetable follower, Tidetable upstream) {
+        var stream = new FeedStream(follower, feed);
+        FeedPosition.Origin origin = originOf(upstream.map());
+        Optional<FeedPosition> start = stream.start().filter(at -> at.origin().equals(origin) && !at.cursor().isEmpty());
+        Optional<OutputCursor> resumed = start.map(at -> OutputCursor.parse(at.cursor())).filter(cursor -> read(upstream, cursor, 1).missed().isEmpty());
+        OutputCursor cursor = resumed.orElseGet(() -> feed.fillsCopy() ? load(follower, upstream, stream, origin) : oldest(stream));
+        lag.sent(stream.offset());
+        follow(upstream, stream, new FeedPosition(origin, cursor.toString(), resumed.isEmpty() || start.orElseThrow().whole()));
+    }
+
+    private OutputCursor load(Tidetable follower, Tidetable upstream, FeedStream stream, FeedPosition.Origin origin) {
+        problem = Optional.of("is loading a snapshot, and the job takes no other events meanwhile");
+        return new CopyLoader(feed, upstream, follower, stream).load(origin);
+    }
+
+    /** The operator's word names the stream's offset, so it holds for one gap alone. */
+    private OutputCursor oldest(FeedStream stream) {
+        if (stream.start().isPresent() && !task.skip.equals(Long.toString(stream.offset())))
+            throw new Stuck("it has missed records that the output no longer has. To go on without them, deploy with --param " + feed.skipParameter() + "=" + stream.offset());
+        return OutputCursor.oldest();
+    }
+
+    private void follow(Tidetable upstream, FeedStream stream, FeedPosition start) {
+        var epochs = new WholeEpochs(OutputCursor.parse(start.cursor()), FeedStream::fills);
+        FeedPosition at = start;
+        while (!closed) {
+            stream.check();
+            long askedNanos = System.nanoTime();
+            OutputPage page = read(upstream, epochs.cursor(), PAGE_RECORDS);
+            if (page.missed().isPresent() && !epochs.cursor().equals(OutputCursor.oldest())) throw new Stuck("it has fallen behind for longer than its records are kept");
+            Reply.ClusterMap map = upstream.map();
+            if (!originOf(map).equals(at.origin())) throw new Stuck("its job now publishes other fields");
+            epochs.add(page, new Repacker(feed, Repacker.recordFields(feed, map.catalog()), stream.fields())::ofRecord);
+            for (Optional<WholeEpochs.Cut> cut; (cut = epochs.next()).isPresent(); ) at = send(cut.get(), at, stream);
+            // "The oldest" moves on as records expire, so a feed that starts on an empty output saves a real place at once.
+            if (epochs.isEmpty() && at.cursor().equals(OLDEST)) at = send(new WholeEpochs.Cut(List.of(), page.next(), true), at, stream);
+            problem = Optional.empty();
+            if (page.backlog() == 0 && epochs.isEmpty() && !page.stale()) lag.covered(askedNanos);
+            if (page.backlog() == 0 || page.records().isEmpty()) LockSupport.parkNanos(task.interval.toNanos() / POLLS_PER_INTERVAL);
+        }
+    }
+
+    private FeedPosition send(WholeEpochs.Cut cut, FeedPosition before, FeedStream stream) {
+        // The follower must have stopped its other input by the epoch that takes the first part.
+        if (before.whole() && !cut.whole()) {
+            stream.send(new FeedPosition(before.origin(), before.cursor(), false));
+            stream.awaitCommits();
+        }
+        var reached = new FeedPosition(before.origin(), cut.cursor().toString(), cut.whole());
+        cut.events().forEach(stream::add);
+        stream.send(reached);
+        lag.sent(stream.offset());
+        return reached;
+    }
+
+    private OutputPage read(Tidetable upstream, OutputCursor cursor, int records) {
+        return upstream.readOutput(feed.output(), cursor, records, Duration.ZERO);
+    }
+
+    private FeedPosition.Origin originOf(Reply.ClusterMap upstream) {
+        Optional<String> misfit = Repacker.misfit(feed, upstream.catalog(), task.catalog);
+        if (misfit.isPresent()) throw new Stuck(misfit.get());
+        return feed.fillsCopy()
+                ? new FeedPosition.Origin(upstream.cluster(), upstream.catalog().feeds().publication(feed.upstream()).orElseThrow().since(), feed.since())
+                : FeedPosition.Origin.ofOutput(upstream.cluster());
+    }
+
+    private Tidetable connect(ClientOptions options) {
+        Tidetable client = Tidetable.connect(options);
+        synchronized (this) {
+            clients.add(client);
+        }
+        if (closed) disconnect();
+        return client;
+    }
+
+    /** This also ends any call that the thread is waiting for. */
+    private synchronized void disconnect() {
+        clients.forEach(Tidetable::abort);
+        clients.clear();
+    }
+}

@@ -1,0 +1,111 @@
+package io.tidetable.node.feeds;
+
+import java.io.ByteArrayOutputStream;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.jobs.Feeds;
+import io.tidetable.wire.FieldType;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.PackedReader;
+import java.util.function.Predicate;
+import io.tidetable.wire.codec.Varint;
+import io.tidetable.wire.jobs.Feed;
+/** Turns an upstream's packed records or rows into events of the follower's source, field by field and by name. One thread at a time. */
+public final class Repacker {
+    private static final String KEY = "key";
+    private static final int ABSENT = -1;
+
+    private final List<Catalog.Field> from;
+    private final List<Catalog.Field> to;
+
+    /** For each of the source's fields, the upstream's number of it. */
+    private final int[] origins;
+
+    private final int[] starts;
+    private final ByteArrayOutputStream event = new ByteArrayOutputStream();
+
+    /** @param from the fields of the upstream's output, or of its table */
+    public Repacker(Feed feed, List<Catalog.Field> from, List<Catalog.Field> to) {
+        this.from = from;
+        this.to = to;
+        List<String> names = from.stream().map(Catalog.Field::name).toList();
+        // The source may have fields that an earlier version declared, with other types than the upstream's.
+        Predicate<String> taken = name -> feed.fields().contains(name) || (feed.fillsCopy() && (name.equals(KEY) || name.equals(Feeds.EXISTS)));
+        origins = to.stream().map(Catalog.Field::name).mapToInt(name -> taken.test(name) ? names.indexOf(name) : ABSENT).toArray();
+        starts = new int[from.size() + 1];
+    }
+
+    /** Why the follower's source could not hold every record of the upstream's output, if it could not. */
+    static Optional<String> misfit(Feed feed, Catalog upstream, Catalog follower) {
+        Optional<Feeds.Published> publication = upstream.feeds().publication(feed.upstream());
+        if (feed.fillsCopy() && publication.isEmpty()) return Optional.of("its job does not publish the table now");
+        List<Catalog.Field> offered = recordFields(feed, upstream);
+        for (Catalog.Field wanted : follower.sources().get(follower.sourceIndex(feed.source())).fields()) {
+            if (!feed.fields().contains(wanted.name())) continue;
+            Catalog.Field given = offered.stream().filter(field -> field.name().equals(wanted.name())).findFirst().orElse(null);
+            if (given == null || (feed.fillsCopy() && !publication.orElseThrow().fields().contains(given.name())))
+                return Optional.of("its job gives no field '" + wanted.name() + "'");
+            if (!holds(wanted, given)) return Optional.of("field '" + wanted.name() + "' is " + describe(given) + " there, and " + describe(wanted) + " here");
+        }
+        return Optional.empty();
+    }
+
+    public static List<Catalog.Field> recordFields(Feed feed, Catalog upstream) {
+        return upstream.sources().get(upstream.sourceIndex(Outputs.PREFIX + feed.output())).fields();
+    }
+
+    public byte[] ofRecord(byte[] record) {
+        return repack(record, null, false);
+    }
+
+    /** For a copy: the change that makes the row so. */
+    byte[] ofRow(byte[] key, byte[] row) {
+        return repack(row, key, true);
+    }
+
+    byte[] ofMissingRow(byte[] key) {
+        return repack(new byte[0], key, false);
+    }
+
+    private byte[] repack(byte[] packed, byte @Nullable [] key, boolean exists) {
+        var in = new PackedReader(packed, 0, packed.length);
+        for (int field = 0; field < from.size(); field++) {
+            if (in.hasMore()) in.skipValue(from.get(field).type());
+            starts[field + 1] = in.position();
+        }
+        event.reset();
+        for (int field = 0; field < origins.length; field++) {
+            Catalog.Field target = to.get(field);
+            int origin = origins[field];
+            if (key != null && target.name().equals(KEY)) event.writeBytes(Packed.sized(key));
+            else if (key != null && target.name().equals(Feeds.EXISTS)) event.write(exists ? 1 : 0);
+            else if (origin != ABSENT && target.type() == FieldType.CHOICE) writeChoice(packed, origin, target);
+            else if (origin != ABSENT && starts[origin] < starts[origin + 1]) event.write(packed, starts[origin], starts[origin + 1] - starts[origin]);
+            // Every type's default packs to zeros.
+            else event.writeBytes(new byte[target.type() == FieldType.DOUBLE ? Double.BYTES : 1]);
+        }
+        return event.toByteArray();
+    }
+
+    private void writeChoice(byte[] packed, int origin, Catalog.Field target) {
+        var in = new PackedReader(packed, starts[origin], starts[origin + 1]);
+        int choice = target.choices().indexOf(from.get(origin).choices().get(in.hasMore() ? (int) in.varint() : 0));
+        byte[] number = new byte[Varint.varintSize(choice)];
+        Packed.putVarint(number, 0, choice);
+        event.writeBytes(number);
+    }
+
+    private static boolean holds(Catalog.Field wanted, Catalog.Field given) {
+        return wanted.type() == given.type()
+                && wanted.choices().containsAll(given.choices())
+                && (wanted.type() == FieldType.FLOATS ? wanted.size() == given.size() : wanted.size() >= given.size());
+    }
+
+    private static String describe(Catalog.Field field) {
+        return field.type().name().toLowerCase(Locale.ROOT) + (field.size() > 0 ? " of " + field.size() : "") + (field.choices().isEmpty() ? "" : " of " + field.choices());
+    }
+}

@@ -1,0 +1,117 @@
+package io.tidetable.system.jobs;
+
+import java.time.Duration;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Optional;
+import io.tidetable.client.OutputCursor;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.Update;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import org.junit.jupiter.api.Timeout;
+import io.tidetable.tools.cluster.LocalNode;
+
+/** What a follower does when it starts late, falls behind, or loses its upstream. The steps share a cluster, and build on one another. */
+@Timeout(600)
+class FeedsTest {
+    private static final int KEPT_SECONDS = 8;
+
+    @TempDir
+    Path folder;
+
+    private Teams teams;
+    private Tidetable client;
+
+    @Test
+    void aFollowerNeverSkipsAndNeverRunsOnPartOfACopy() throws IOException {
+        try (Teams started = Teams.start(folder.resolve("cluster"), options -> options.with("interval", "250ms").with("tls", true));
+                Tidetable connected = started.connect()) {
+            teams = started;
+            client = connected;
+            assertThat(teams.deploy("next", "--param", "follows=lead").error()).contains("no job has such an output");
+            teams.deploy("lead", "--param", "reports=" + KEPT_SECONDS).json();
+            startsFromASnapshot();
+            refusesCyclesAndWrites();
+            erasesTheCopyToo();
+            reloadsOrWaitsAfterAGap();
+            isStaleWithoutItsUpstream();
+        }
+    }
+
+    /** The rows take more than one batch. */
+    private void startsFromASnapshot() throws IOException {
+        Path rows = Files.write(folder.resolve("rows.jsonl"),
+                IntStream.range(0, 8000).mapToObj(row -> "{\"key\": \"%01000d\", \"row\": {\"sum\": %d}}".formatted(row, row)).toList());
+        teams.run("import", "lead", rows).json();
+        teams.deploy("next", "--param", "follows=lead").json();
+        String last = "%01000d".formatted(7999);
+        Teams.add(client.job("next"), last, 1);
+        assertThat(Teams.sums(client, "next_looks")).containsEntry(last, 7999L);
+        assertThat(Teams.sums(client, "next_copy")).hasSize(8000).isEqualTo(Teams.sums(client, "lead"));
+        assertThat(teams.run("import", "next_copy", rows).error()).contains("only its feed can write it");
+        assertThat(teams.run("import", "lead", rows, "--no-changes").error()).contains("is published");
+    }
+
+    private void refusesCyclesAndWrites() {
+        assertThat(teams.run("update", "next_copy", "x", "--set", "sum=1").error()).contains("only its feed can write it");
+        teams.deploy("next", "--param", "reports=" + KEPT_SECONDS).json();
+        assertThat(teams.deploy("lead", "--param", "follows=next").error()).contains("no cycle");
+    }
+
+    private void erasesTheCopyToo() throws IOException {
+        String key = "a-person-to-forget";
+        Teams.add(client.job("lead"), key, 1);
+        awaitSum("next_copy", key, 1);
+        assertThat(teams.filesWith(key)).anyMatch(file -> file.toString().contains("-next/"));
+        teams.run("erase", "lead,next_heard", key).json();
+        assertThat(teams.filesWith(key)).isEmpty();
+    }
+
+    private void reloadsOrWaitsAfterAGap() {
+        teams.run("job", "pause", "next").json();
+        Teams.add(client.job("lead"), "missed", 5);
+        teams.run("update", "lead", "%01000d".formatted(0), "--delete").json();
+        for (String output : List.of("lead_seen", "lead_feed"))
+            await().atMost(Teams.PATIENCE).until(() -> client.readOutput(output, OutputCursor.oldest(), 1, Duration.ZERO).records().isEmpty());
+        teams.run("job", "resume", "next").json();
+
+        awaitSum("next_copy", "missed", 5);
+        await().atMost(Teams.PATIENCE).until(() -> Teams.sums(client, "next_copy").equals(Teams.sums(client, "lead")));
+        Pattern advice = Pattern.compile("feed\\.lead_seen\\.skip=\\d+");
+        String skip = await().atMost(Teams.PATIENCE)
+                .until(() -> advice.matcher(teams.run("status").out()).results().findFirst(), Optional::isPresent).orElseThrow().group();
+        assertThat(teams.listed("next").get("stale").asBoolean()).isTrue();
+        teams.run("job", "deploy", "--name", "next", "--param", skip).json();
+        Teams.add(client.job("lead"), "later", 2);
+        awaitSum("next_heard", "later", 2);
+        assertThat(Teams.sums(client, "next_heard")).containsOnlyKeys("later");
+        teams.awaitHealthy();
+    }
+
+    private void isStaleWithoutItsUpstream() throws IOException {
+        List<ProcessHandle> processes = teams.processesOf("lead");
+        assertThat(processes).hasSize(5);
+        teams.run("job", "remove", "lead").json();
+        Teams.awaitEnd(processes);
+        assertThat(teams.filesWith("")).noneMatch(file -> file.toString().contains("-lead/"));
+        await().atMost(Teams.PATIENCE).until(() -> client.session().get("next_copy", "later").stale());
+
+        // The new job gets the ports of the removed one, and a client that knew that one finds it.
+        teams.deploy("lead", "--param", "reports=" + KEPT_SECONDS).json();
+        client.session().update(Update.of("lead", "anew").set("sum", 1));
+        awaitSum("next_copy", "anew", 1);
+        assertThat(Teams.sums(client, "next_copy")).containsOnlyKeys("anew");
+    }
+
+    private void awaitSum(String table, String key, long sum) {
+        await().atMost(Teams.PATIENCE).untilAsserted(() -> assertThat(client.session().get(table, key).row()).hasToString("{\"sum\":" + sum + "}"));
+    }
+}

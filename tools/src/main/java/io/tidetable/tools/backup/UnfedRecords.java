@@ -1,0 +1,113 @@
+package io.tidetable.tools.backup;
+
+import io.tidetable.storage.io.Durably;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import io.tidetable.wire.Catalog;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.time.Duration;
+import io.tidetable.wire.jobs.FeedPosition;
+import io.tidetable.node.feeds.FeedStream;
+import java.nio.file.Files;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputPage;
+import io.tidetable.client.OutputRecord;
+import io.tidetable.wire.Outputs;
+import java.nio.file.Path;
+import io.tidetable.node.security.PrivateFiles;
+import io.tidetable.node.feeds.Repacker;
+import io.tidetable.client.Snapshot;
+import io.tidetable.client.Tidetable;
+import io.tidetable.wire.jobs.Feed;
+
+/**
+ * The records of a followed output that lie between the follower's backup and the upstream's, which is taken later. A restore starts
+ * each output anew, so it sends these to the follower itself. A copy of a table needs none: it is loaded again.
+ *
+ * <p>The file is gzipped, and has each event of the follower's source behind its length in four bytes, and then a length of -1.
+ *
+ * @param folder the follower's backup
+ */
+public record UnfedRecords(Tidetable follower, Feed feed, Path folder) {
+    private static final int END = -1;
+
+    public static List<UnfedRecords> of(Tidetable follower, Catalog catalog, Path folder) {
+        return catalog.feeds().followed().stream().filter(feed -> !feed.fillsCopy()).map(feed -> new UnfedRecords(follower, feed, folder)).toList();
+    }
+
+    /** Where the feed stands in that snapshot of the follower. */
+    public Optional<FeedPosition> positionIn(Snapshot snapshot) {
+        int source = snapshot.catalog().sourceIndex(feed.source());
+        return snapshot.streams().stream()
+                .filter(at -> at.source() == source && at.stream().equals(Feed.STREAM))
+                .findFirst()
+                .flatMap(at -> FeedPosition.of(at.state().bytes()));
+    }
+
+    /** Writes the records after that position, up to that epoch of the upstream. It leaves no file if the output has lost some. */
+    public void write(Tidetable upstream, FeedPosition from, long epoch) throws IOException {
+        if (from.origin().cluster() != upstream.map().cluster() || from.cursor().isEmpty()) return;
+        boolean whole = true;
+        try (var out = new DataOutputStream(new BufferedOutputStream(new GZIPOutputStream(Files.newOutputStream(PrivateFiles.closeFile(file())))))) {
+            for (OutputCursor cursor = OutputCursor.parse(from.cursor()); whole && cursor.completeEpoch() < epoch; ) {
+                OutputPage page = upstream.readOutput(feed.output(), cursor, OutputPage.MOST_RECORDS, Duration.ZERO);
+                var repacker = new Repacker(feed, Repacker.recordFields(feed, upstream.map().catalog()), follower.source(feed.source()).fields());
+                for (OutputRecord record : page.records()) {
+                    if (record.epoch() > epoch) break;
+                    byte[] event = repacker.ofRecord(record.fields().packed());
+                    out.writeInt(event.length);
+                    out.write(event);
+                }
+                whole = page.missed().isEmpty();
+                cursor = page.next();
+            }
+            out.writeInt(END);
+        }
+        if (whole) Durably.sync(file());
+        else Files.delete(file());
+    }
+
+    public boolean areSaved() {
+        return Files.exists(file());
+    }
+
+    /** Whether the restored feed still stands in the old cluster's output. */
+    public boolean areDue() {
+        return areSaved() && new FeedStream(follower, feed).start().filter(at -> at.origin().cluster() != upstream().map().cluster()).isPresent();
+    }
+
+    /** Sends those that an earlier run has not, and moves the feed to the start of the restored upstream's output. */
+    public void restore() throws IOException {
+        var stream = new FeedStream(follower, feed);
+        FeedPosition start = stream.start().orElseThrow();
+        stream.send(new FeedPosition(start.origin(), "", false, start.restored()));
+        stream.awaitCommits();
+        try (var in = new DataInputStream(new BufferedInputStream(new GZIPInputStream(Files.newInputStream(file()))))) {
+            long count = 0;
+            for (int length; (length = in.readInt()) != END; ) {
+                byte[] event = in.readNBytes(length);
+                if (++count > start.restored()) stream.add(event);
+                if (stream.isFull()) stream.send(new FeedPosition(start.origin(), "", false, count));
+            }
+        }
+        Tidetable upstream = upstream();
+        long cluster = upstream.map().cluster();
+        OutputCursor first = OutputCursor.fromEpoch(1).movedTo(cluster, upstream.table(Outputs.PREFIX + feed.output()).number(), 0, new long[Outputs.SHARDS]);
+        stream.send(new FeedPosition(FeedPosition.Origin.ofOutput(cluster), first.toString(), true));
+        stream.awaitCommits();
+    }
+
+    private Tidetable upstream() {
+        return follower.jobOf(Outputs.PREFIX + feed.output());
+    }
+
+    private Path file() {
+        return folder.resolve("unfed-" + feed.source() + ".gz");
+    }
+}

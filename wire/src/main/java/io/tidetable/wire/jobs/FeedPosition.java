@@ -1,0 +1,49 @@
+package io.tidetable.wire.jobs;
+
+import io.tidetable.wire.codec.MalformedException;
+import java.util.Optional;
+import io.tidetable.wire.codec.StoredCodec;
+/**
+ * How far a {@link Feed} has got. It is its stream's state, so it commits with the records.
+ *
+ * @param origin what the records are counted in. A feed whose origin has changed has missed records.
+ * @param cursor in the upstream's output; empty while a copy is being loaded from a snapshot
+ * @param whole whether the follower has whole upstream epochs. While it has not, it takes no other input and its reads are stale.
+ * @param restored how many of a backup's unfed records a restore has sent so far
+ */
+public record FeedPosition(Origin origin, String cursor, boolean whole, long restored) {
+    private static final StoredCodec<FeedPosition> CODEC = StoredCodec.of(FeedPosition.class);
+
+    /**
+     * @param cluster the upstream job's id. A restore gives the job a new one.
+     * @param publishedSince for a copy, {@link Feeds.Published#since}
+     * @param followedSince for a copy, {@link Feed#since}
+     */
+    public record Origin(long cluster, int publishedSince, int followedSince) {
+        public static Origin ofOutput(long cluster) {
+            return new Origin(cluster, 0, 0);
+        }
+    }
+
+    public FeedPosition(Origin origin, String cursor, boolean whole) {
+ this(origin, cursor, whole, 0);
+ }
+
+ /** Empty for a feed that has not started. An admin's batch can set any state, and a copy is then loaded anew. */
+    public static Optional<FeedPosition> of(byte[] state) {
+        try {
+            return state.length == 0 ? Optional.empty() : Optional.of(CODEC.decode(state));
+        } catch (MalformedException e) {
+            return Optional.of(new FeedPosition(Origin.ofOutput(0), "", false));
+        }
+    }
+
+    /** Whether a feed in that state lets its job run. A copy must have been loaded with the fields that it now has. */
+    public static boolean isWhole(Feed feed, byte[] state) {
+        return of(state).map(at -> at.whole && (!feed.fillsCopy() || at.origin.followedSince == feed.since())).orElse(!feed.fillsCopy());
+    }
+
+    public byte[] encode() {
+        return CODEC.encode(this);
+    }
+}

@@ -1,0 +1,44 @@
+package io.tidetable.wire.jobs;
+
+import java.util.List;
+import java.util.Optional;
+/**
+ * What a job publishes for other jobs, and what it follows of theirs.
+ *
+ * @param published none while the job is being restored, since a restore makes no changes
+ */
+public record Feeds(List<Published> published, List<Feed> followed) {
+    public static final Feeds NONE = new Feeds(List.of(), List.of());
+
+    /** The field of a published change that says whether there is a row afterwards. */
+    public static final String EXISTS = "row_exists";
+
+    /** @param since the job version from which every change to these fields has been published */
+    public record Published(String table, List<String> fields, int since) {}
+
+    /** The name of the output that holds a published table's changes. */
+    public static String outputOf(String table) {
+        return table + "_feed";
+    }
+
+    public Optional<Published> publication(String table) {
+        return published.stream().filter(each -> each.table.equals(table)).findFirst();
+    }
+
+    /** The feed that fills the job's table of that name, if the table is a copy. */
+    public Optional<Feed> filling(String table) {
+        for (Feed feed : followed) if (feed.copy().equals(table)) return Optional.of(feed);
+        return Optional.empty();
+    }
+
+    /** These, as a deploy of that version declares them. What the earlier job had just so has gone on without a break. */
+    public Feeds after(Feeds earlier, int version) {
+        return new Feeds(
+                published.stream()
+                        .map(now -> earlier.publication(now.table).filter(old -> old.fields.equals(now.fields)).orElse(new Published(now.table, now.fields, version)))
+                        .toList(),
+                followed.stream()
+                        .map(now -> earlier.followed.stream().filter(old -> old.equals(now.since(old.since()))).findFirst().orElse(now.since(version)))
+                        .toList());
+    }
+}
