@@ -182,10 +182,7 @@ final class Incarnation implements AutoCloseable {
     void handle(Request request, Caller caller) {
         if (host.ending().isDone()) return;
         try {
-            // The trial's process lives no longer than the platform thread that starts it.
-            if (request instanceof Request.CheckJob check)
-                Thread.ofPlatform().name("jobs").daemon().start(() -> caller.reply(answer(check)));
-            else if (request instanceof Request.ForProcess own)
+             if (request instanceof Request.ForProcess own)
                 Thread.startVirtualThread(() -> caller.reply(answer(own)));
             else node.join().handle(request, caller);
         } catch (RuntimeException | Error e) {

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 final class CrashGuard implements LoadGuard {
     private static final Logger LOG = LoggerFactory.getLogger(CrashGuard.class);
 
-    private final Path folder;
+    private final Trials trials;
     private final Path note;
     private final long holdNanos;
     private final int suspect;
@@ -27,7 +27,7 @@ final class CrashGuard implements LoadGuard {
     private OptionalLong firstAskedNanos = OptionalLong.empty();
 
     CrashGuard(Path folder, Duration hold) throws IOException {
-        this.folder = folder;
+        trials = new Trials(folder);
         note = folder.resolve("loaded-version");
         holdNanos = hold.toNanos();
         String text = Files.exists(note) ? Files.readString(note, StandardCharsets.ISO_8859_1) : "";
@@ -37,7 +37,7 @@ final class CrashGuard implements LoadGuard {
 
     @Override
     public void beforeDescribing(JobSpec job) {
-        JobTrial.run(job, folder, false);
+        trials.run(job, false);
     }
 
     @Override

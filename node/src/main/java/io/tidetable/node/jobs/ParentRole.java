@@ -22,12 +22,14 @@ public final class ParentRole implements ProcessRole {
     private final NodeShare share;
     private final Gateway gateway;
     private final Children children;
+ private final Trials trials;
 
     /** It closes the gateway when it is closed. */
     public ParentRole(OwnProcess node, NodeShare share, Gateway gateway) {
         this.node = node;
         this.share = share;
         this.gateway = gateway;
+ trials = new Trials(node.folder());
         children = new Children(node, share, this::postedTo);
     }
 
@@ -93,7 +95,7 @@ public final class ParentRole implements ProcessRole {
 
     private Reply check(Request.CheckJob check) {
         try {
-            Catalog catalog = JobTrial.run(check.job(), node.folder(), true);
+            Catalog catalog = trials.run(check.job(), true);
             FeedSources.requireUpstreams(catalog.feeds().followed(), catalog, node.clients().apply(node.address()));
             return new Reply.CheckedJob(check.id(), catalog.names());
         } catch (IllegalArgumentException e) {
