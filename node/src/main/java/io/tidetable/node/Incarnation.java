@@ -182,8 +182,7 @@ final class Incarnation implements AutoCloseable {
     void handle(Request request, Caller caller) {
         if (host.ending().isDone()) return;
         try {
-             if (request instanceof Request.ForProcess own)
-                Thread.startVirtualThread(() -> caller.reply(answer(own)));
+            if (request instanceof Request.ForProcess own) Thread.startVirtualThread(() -> caller.reply(answer(own)));
             else node.join().handle(request, caller);
         } catch (RuntimeException | Error e) {
             host.fail(e);

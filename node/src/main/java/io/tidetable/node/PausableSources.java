@@ -37,7 +37,7 @@ final class PausableSources implements Sources {
             lackingSinceNanos =
                     OptionalLong.of(System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(2L * plan.intervalMillis()));
         Plan shared = paused ? new Plan(plan.parameters(), plan.catalog(), List.of(), plan.intervalMillis()) : plan;
- fetched.forEach(each -> each.follow(shared, positions));
+        fetched.forEach(each -> each.follow(shared, positions));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.tidetable.node;
 
-import io.tidetable.node.feeds.FeedSources;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
@@ -20,6 +19,7 @@ import io.tidetable.net.auth.Accounts;
 import io.tidetable.net.transport.Address;
 import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.Transport;
+import io.tidetable.node.feeds.FeedSources;
 import io.tidetable.node.jobs.Assignment;
 import io.tidetable.node.jobs.ChildRole;
 import io.tidetable.node.jobs.FirstJob;
@@ -114,15 +114,24 @@ public final class Server {
                         () -> current().filter(Incarnation::drivesErasures).isPresent());
                 KafkaSources kafka = new KafkaSources(
                         config.id(), own.clientOptions(config.advertised(), tls).withHome(home()), registry);
-                FeedSources feeds = new FeedSources(config.id(), own.clientOptions(config.advertised(), tls),
-                        own.clientOptions(config.advertised().plus(-parentage.job().map(NamedJob::portOffset).orElse(0)), tls));
+                FeedSources feeds = new FeedSources(
+                        config.id(),
+                        own.clientOptions(config.advertised(), tls),
+                        own.clientOptions(
+                                config.advertised()
+                                        .plus(-parentage
+                                                .job()
+                                                .map(NamedJob::portOffset)
+                                                .orElse(0)),
+                                tls));
                 KafkaSinks sinks = new KafkaSinks(
                         config.id(),
                         own.clientOptions(config.advertised(), tls),
                         registry,
                         config.protocol().memory().processBytes())) {
             LOG.info("node {} listens at {}{}", config.id(), config.advertised(), tls.isPresent() ? " with TLS" : "");
-            var sources = new NodeSources(new PausableSources(List.of(kafka, feeds)), role, sinks, () -> fullPorts(role));
+            var sources =
+                    new NodeSources(new PausableSources(List.of(kafka, feeds)), role, sinks, () -> fullPorts(role));
             playing = Optional.of(role);
             var around = new Incarnation.Surroundings(
                     config,

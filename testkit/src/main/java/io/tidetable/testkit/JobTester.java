@@ -1,8 +1,5 @@
 package io.tidetable.testkit;
 
-import io.tidetable.wire.jobs.Feed;
-import io.tidetable.wire.jobs.Feeds;
-import java.util.HashMap;
 import io.tidetable.api.Job;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.OutputRecord;
@@ -21,9 +18,12 @@ import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.TimerDates;
 import io.tidetable.wire.catalog.DutyChange;
 import io.tidetable.wire.catalog.OutputFloors;
+import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.Feeds;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -1,9 +1,9 @@
 package io.tidetable.wire;
 
-import io.tidetable.wire.jobs.Feed;
-import io.tidetable.wire.jobs.Feeds;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
+import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.Feeds;
 import io.tidetable.wire.jobs.JobNames;
 import java.util.List;
 import java.util.function.Consumer;
@@ -176,10 +176,10 @@ public record Catalog(
     }
 
     public Feeds feeds() {
- return declarations.feeds();
- }
+        return declarations.feeds();
+    }
 
- /** The names that the job has given, without those that every job has or that the engine makes up. */
+    /** The names that the job has given, without those that every job has or that the engine makes up. */
     public JobNames names() {
         Predicate<String> given = name -> !name.contains(":");
         return new JobNames(
@@ -195,7 +195,8 @@ public record Catalog(
                         .filter(Source::live)
                         .map(Source::name)
                         .filter(given)
-                        .toList(), feeds().followed().stream().map(Feed::output).toList());
+                        .toList(),
+                feeds().followed().stream().map(Feed::output).toList());
     }
 
     /** Such a table is named after its source, and several jobs may have a source of one name. */

@@ -29,15 +29,16 @@ public record Declarations(
         Map<String, List<String>> waitingFields,
         Map<String, List<Catalog.Field>> waitingOrder,
         Map<String, Long> unnamedChanges,
-        Map<String, List<String>> ranked, Feeds feeds) {
-    public static final Declarations NONE =
-            new Declarations(List.of(), 0, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Feeds.NONE);
+        Map<String, List<String>> ranked,
+        Feeds feeds) {
+    public static final Declarations NONE = new Declarations(
+            List.of(), 0, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Feeds.NONE);
 
     /** A copy that may be changed; see {@link Catalog#declaring}. */
     public static final class Draft {
         public List<String> order;
         public int sharedRoundsFrom;
- public Feeds feeds;
+        public Feeds feeds;
         public final Map<String, Integer> firstWidths;
         public final Map<String, List<String>> everDropped;
         public final Map<String, List<String>> undeclared;
@@ -48,7 +49,7 @@ public record Declarations(
 
         Draft(Declarations from) {
             order = from.order;
- feeds = from.feeds;
+            feeds = from.feeds;
             sharedRoundsFrom = from.sharedRoundsFrom;
             firstWidths = new TreeMap<>(from.firstWidths);
             everDropped = new TreeMap<>(from.everDropped);
@@ -69,7 +70,8 @@ public record Declarations(
                     waitingFields,
                     waitingOrder,
                     unnamedChanges,
-                    ranked, feeds);
+                    ranked,
+                    feeds);
         }
     }
 }

@@ -46,7 +46,7 @@ public record Problem(Code code, Severity severity, String text) {
         KAFKA_SINK,
         FULL_PORT,
         JOB_PROCESS,
- FEED;
+        FEED;
 
         public Problem fault(String text) {
             return new Problem(this, Severity.FAULT, text);

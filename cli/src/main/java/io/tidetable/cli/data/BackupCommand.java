@@ -1,18 +1,5 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.wire.jobs.FeedPosition;
-import io.tidetable.wire.jobs.JobDirectory;
-import java.util.Optional;
-import io.tidetable.wire.Outputs;
-import io.tidetable.tools.backup.UnfedRecords;
-import io.tidetable.tools.backup.BackupJobs;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.tidetable.wire.jobs.NamedJob;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import picocli.CommandLine.Option;
-import java.util.TreeMap;
 import io.tidetable.cli.command.DataCommand;
 import io.tidetable.cli.command.LocalPaths;
 import io.tidetable.client.ClientOptions;
@@ -33,12 +20,16 @@ import io.tidetable.tools.backup.BackupOutputs;
 import io.tidetable.tools.backup.BackupSinks;
 import io.tidetable.tools.backup.BackupStreams;
 import io.tidetable.tools.backup.ExpiredRows;
+import io.tidetable.tools.backup.UnfedRecords;
 import io.tidetable.tools.export.TableExport;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.jobs.FeedPosition;
+import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.NamedJob;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,6 +40,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.commons.io.file.PathUtils;
@@ -68,8 +60,8 @@ public final class BackupCommand extends DataCommand {
     @Option(names = "--job", paramLabel = "NAME", description = "Back up this job alone. Default: all jobs.")
     private @Nullable String onlyJob;
 
- /** Of the followers that have been copied so far. */
- private final Map<UnfedRecords, Optional<FeedPosition>> feeds = new LinkedHashMap<>();
+    /** Of the followers that have been copied so far. */
+    private final Map<UnfedRecords, Optional<FeedPosition>> feeds = new LinkedHashMap<>();
 
     @Override
     public void run(Tidetable client) throws IOException {
@@ -90,12 +82,17 @@ public final class BackupCommand extends DataCommand {
         for (NamedJob job : named) folders.put(client.job(job.name()), BackupJobs.folderOf(folder, job.name()));
         Map<String, BackupManifest> manifests = new TreeMap<>();
         // A follower must hold nothing that its upstream's backup lacks.
-        for (var job : JobDirectory.upstreamFirst(folders.entrySet(), each -> each.getKey().map().catalog().names()).reversed())
-            manifests.put(job.getKey().jobId().name(), copy(job.getKey(), job.getValue()));
+        for (var job : JobDirectory.upstreamFirst(
+                        folders.entrySet(),
+                        each -> each.getKey().map().catalog().names())
+                .reversed()) manifests.put(job.getKey().jobId().name(), copy(job.getKey(), job.getValue()));
         for (UnfedRecords unfed : feeds.keySet())
             if (!unfed.areSaved())
-                remark("the backup lacks the records that job '" + unfed.follower().jobId().name() + "' had yet to get, so after a restore " + unfed.feed().describe() + " waits for an operator");
-        BackupManifest manifest = Objects.requireNonNull(manifests.remove(top.jobId().name()));
+                remark("the backup lacks the records that job '"
+                        + unfed.follower().jobId().name() + "' had yet to get, so after a restore "
+                        + unfed.feed().describe() + " waits for an operator");
+        BackupManifest manifest =
+                Objects.requireNonNull(manifests.remove(top.jobId().name()));
         List<BackupJobs.Entry> entries = new ArrayList<>();
         for (NamedJob job : named) {
             BackupManifest own = Objects.requireNonNull(manifests.get(job.name()));
@@ -150,8 +147,17 @@ public final class BackupCommand extends DataCommand {
                 clock(snapshot, cluster.clientOptions(), client.jobId().name());
         List<BackupManifest.Offset> streams = BackupStreams.write(snapshot, folder);
         for (var feed : feeds.entrySet())
-            if (client.hasTable(Outputs.PREFIX + feed.getKey().feed().output()) ) feed.getKey().write(client, feed.getValue().orElseThrow(() -> new IOException(feed.getKey().feed().describe() + " has not started yet; run this again")), snapshot.epoch());
-        for (UnfedRecords own : UnfedRecords.of(client, snapshot.catalog(), folder)) feeds.put(own, own.positionIn(snapshot));
+            if (client.hasTable(Outputs.PREFIX + feed.getKey().feed().output()))
+                feed.getKey()
+                        .write(
+                                client,
+                                feed.getValue()
+                                        .orElseThrow(() -> new IOException(
+                                                feed.getKey().feed().describe()
+                                                        + " has not started yet; run this again")),
+                                snapshot.epoch());
+        for (UnfedRecords own : UnfedRecords.of(client, snapshot.catalog(), folder))
+            feeds.put(own, own.positionIn(snapshot));
         BackupKeys.write(client, snapshot.epoch(), folder);
         List<BackupManifest.Table> tables = new ArrayList<>();
         Catalog catalog = BackupCatalog.of(snapshot.catalog());

@@ -220,7 +220,9 @@ public final class IngestCommand extends OneJobCommand {
         List<String> names = catalog.sources().stream()
                 .filter(source -> source.live()
                         && !source.name().startsWith(Catalog.IMPORT_PREFIX)
-                        && !source.name().startsWith(Catalog.RETRY_PREFIX) && catalog.feeds().followed().stream().noneMatch(feed -> feed.source().equals(source.name())))
+                        && !source.name().startsWith(Catalog.RETRY_PREFIX)
+                        && catalog.feeds().followed().stream()
+                                .noneMatch(feed -> feed.source().equals(source.name())))
                 .map(Catalog.Source::name)
                 .toList();
         if (names.size() != 1)

@@ -1,17 +1,5 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.tools.backup.UnfedRecords;
-import java.util.ArrayList;
-import io.tidetable.tools.backup.BackupJobs;
-import io.tidetable.wire.Deployment;
-import io.tidetable.node.jobs.FirstJob;
-import io.tidetable.wire.jobs.JobDirectory;
-import io.tidetable.wire.jobs.JobResources;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
 import io.tidetable.cli.command.DataCommand;
 import io.tidetable.client.Tidetable;
 import io.tidetable.node.jobs.FirstJob;
@@ -24,6 +12,7 @@ import io.tidetable.tools.backup.BackupRows;
 import io.tidetable.tools.backup.BackupSinks;
 import io.tidetable.tools.backup.BackupStreams;
 import io.tidetable.tools.backup.RestoreTarget;
+import io.tidetable.tools.backup.UnfedRecords;
 import io.tidetable.tools.backup.upgrade.RestoredSources;
 import io.tidetable.tools.input.Spool;
 import io.tidetable.wire.Catalog;
@@ -35,7 +24,6 @@ import io.tidetable.wire.jobs.JobResources;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -86,15 +74,17 @@ public final class RestoreCommand extends DataCommand {
                     job.name(), job.resources(), BackupJobs.folderOf(folder, job.name()), job.manifest(folder)));
         if (onlyJob != null) parts.removeIf(part -> !part.job.equals(onlyJob));
         if (parts.isEmpty()) throw new IOException("the backup has no job '" + onlyJob + "'");
-        List<Part> left = parts.stream().filter(part -> !hasFinished(client, part)).toList();
-        // Jobs that an interrupted run has let go may have changed since, and that must not keep the others from finishing.
+        List<Part> left =
+                parts.stream().filter(part -> !hasFinished(client, part)).toList();
+        // Jobs that an interrupted run has let go may have changed since, and that must not keep the others from
+        // finishing.
         if (left.isEmpty() && dueFeeds(client, parts).isEmpty()) left = parts;
         prepare(client, left);
         // No job runs before all are loaded, so a run that is interrupted leaves none that has changed.
         List<Runnable> finishes = new ArrayList<>();
         for (Part part : left) finishes.add(load(client.job(part.job), part.folder, part.manifest));
         finishes.forEach(Runnable::run);
- for (UnfedRecords unfed : dueFeeds(client, parts)) unfed.restore();
+        for (UnfedRecords unfed : dueFeeds(client, parts)) unfed.restore();
         Map<String, BackupManifest> others = new TreeMap<>();
         parts.stream().skip(1).forEach(part -> others.put(part.job, part.manifest));
         var summary = new BackupSummary(parts.getFirst().manifest, others);
@@ -102,7 +92,12 @@ public final class RestoreCommand extends DataCommand {
     }
 
     private static boolean exists(Tidetable cluster, Part part) {
-        return part.job.equals(JobDirectory.MAIN) || cluster.map().jobs().named(part.job).filter(job -> !job.isStarting()).isPresent();
+        return part.job.equals(JobDirectory.MAIN)
+                || cluster.map()
+                        .jobs()
+                        .named(part.job)
+                        .filter(job -> !job.isStarting())
+                        .isPresent();
     }
 
     private static boolean hasFinished(Tidetable cluster, Part part) {
@@ -123,8 +118,7 @@ public final class RestoreCommand extends DataCommand {
     private static void prepare(Tidetable cluster, List<Part> parts) {
         List<Part> missing = new ArrayList<>();
         for (Part part : parts) {
-            if (exists(cluster, part))
-                new RestoreTarget(cluster.job(part.job), part.manifest).state();
+            if (exists(cluster, part)) new RestoreTarget(cluster.job(part.job), part.manifest).state();
             else missing.add(part);
         }
         for (Part part : missing)

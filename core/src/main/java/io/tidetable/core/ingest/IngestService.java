@@ -1,11 +1,11 @@
 package io.tidetable.core.ingest;
 
-import io.tidetable.core.metadata.FeedGate;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.FeedGate;
 import io.tidetable.core.metadata.Sinks;
 import io.tidetable.core.metadata.StreamPosition;
 import io.tidetable.core.metadata.decision.Span;
@@ -55,7 +55,7 @@ public final class IngestService {
     private long routingVersion = -1;
     private long version = -1;
     private boolean paused;
- private boolean onlyFeeds;
+    private boolean onlyFeeds;
     private long heldBytes;
     private int heldBatches;
 
@@ -263,7 +263,7 @@ public final class IngestService {
             version = state.version();
             fullOutputs = new Sinks(state).full();
             paused = state.job().spec().paused();
- onlyFeeds = FeedGate.isClosed(state);
+            onlyFeeds = FeedGate.isClosed(state);
             boolean rewind = routingVersion != state.routingVersion();
             routingVersion = state.routingVersion();
             if (rewind) reporter.rewind();
@@ -320,13 +320,14 @@ public final class IngestService {
 
     private boolean isKeptOut(StreamId stream) {
         if (paused) return !SinkState.isStream(stream.name());
- if (onlyFeeds && !FeedGate.passes(stream)) return true;
+        if (onlyFeeds && !FeedGate.passes(stream)) return true;
         return !full.isEmpty() && !stream.freesMemory(state.job().catalog());
     }
 
     private Reply.Refused keptOut(long id) {
         if (paused) return new Reply.Refused(id, Refusal.BUSY, "no events are taken, because the job is paused");
- if (onlyFeeds && full.isEmpty()) return new Reply.Refused(id, Refusal.BUSY, "no events are taken until the job's feeds have loaded");
+        if (onlyFeeds && full.isEmpty())
+            return new Reply.Refused(id, Refusal.BUSY, "no events are taken until the job's feeds have loaded");
         return new Reply.Refused(
                 id,
                 Refusal.BUSY,

@@ -1,10 +1,11 @@
 package io.tidetable.core.metadata;
 
+import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.FeedPosition;
-import io.tidetable.wire.catalog.SinkState;
-import io.tidetable.core.metadata.decision.StreamId;
+
 /** Keeps a job from running on half of an upstream epoch, or on a copy that is still being loaded. */
 public final class FeedGate {
     private FeedGate() {}
@@ -14,7 +15,8 @@ public final class FeedGate {
         Catalog catalog = state.job().catalog();
         for (Feed feed : catalog.feeds().followed()) {
             var stream = new StreamId(catalog.sourceIndex(feed.source()), Feed.STREAM);
-            if (!FeedPosition.isWhole(feed, state.stream(stream).state().bytes())) return state.job().spec().restoring().isEmpty();
+            if (!FeedPosition.isWhole(feed, state.stream(stream).state().bytes()))
+                return state.job().spec().restoring().isEmpty();
         }
         return false;
     }

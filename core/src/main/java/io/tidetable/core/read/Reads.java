@@ -1,9 +1,9 @@
 package io.tidetable.core.read;
 
-import io.tidetable.core.metadata.FeedGate;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.FeedGate;
 import io.tidetable.core.metadata.Layout;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.replica.Replica;
@@ -107,8 +107,8 @@ public final class Reads {
 
     private View current() {
         Layout layout = state.layout();
- long freshUntilNanos = FeedGate.isClosed(state) ? Lease.never(context.now()) : lease.freshUntilNanos();
- return new View(
+        long freshUntilNanos = FeedGate.isClosed(state) ? Lease.never(context.now()) : lease.freshUntilNanos();
+        return new View(
                 state.cluster(),
                 state.job().catalog(),
                 state.readable(context.tuning().readableEpochs()),

@@ -44,8 +44,10 @@ final class RequestChecks {
     }
 
     static void notACopy(String table, Catalog catalog) {
-        if (!catalog.feeds().followed().isEmpty() && catalog.feeds().filling(table).isPresent())
-            throw new MalformedException("table '" + table + "' is a copy of another job's table, so only its feed can write it");
+        if (!catalog.feeds().followed().isEmpty()
+                && catalog.feeds().filling(table).isPresent())
+            throw new MalformedException(
+                    "table '" + table + "' is a copy of another job's table, so only its feed can write it");
     }
 
     static void importsNoCopy(Request.Produce batch, View view) {

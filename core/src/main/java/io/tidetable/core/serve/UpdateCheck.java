@@ -45,7 +45,8 @@ record UpdateCheck(Reads reads) implements Updates.Check {
         RowUpdateReader body = update.openBody();
         body.check(view.catalog());
         RestoreGate.passUpdate(body.table(), body.delete(), view);
- if (!request.erases()) RequestChecks.notACopy(view.catalog().tables().get(body.table()).name(), view.catalog());
+        if (!request.erases())
+            RequestChecks.notACopy(view.catalog().tables().get(body.table()).name(), view.catalog());
         return body;
     }
 

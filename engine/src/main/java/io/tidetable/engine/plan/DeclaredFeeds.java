@@ -1,24 +1,25 @@
 package io.tidetable.engine.plan;
 
-import java.util.ArrayList;
 import io.tidetable.api.BinaryField;
 import io.tidetable.api.BooleanField;
-import io.tidetable.wire.Catalog;
+import io.tidetable.api.Changes;
 import io.tidetable.api.ChoiceField;
 import io.tidetable.api.DoubleField;
-import java.time.Duration;
+import io.tidetable.api.Field;
+import io.tidetable.api.FloatsField;
+import io.tidetable.api.Flow;
+import io.tidetable.api.IntegerField;
+import io.tidetable.api.StringField;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.Feeds;
-import io.tidetable.api.FloatsField;
-import io.tidetable.api.IntegerField;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import io.tidetable.api.StringField;
-import io.tidetable.api.Field;
-import io.tidetable.api.Changes;
-import io.tidetable.api.Flow;
+
 /** The tables that a job publishes, and what it follows. Both are built from ordinary sources, stages and outputs. */
 public final class DeclaredFeeds {
     private final Definition job;
@@ -43,7 +44,9 @@ public final class DeclaredFeeds {
         Changes changes = table.changes();
         var output = job.own(job.output(Feeds.outputOf(table.name), keepFor), DeclaredOutput.class);
         BooleanField exists = output.bool(Feeds.EXISTS);
-        Flow.Mapper[] values = fields.stream().map(field -> copier(changes.after(field), output.addLike(table, field))).toArray(Flow.Mapper[]::new);
+        Flow.Mapper[] values = fields.stream()
+                .map(field -> copier(changes.after(field), output.addLike(table, field)))
+                .toArray(Flow.Mapper[]::new);
         changes.sendTo(output, (change, record) -> {
             record.set(output.key(), change, changes.key());
             record.set(exists, change.get(changes.exists()));
@@ -75,12 +78,16 @@ public final class DeclaredFeeds {
     }
 
     private void addFillingStage(DeclaredTable copy) {
-        Definition.require(copy.folds.isEmpty() && copy.expiryMillis == 0, copy + " is a copy, so no stage may write it, and it has no lifetime of its own");
+        Definition.require(
+                copy.folds.isEmpty() && copy.expiryMillis == 0,
+                copy + " is a copy, so no stage may write it, and it has no lifetime of its own");
         Definition.require(!copy.fields.isEmpty(), copy + " is a copy, and must declare at least one field");
         DeclaredSource source = job.addBuiltIn(new DeclaredSource(job, Feed.PREFIX + copy.name));
         StringField key = source.key(Catalogs.KEY.name());
         BooleanField exists = source.bool(Feeds.EXISTS);
-        Flow.Mapper[] values = copy.handles().stream().map(field -> copier(source.addLike(copy, field), field)).toArray(Flow.Mapper[]::new);
+        Flow.Mapper[] values = copy.handles().stream()
+                .map(field -> copier(source.addLike(copy, field), field))
+                .toArray(Flow.Mapper[]::new);
         source.flow.addBuiltInStage(source.name, key, copy, (change, row, _) -> {
             if (!change.get(exists)) row.delete();
             else for (Flow.Mapper value : values) value.map(change, row);
@@ -99,9 +106,10 @@ public final class DeclaredFeeds {
             case BooleanField field -> (in, out) -> out.set((BooleanField) to, in.get(field));
             case BinaryField field -> (in, out) -> out.set((BinaryField) to, in, field);
             case ChoiceField<?> field -> choiceCopier(field, to);
-            case FloatsField field -> (in, out) -> {
-                for (int i = 0; i < field.length(); i++) out.set((FloatsField) to, i, in.get(field, i));
-            };
+            case FloatsField field ->
+                (in, out) -> {
+                    for (int i = 0; i < field.length(); i++) out.set((FloatsField) to, i, in.get(field, i));
+                };
         };
     }
 

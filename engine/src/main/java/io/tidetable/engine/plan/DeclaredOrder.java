@@ -39,7 +39,7 @@ public final class DeclaredOrder {
                 before.places.keySet().stream().filter(entry -> entry.startsWith(FIELD)), fieldEntries(job));
         Catalog catalog = SourceFields.deploy(job, ChangeLetters.deploy(job, Catalogs.extend(job, previous)), previous);
         catalog = DeclaredFeeds.deploy(job, catalog);
- if (previous != null) catalog = WatchDates.deploy(catalog, previous);
+        if (previous != null) catalog = WatchDates.deploy(catalog, previous);
         List<String> order =
                 Stream.concat(stageEntries(job).stream(), fields.distinct()).toList();
         return job.timing.withDates(

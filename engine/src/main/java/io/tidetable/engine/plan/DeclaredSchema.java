@@ -102,7 +102,10 @@ class DeclaredSchema implements Schema {
 
     /** Declares a field of the name and type that one of another schema has. */
     Field addLike(DeclaredSchema other, Field field) {
-        Catalog.Field declared = other.fields.stream().filter(each -> each.name().equals(field.name())).findFirst().orElseThrow();
+        Catalog.Field declared = other.fields.stream()
+                .filter(each -> each.name().equals(field.name()))
+                .findFirst()
+                .orElseThrow();
         return add(declared, DeclaredChanges.handle(field, field.name(), nextId));
     }
 

@@ -1,7 +1,5 @@
 package io.tidetable.engine.plan;
 
-import io.tidetable.api.Field;
-import java.util.List;
 import io.tidetable.api.Changes;
 import io.tidetable.api.DoubleField;
 import io.tidetable.api.Field;
@@ -12,6 +10,7 @@ import io.tidetable.engine.store.row.RowLayout;
 import io.tidetable.wire.Catalog;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -62,9 +61,9 @@ final class DeclaredTable extends DeclaredSchema implements Table {
     @Override
     int bytes(Catalog.Field field) {
         return RowLayout.width(field);
- }
+    }
 
- @Override
+    @Override
     public Table publish(Duration keepFor, Field... published) {
         job.feeds.publish(this, keepFor, List.of(published));
         return this;

@@ -32,8 +32,7 @@ public final class Definition implements JobBuilder {
     final List<DeclaredStage> stages = new ArrayList<>();
     final DeclaredTiming timing;
     int schemaCount;
- final DeclaredFeeds feeds = new DeclaredFeeds(this);
-    
+    final DeclaredFeeds feeds = new DeclaredFeeds(this);
 
     private final Map<String, String> parameters = new TreeMap<>();
     private final Set<String> askedFor = new TreeSet<>();
@@ -72,7 +71,7 @@ public final class Definition implements JobBuilder {
                     "the job cannot be loaded: " + e + (e.getCause() == null ? "" : ", caused by " + e.getCause()), e);
         }
         definition.feeds.finish();
- definition.defined = true;
+        definition.defined = true;
         definition.check();
         return definition;
     }
@@ -159,10 +158,10 @@ public final class Definition implements JobBuilder {
     }
 
     boolean isBeingRestored() {
- return parameters.containsKey(JobSpec.RESTORING);
- }
+        return parameters.containsKey(JobSpec.RESTORING);
+    }
 
- boolean isPaused() {
+    boolean isPaused() {
         return JobSpec.PAUSED.value().equals(parameters.get(JobSpec.PAUSED.name()));
     }
 

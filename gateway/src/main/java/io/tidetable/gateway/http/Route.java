@@ -71,7 +71,7 @@ sealed interface Route {
         return switch (this) {
             case GetRow get -> Optional.of(get.row.selection(0).table());
             case UpdateRow update -> Optional.of(update.row.table());
-            case ListRows list -> Optional.of(list.table());
+            case ListRows list -> Optional.of(list.query().table());
             case ReadOutput read -> Optional.of(Outputs.PREFIX + read.output);
             default -> Optional.empty();
         };

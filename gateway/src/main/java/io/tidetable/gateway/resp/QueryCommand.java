@@ -22,7 +22,8 @@ record QueryCommand(Connection connection, Listings listings) {
             RespWriter out = connection.reply();
             return connection
                     .seat(Right.READ)
-                    .inJobOf(query.table()).thenCompose(SharedSessions.Seat::forAnyEpoch)
+                    .inJobOf(query.table())
+                    .thenCompose(SharedSessions.Seat::forAnyEpoch)
                     .thenCompose(open -> listings.page(open.session(), query))
                     .thenApply(page -> write(page, out));
         });

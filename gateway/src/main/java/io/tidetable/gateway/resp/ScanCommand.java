@@ -52,7 +52,8 @@ record ScanCommand(Connection connection, Listings listings) {
             RespWriter out = connection.reply();
             return connection
                     .seat(Right.READ)
-                    .inJobOf(query.table()).thenCompose(SharedSessions.Seat::forAnyEpoch)
+                    .inJobOf(query.table())
+                    .thenCompose(SharedSessions.Seat::forAnyEpoch)
                     .thenCompose(open -> listings.page(open.client().session(), query))
                     .thenApply(page -> write(page, pattern.table(), out));
         });

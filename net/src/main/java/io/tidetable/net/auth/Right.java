@@ -1,9 +1,9 @@
 package io.tidetable.net.auth;
 
-import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.frame.Resent;
+import io.tidetable.wire.jobs.Feed;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
@@ -68,7 +68,9 @@ public enum Right {
      * bring the job an event.
      */
     public static Optional<Right> alsoNeededFor(String source, String stream) {
-        if (stream.startsWith(Catalog.KAFKA_STREAM_PREFIX) || stream.equals(Feed.STREAM) || source.startsWith(Feed.PREFIX)) return Optional.of(ADMIN);
+        if (stream.startsWith(Catalog.KAFKA_STREAM_PREFIX)
+                || stream.equals(Feed.STREAM)
+                || source.startsWith(Feed.PREFIX)) return Optional.of(ADMIN);
         boolean changesRows = source.startsWith(Catalog.IMPORT_PREFIX) || source.startsWith(Catalog.RETRY_PREFIX);
         // Such a stream carries dead letters, or says which of them count as sent.
         boolean marksLetters = stream.startsWith(Catalog.RESEND_STREAM + "-");

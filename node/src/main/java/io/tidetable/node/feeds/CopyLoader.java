@@ -1,13 +1,14 @@
 package io.tidetable.node.feeds;
 
-import io.tidetable.wire.Catalog;
-import io.tidetable.wire.jobs.FeedPosition;
-import java.util.List;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.FeedPosition;
+import java.util.List;
 import java.util.function.BinaryOperator;
+
 /** Makes a copy equal to a snapshot of its upstream table. The follower takes no other input meanwhile. */
 record CopyLoader(Feed feed, Tidetable upstream, Tidetable follower, FeedStream stream) {
     private static final int SCAN_THREADS = 4;
@@ -23,7 +24,10 @@ record CopyLoader(Feed feed, Tidetable upstream, Tidetable follower, FeedStream 
         }
         try (Snapshot theirs = upstream.snapshot()) {
             Catalog catalog = theirs.catalog();
-            var rows = new Repacker(feed, catalog.tables().get(catalog.tableIndex(feed.upstream())).fields(), stream.fields());
+            var rows = new Repacker(
+                    feed,
+                    catalog.tables().get(catalog.tableIndex(feed.upstream())).fields(),
+                    stream.fields());
             send(theirs, feed.upstream(), rows::ofRow, loading);
             OutputCursor next = OutputCursor.fromEpoch(theirs.epoch() + 1);
             stream.send(new FeedPosition(origin, next.toString(), true));

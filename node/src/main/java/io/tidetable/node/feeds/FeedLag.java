@@ -1,11 +1,12 @@
 package io.tidetable.node.feeds;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.time.Duration;
-import java.util.List;
 import io.tidetable.core.spi.input.Sources;
 import io.tidetable.wire.jobs.Feed;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
 /** P6: what the follower may lack of a feed. A record counts from when its upstream epoch could be read. Any thread. */
 final class FeedLag {
     private static final int KEPT_BATCHES = 8;
@@ -42,7 +43,9 @@ final class FeedLag {
 
     synchronized Sources.Lag now() {
         long now = System.nanoTime();
-        List<Sources.Step> steps = sent.stream().map(batch -> new Sources.Step(batch.endOffset, now - batch.sinceNanos)).toList();
+        List<Sources.Step> steps = sent.stream()
+                .map(batch -> new Sources.Step(batch.endOffset, now - batch.sinceNanos))
+                .toList();
         return new Sources.Lag(true, now - coveredNanos, List.of(new Sources.Sent(source, Feed.STREAM, steps)));
     }
 }

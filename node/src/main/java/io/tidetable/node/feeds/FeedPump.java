@@ -1,23 +1,24 @@
 package io.tidetable.node.feeds;
 
-import java.util.ArrayList;
-import io.tidetable.wire.Catalog;
 import io.tidetable.client.ClientOptions;
-import java.time.Duration;
-import io.tidetable.wire.jobs.FeedPosition;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import java.util.Objects;
-import java.util.Optional;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
+import io.tidetable.client.Tidetable;
+import io.tidetable.core.spi.input.Sources;
+import io.tidetable.net.transport.SparseLog;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Problem;
 import io.tidetable.wire.Reply;
-import io.tidetable.core.spi.input.Sources;
-import io.tidetable.net.transport.SparseLog;
-import io.tidetable.client.Tidetable;
 import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.FeedPosition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+
 /** Runs one feed on a thread of its own, until it is closed. After any failure it starts again from the committed position. */
 final class FeedPump implements AutoCloseable {
     private static final SparseLog LOG = new SparseLog(FeedPump.class);
@@ -87,11 +88,20 @@ final class FeedPump implements AutoCloseable {
     private void pump(Tidetable follower, Tidetable upstream) {
         var stream = new FeedStream(follower, feed);
         FeedPosition.Origin origin = originOf(upstream.map());
-        Optional<FeedPosition> start = stream.start().filter(at -> at.origin().equals(origin) && !at.cursor().isEmpty());
-        Optional<OutputCursor> resumed = start.map(at -> OutputCursor.parse(at.cursor())).filter(cursor -> read(upstream, cursor, 1).missed().isEmpty());
-        OutputCursor cursor = resumed.orElseGet(() -> feed.fillsCopy() ? load(follower, upstream, stream, origin) : oldest(stream));
+        Optional<FeedPosition> start = stream.start()
+                .filter(at -> at.origin().equals(origin) && !at.cursor().isEmpty());
+        Optional<OutputCursor> resumed = start.map(at -> OutputCursor.parse(at.cursor()))
+                .filter(cursor -> read(upstream, cursor, 1).missed().isEmpty());
+        OutputCursor cursor =
+                resumed.orElseGet(() -> feed.fillsCopy() ? load(follower, upstream, stream, origin) : oldest(stream));
         lag.sent(stream.offset());
-        follow(upstream, stream, new FeedPosition(origin, cursor.toString(), resumed.isEmpty() || start.orElseThrow().whole()));
+        follow(
+                upstream,
+                stream,
+                new FeedPosition(
+                        origin,
+                        cursor.toString(),
+                        resumed.isEmpty() || start.orElseThrow().whole()));
     }
 
     private OutputCursor load(Tidetable follower, Tidetable upstream, FeedStream stream, FeedPosition.Origin origin) {
@@ -102,7 +112,9 @@ final class FeedPump implements AutoCloseable {
     /** The operator's word names the stream's offset, so it holds for one gap alone. */
     private OutputCursor oldest(FeedStream stream) {
         if (stream.start().isPresent() && !task.skip.equals(Long.toString(stream.offset())))
-            throw new Stuck("it has missed records that the output no longer has. To go on without them, deploy with --param " + feed.skipParameter() + "=" + stream.offset());
+            throw new Stuck(
+                    "it has missed records that the output no longer has. To go on without them, deploy with --param "
+                            + feed.skipParameter() + "=" + stream.offset());
         return OutputCursor.oldest();
     }
 
@@ -113,16 +125,20 @@ final class FeedPump implements AutoCloseable {
             stream.check();
             long askedNanos = System.nanoTime();
             OutputPage page = read(upstream, epochs.cursor(), PAGE_RECORDS);
-            if (page.missed().isPresent() && !epochs.cursor().equals(OutputCursor.oldest())) throw new Stuck("it has fallen behind for longer than its records are kept");
+            if (page.missed().isPresent() && !epochs.cursor().equals(OutputCursor.oldest()))
+                throw new Stuck("it has fallen behind for longer than its records are kept");
             Reply.ClusterMap map = upstream.map();
             if (!originOf(map).equals(at.origin())) throw new Stuck("its job now publishes other fields");
             epochs.add(page, new Repacker(feed, Repacker.recordFields(feed, map.catalog()), stream.fields())::ofRecord);
             for (Optional<WholeEpochs.Cut> cut; (cut = epochs.next()).isPresent(); ) at = send(cut.get(), at, stream);
-            // "The oldest" moves on as records expire, so a feed that starts on an empty output saves a real place at once.
-            if (epochs.isEmpty() && at.cursor().equals(OLDEST)) at = send(new WholeEpochs.Cut(List.of(), page.next(), true), at, stream);
+            // "The oldest" moves on as records expire, so a feed that starts on an empty output saves a real place at
+            // once.
+            if (epochs.isEmpty() && at.cursor().equals(OLDEST))
+                at = send(new WholeEpochs.Cut(List.of(), page.next(), true), at, stream);
             problem = Optional.empty();
             if (page.backlog() == 0 && epochs.isEmpty() && !page.stale()) lag.covered(askedNanos);
-            if (page.backlog() == 0 || page.records().isEmpty()) LockSupport.parkNanos(task.interval.toNanos() / POLLS_PER_INTERVAL);
+            if (page.backlog() == 0 || page.records().isEmpty())
+                LockSupport.parkNanos(task.interval.toNanos() / POLLS_PER_INTERVAL);
         }
     }
 
@@ -147,7 +163,14 @@ final class FeedPump implements AutoCloseable {
         Optional<String> misfit = Repacker.misfit(feed, upstream.catalog(), task.catalog);
         if (misfit.isPresent()) throw new Stuck(misfit.get());
         return feed.fillsCopy()
-                ? new FeedPosition.Origin(upstream.cluster(), upstream.catalog().feeds().publication(feed.upstream()).orElseThrow().since(), feed.since())
+                ? new FeedPosition.Origin(
+                        upstream.cluster(),
+                        upstream.catalog()
+                                .feeds()
+                                .publication(feed.upstream())
+                                .orElseThrow()
+                                .since(),
+                        feed.since())
                 : FeedPosition.Origin.ofOutput(upstream.cluster());
     }
 

@@ -1,25 +1,26 @@
 package io.tidetable.node.feeds;
 
-import io.tidetable.wire.Catalog;
 import io.tidetable.client.ClientOptions;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.TidetableException;
+import io.tidetable.client.UnknownNameException;
+import io.tidetable.core.spi.input.Sources;
+import io.tidetable.engine.plan.Plan;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Problem;
+import io.tidetable.wire.jobs.Feed;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.tidetable.wire.Outputs;
-import io.tidetable.wire.Partitioning;
-import io.tidetable.engine.plan.Plan;
-import io.tidetable.wire.Problem;
-import io.tidetable.core.spi.input.Sources;
-import java.nio.charset.StandardCharsets;
-import io.tidetable.client.Tidetable;
-import io.tidetable.client.TidetableException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
-import io.tidetable.client.UnknownNameException;
-import io.tidetable.wire.jobs.Feed;
+
 /** Runs this node's share of the job's feeds. */
 public final class FeedSources implements Sources, AutoCloseable {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
@@ -51,13 +52,15 @@ public final class FeedSources implements Sources, AutoCloseable {
         for (Feed feed : feeds) {
             Optional<String> misfit;
             try (Tidetable client = Tidetable.connect(cluster.withTimeout(PROBE_TIMEOUT))) {
-                misfit = Repacker.misfit(feed, client.jobOf(Outputs.PREFIX + feed.output()).map().catalog(), follower);
+                misfit = Repacker.misfit(
+                        feed, client.jobOf(Outputs.PREFIX + feed.output()).map().catalog(), follower);
             } catch (UnknownNameException _) {
                 misfit = Optional.of(feed.fillsCopy() ? "no job publishes such a table" : "no job has such an output");
             } catch (TidetableException e) {
                 misfit = Optional.of("its job does not answer: " + e.getMessage());
             }
-            if (misfit.isPresent()) throw new IllegalArgumentException(feed.describe() + " cannot start: " + misfit.get());
+            if (misfit.isPresent())
+                throw new IllegalArgumentException(feed.describe() + " cannot start: " + misfit.get());
         }
     }
 
@@ -65,7 +68,12 @@ public final class FeedSources implements Sources, AutoCloseable {
     @Override
     public void probe(List<JobSpec.Parameter> parameters, Catalog catalog) {
         if (!isRestoring(parameters))
-            requireUpstreams(catalog.feeds().followed().stream().filter(feed -> !running.contains(feed)).toList(), catalog, cluster);
+            requireUpstreams(
+                    catalog.feeds().followed().stream()
+                            .filter(feed -> !running.contains(feed))
+                            .toList(),
+                    catalog,
+                    cluster);
     }
 
     @Override
@@ -74,9 +82,14 @@ public final class FeedSources implements Sources, AutoCloseable {
         fetches = !running.isEmpty() && !isRestoring(plan.parameters());
         List<FeedPump.Task> tasks = running.stream()
                 .filter(feed -> fetches && !closed && runsHere(feed, plan.nodes()))
-                .map(feed -> new FeedPump.Task(feed, plan.catalog(), valueOf(feed.skipParameter(), plan.parameters()), Duration.ofMillis(plan.intervalMillis())))
+                .map(feed -> new FeedPump.Task(
+                        feed,
+                        plan.catalog(),
+                        valueOf(feed.skipParameter(), plan.parameters()),
+                        Duration.ofMillis(plan.intervalMillis())))
                 .toList();
-        for (FeedPump.Task task : pumps.keySet()) if (!tasks.contains(task)) pumps.remove(task).close();
+        for (FeedPump.Task task : pumps.keySet())
+            if (!tasks.contains(task)) pumps.remove(task).close();
         for (FeedPump.Task task : tasks) pumps.computeIfAbsent(task, _ -> new FeedPump(task, ownJob, cluster));
     }
 
@@ -88,8 +101,10 @@ public final class FeedSources implements Sources, AutoCloseable {
     @Override
     public List<Behind> behind() {
         return pumps.entrySet().stream()
-                .filter(pump -> pump.getValue().lag().unsentNanos() > 2 * pump.getKey().interval().toNanos())
-                .map(pump -> new Behind(pump.getKey().catalog().sourceIndex(pump.getKey().feed().source()), Feed.STREAM))
+                .filter(pump -> pump.getValue().lag().unsentNanos()
+                        > 2 * pump.getKey().interval().toNanos())
+                .map(pump -> new Behind(
+                        pump.getKey().catalog().sourceIndex(pump.getKey().feed().source()), Feed.STREAM))
                 .toList();
     }
 
@@ -110,7 +125,10 @@ public final class FeedSources implements Sources, AutoCloseable {
             byte[] both = (node + " " + feed.source()).getBytes(StandardCharsets.UTF_8);
             return Partitioning.hash(both, 0, both.length);
         };
-        return nodes.stream().max(Comparator.comparingLong(rank)).filter(self::equals).isPresent();
+        return nodes.stream()
+                .max(Comparator.comparingLong(rank))
+                .filter(self::equals)
+                .isPresent();
     }
 
     private static boolean isRestoring(List<JobSpec.Parameter> parameters) {
@@ -118,6 +136,10 @@ public final class FeedSources implements Sources, AutoCloseable {
     }
 
     private static String valueOf(String name, List<JobSpec.Parameter> parameters) {
-        return parameters.stream().filter(parameter -> parameter.name().equals(name)).map(JobSpec.Parameter::value).findFirst().orElse("");
+        return parameters.stream()
+                .filter(parameter -> parameter.name().equals(name))
+                .map(JobSpec.Parameter::value)
+                .findFirst()
+                .orElse("");
     }
 }

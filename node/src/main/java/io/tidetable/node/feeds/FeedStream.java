@@ -1,20 +1,21 @@
 package io.tidetable.node.feeds;
 
-import java.util.ArrayDeque;
-import io.tidetable.wire.Catalog;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
 import io.tidetable.client.EventBatch;
-import io.tidetable.wire.jobs.FeedPosition;
 import io.tidetable.client.Futures;
+import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
-import java.util.List;
-import java.util.Optional;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.StreamState;
-import java.util.concurrent.ThreadLocalRandom;
-import io.tidetable.client.Tidetable;
 import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.FeedPosition;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+
 /**
  * Sends a feed's batches, each with the position that it reaches. After any failure, open the stream again and go on from the
  * position that has committed. One thread at a time.

@@ -1,19 +1,20 @@
 package io.tidetable.node.feeds;
 
-import java.io.ByteArrayOutputStream;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.jobs.Feeds;
 import io.tidetable.wire.FieldType;
-import java.util.List;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
-import java.util.function.Predicate;
 import io.tidetable.wire.codec.Varint;
 import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.Feeds;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /** Turns an upstream's packed records or rows into events of the follower's source, field by field and by name. One thread at a time. */
 public final class Repacker {
     private static final String KEY = "key";
@@ -34,8 +35,12 @@ public final class Repacker {
         this.to = to;
         List<String> names = from.stream().map(Catalog.Field::name).toList();
         // The source may have fields that an earlier version declared, with other types than the upstream's.
-        Predicate<String> taken = name -> feed.fields().contains(name) || (feed.fillsCopy() && (name.equals(KEY) || name.equals(Feeds.EXISTS)));
-        origins = to.stream().map(Catalog.Field::name).mapToInt(name -> taken.test(name) ? names.indexOf(name) : ABSENT).toArray();
+        Predicate<String> taken = name ->
+                feed.fields().contains(name) || (feed.fillsCopy() && (name.equals(KEY) || name.equals(Feeds.EXISTS)));
+        origins = to.stream()
+                .map(Catalog.Field::name)
+                .mapToInt(name -> taken.test(name) ? names.indexOf(name) : ABSENT)
+                .toArray();
         starts = new int[from.size() + 1];
     }
 
@@ -44,18 +49,27 @@ public final class Repacker {
         Optional<Feeds.Published> publication = upstream.feeds().publication(feed.upstream());
         if (feed.fillsCopy() && publication.isEmpty()) return Optional.of("its job does not publish the table now");
         List<Catalog.Field> offered = recordFields(feed, upstream);
-        for (Catalog.Field wanted : follower.sources().get(follower.sourceIndex(feed.source())).fields()) {
+        for (Catalog.Field wanted :
+                follower.sources().get(follower.sourceIndex(feed.source())).fields()) {
             if (!feed.fields().contains(wanted.name())) continue;
-            Catalog.Field given = offered.stream().filter(field -> field.name().equals(wanted.name())).findFirst().orElse(null);
-            if (given == null || (feed.fillsCopy() && !publication.orElseThrow().fields().contains(given.name())))
+            Catalog.Field given = offered.stream()
+                    .filter(field -> field.name().equals(wanted.name()))
+                    .findFirst()
+                    .orElse(null);
+            if (given == null
+                    || (feed.fillsCopy() && !publication.orElseThrow().fields().contains(given.name())))
                 return Optional.of("its job gives no field '" + wanted.name() + "'");
-            if (!holds(wanted, given)) return Optional.of("field '" + wanted.name() + "' is " + describe(given) + " there, and " + describe(wanted) + " here");
+            if (!holds(wanted, given))
+                return Optional.of("field '" + wanted.name() + "' is " + describe(given) + " there, and "
+                        + describe(wanted) + " here");
         }
         return Optional.empty();
     }
 
     public static List<Catalog.Field> recordFields(Feed feed, Catalog upstream) {
-        return upstream.sources().get(upstream.sourceIndex(Outputs.PREFIX + feed.output())).fields();
+        return upstream.sources()
+                .get(upstream.sourceIndex(Outputs.PREFIX + feed.output()))
+                .fields();
     }
 
     public byte[] ofRecord(byte[] record) {
@@ -84,7 +98,8 @@ public final class Repacker {
             if (key != null && target.name().equals(KEY)) event.writeBytes(Packed.sized(key));
             else if (key != null && target.name().equals(Feeds.EXISTS)) event.write(exists ? 1 : 0);
             else if (origin != ABSENT && target.type() == FieldType.CHOICE) writeChoice(packed, origin, target);
-            else if (origin != ABSENT && starts[origin] < starts[origin + 1]) event.write(packed, starts[origin], starts[origin + 1] - starts[origin]);
+            else if (origin != ABSENT && starts[origin] < starts[origin + 1])
+                event.write(packed, starts[origin], starts[origin + 1] - starts[origin]);
             // Every type's default packs to zeros.
             else event.writeBytes(new byte[target.type() == FieldType.DOUBLE ? Double.BYTES : 1]);
         }
@@ -106,6 +121,8 @@ public final class Repacker {
     }
 
     private static String describe(Catalog.Field field) {
-        return field.type().name().toLowerCase(Locale.ROOT) + (field.size() > 0 ? " of " + field.size() : "") + (field.choices().isEmpty() ? "" : " of " + field.choices());
+        return field.type().name().toLowerCase(Locale.ROOT)
+                + (field.size() > 0 ? " of " + field.size() : "")
+                + (field.choices().isEmpty() ? "" : " of " + field.choices());
     }
 }

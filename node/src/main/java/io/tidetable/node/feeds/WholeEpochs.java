@@ -1,13 +1,14 @@
 package io.tidetable.node.feeds;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
-import java.util.function.UnaryOperator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
+
 /** Cuts an output's pages into batches that end where upstream epochs do. Only an epoch that is too large for a batch is split. */
 final class WholeEpochs {
     /** @param whole whether the batch ends an epoch */
@@ -56,13 +57,15 @@ final class WholeEpochs {
 
     private boolean endsEpoch(int count) {
         long epoch = records.get(count - 1).epoch();
-        return epoch <= read.completeEpoch() && (count == records.size() || records.get(count).epoch() > epoch);
+        return epoch <= read.completeEpoch()
+                && (count == records.size() || records.get(count).epoch() > epoch);
     }
 
     /** A split epoch keeps its last record back, so that the batch which ends the epoch is never empty. */
     private Cut take(int count, boolean whole) {
         int taken = whole || count < records.size() ? count : count - 1;
-        var cut = new Cut(List.copyOf(events.subList(0, taken)), read.before(records.subList(taken, records.size())), whole);
+        var cut = new Cut(
+                List.copyOf(events.subList(0, taken)), read.before(records.subList(taken, records.size())), whole);
         records.subList(0, taken).clear();
         events.subList(0, taken).clear();
         return cut;

@@ -4,7 +4,6 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.codec.Codec;
 import io.tidetable.wire.codec.Tag;
-import io.tidetable.wire.jobs.JobNames;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

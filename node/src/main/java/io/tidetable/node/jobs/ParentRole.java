@@ -1,13 +1,13 @@
 package io.tidetable.node.jobs;
 
-import io.tidetable.wire.Catalog;
-import io.tidetable.node.feeds.FeedSources;
 import io.netty.channel.Channel;
 import io.tidetable.core.spi.cluster.NameRegistry;
 import io.tidetable.core.spi.input.Sources;
 import io.tidetable.engine.jar.LoadGuard;
 import io.tidetable.gateway.Gateway;
 import io.tidetable.gateway.http.PostedBatches;
+import io.tidetable.node.feeds.FeedSources;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Problem;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -22,14 +22,14 @@ public final class ParentRole implements ProcessRole {
     private final NodeShare share;
     private final Gateway gateway;
     private final Children children;
- private final Trials trials;
+    private final Trials trials;
 
     /** It closes the gateway when it is closed. */
     public ParentRole(OwnProcess node, NodeShare share, Gateway gateway) {
         this.node = node;
         this.share = share;
         this.gateway = gateway;
- trials = new Trials(node.folder());
+        trials = new Trials(node.folder());
         children = new Children(node, share, this::postedTo);
     }
 
@@ -96,7 +96,8 @@ public final class ParentRole implements ProcessRole {
     private Reply check(Request.CheckJob check) {
         try {
             Catalog catalog = trials.run(check.job(), true);
-            FeedSources.requireUpstreams(catalog.feeds().followed(), catalog, node.clients().apply(node.address()));
+            FeedSources.requireUpstreams(
+                    catalog.feeds().followed(), catalog, node.clients().apply(node.address()));
             return new Reply.CheckedJob(check.id(), catalog.names());
         } catch (IllegalArgumentException e) {
             return new Reply.Refused(check.id(), Refusal.INVALID, String.valueOf(e.getMessage()));

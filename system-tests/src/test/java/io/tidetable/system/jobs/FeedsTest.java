@@ -1,23 +1,22 @@
 package io.tidetable.system.jobs;
 
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Optional;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import io.tidetable.client.OutputCursor;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import io.tidetable.tools.cluster.LocalNode;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What a follower does when it starts late, falls behind, or loses its upstream. The steps share a cluster, and build on one another. */
 @Timeout(600)
@@ -32,7 +31,9 @@ class FeedsTest {
 
     @Test
     void aFollowerNeverSkipsAndNeverRunsOnPartOfACopy() throws IOException {
-        try (Teams started = Teams.start(folder.resolve("cluster"), options -> options.with("interval", "250ms").with("tls", true));
+        try (Teams started = Teams.start(
+                        folder.resolve("cluster"),
+                        options -> options.with("interval", "250ms").with("tls", true));
                 Tidetable connected = started.connect()) {
             teams = started;
             client = connected;
@@ -48,8 +49,11 @@ class FeedsTest {
 
     /** The rows take more than one batch. */
     private void startsFromASnapshot() throws IOException {
-        Path rows = Files.write(folder.resolve("rows.jsonl"),
-                IntStream.range(0, 8000).mapToObj(row -> "{\"key\": \"%01000d\", \"row\": {\"sum\": %d}}".formatted(row, row)).toList());
+        Path rows = Files.write(
+                folder.resolve("rows.jsonl"),
+                IntStream.range(0, 8000)
+                        .mapToObj(row -> "{\"key\": \"%01000d\", \"row\": {\"sum\": %d}}".formatted(row, row))
+                        .toList());
         teams.run("import", "lead", rows).json();
         teams.deploy("next", "--param", "follows=lead").json();
         String last = "%01000d".formatted(7999);
@@ -61,7 +65,8 @@ class FeedsTest {
     }
 
     private void refusesCyclesAndWrites() {
-        assertThat(teams.run("update", "next_copy", "x", "--set", "sum=1").error()).contains("only its feed can write it");
+        assertThat(teams.run("update", "next_copy", "x", "--set", "sum=1").error())
+                .contains("only its feed can write it");
         teams.deploy("next", "--param", "reports=" + KEPT_SECONDS).json();
         assertThat(teams.deploy("lead", "--param", "follows=next").error()).contains("no cycle");
     }
@@ -80,14 +85,20 @@ class FeedsTest {
         Teams.add(client.job("lead"), "missed", 5);
         teams.run("update", "lead", "%01000d".formatted(0), "--delete").json();
         for (String output : List.of("lead_seen", "lead_feed"))
-            await().atMost(Teams.PATIENCE).until(() -> client.readOutput(output, OutputCursor.oldest(), 1, Duration.ZERO).records().isEmpty());
+            await().atMost(Teams.PATIENCE)
+                    .until(() -> client.readOutput(output, OutputCursor.oldest(), 1, Duration.ZERO)
+                            .records()
+                            .isEmpty());
         teams.run("job", "resume", "next").json();
 
         awaitSum("next_copy", "missed", 5);
-        await().atMost(Teams.PATIENCE).until(() -> Teams.sums(client, "next_copy").equals(Teams.sums(client, "lead")));
+        await().atMost(Teams.PATIENCE)
+                .until(() -> Teams.sums(client, "next_copy").equals(Teams.sums(client, "lead")));
         Pattern advice = Pattern.compile("feed\\.lead_seen\\.skip=\\d+");
         String skip = await().atMost(Teams.PATIENCE)
-                .until(() -> advice.matcher(teams.run("status").out()).results().findFirst(), Optional::isPresent).orElseThrow().group();
+                .until(() -> advice.matcher(teams.run("status").out()).results().findFirst(), Optional::isPresent)
+                .orElseThrow()
+                .group();
         assertThat(teams.listed("next").get("stale").asBoolean()).isTrue();
         teams.run("job", "deploy", "--name", "next", "--param", skip).json();
         Teams.add(client.job("lead"), "later", 2);
@@ -102,7 +113,8 @@ class FeedsTest {
         teams.run("job", "remove", "lead").json();
         Teams.awaitEnd(processes);
         assertThat(teams.filesWith("")).noneMatch(file -> file.toString().contains("-lead/"));
-        await().atMost(Teams.PATIENCE).until(() -> client.session().get("next_copy", "later").stale());
+        await().atMost(Teams.PATIENCE)
+                .until(() -> client.session().get("next_copy", "later").stale());
 
         // The new job gets the ports of the removed one, and a client that knew that one finds it.
         teams.deploy("lead", "--param", "reports=" + KEPT_SECONDS).json();
@@ -112,6 +124,8 @@ class FeedsTest {
     }
 
     private void awaitSum(String table, String key, long sum) {
-        await().atMost(Teams.PATIENCE).untilAsserted(() -> assertThat(client.session().get(table, key).row()).hasToString("{\"sum\":" + sum + "}"));
+        await().atMost(Teams.PATIENCE)
+                .untilAsserted(
+                        () -> assertThat(client.session().get(table, key).row()).hasToString("{\"sum\":" + sum + "}"));
     }
 }

@@ -1,26 +1,26 @@
 package io.tidetable.system.jobs;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidetable.client.Futures;
+import io.tidetable.client.Tidetable;
+import io.tidetable.tools.cluster.LocalCluster;
+import io.tidetable.tools.cluster.LocalNode;
+import io.tidetable.wire.Status;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.stream.Collectors;
-import io.tidetable.client.Futures;
-import java.io.IOException;
 import java.util.List;
-import io.tidetable.tools.cluster.LocalCluster;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
-import java.nio.file.Path;
 import java.util.Random;
-import io.tidetable.wire.Status;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
-import io.tidetable.client.Tidetable;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 import org.junit.jupiter.api.Timeout;
-import io.tidetable.tools.cluster.LocalNode;
+import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
 
 /**
  * Whatever happens to nodes and jobs under load, every job's rows are right, and so are the follower's copy and its sums of the
@@ -60,7 +60,8 @@ class JobsPropertyTest {
             try (Tidetable client = teams.connect()) {
                 var lead = new CheckedLoad(client, "lead").checkingCopy("next_copy");
                 var next = new CheckedLoad(client, "next");
-                try (lead; next) {
+                try (lead;
+                        next) {
                     List<Step> steps = Arrays.asList(Step.values());
                     Collections.shuffle(steps, random);
                     for (Step step : steps) {
@@ -74,7 +75,8 @@ class JobsPropertyTest {
                 awaitFed(client);
             }
         }
-        try (Teams teams = start("second"); Tidetable client = teams.connect()) {
+        try (Teams teams = start("second");
+                Tidetable client = teams.connect()) {
             teams.run("restore", folder.resolve("backup")).json();
             Teams.add(client.job("lead"), "afterwards", 1);
             assertThat(Teams.sums(client, "lead")).hasSize(CheckedLoad.KEYS.size() + 1);
@@ -83,7 +85,9 @@ class JobsPropertyTest {
     }
 
     private void take(Step step, Teams teams, Tidetable client) throws Exception {
-        List<LocalNode> nodes = teams.cluster().nodes().stream().filter(each -> !each.id().equals(retired)).toList();
+        List<LocalNode> nodes = teams.cluster().nodes().stream()
+                .filter(each -> !each.id().equals(retired))
+                .toList();
         LocalNode node = nodes.get(random.nextInt(nodes.size()));
         String job = JOBS.get(random.nextInt(JOBS.size()));
         LoggerFactory.getLogger(getClass()).info("seed {}: {}, on {} or {}", SEED, step, node.id(), job);
@@ -94,7 +98,8 @@ class JobsPropertyTest {
             }
             case KILL_PROCESS -> teams.processesOf(job).getFirst().destroyForcibly();
             case STOP_NODE -> {
-                List<ProcessHandle> processes = Stream.concat(Teams.childrenOf(node).stream(), node.process().stream()).toList();
+                List<ProcessHandle> processes = Stream.concat(Teams.childrenOf(node).stream(), node.process().stream())
+                        .toList();
                 node.process().orElseThrow().destroy();
                 Teams.awaitEnd(processes);
                 teams.cluster().revive();
@@ -111,7 +116,11 @@ class JobsPropertyTest {
             case ERASE -> erase(teams, client);
             case BACK_UP -> {
                 Futures.await(Teams.add(client.job("lead"), "rows", 0, CheckedLoad.KEYS, 0));
-                assertThat(teams.run("backup", folder.resolve("backup")).json().get("jobs").propertyNames()).containsExactlyElementsOf(JOBS);
+                assertThat(teams.run("backup", folder.resolve("backup"))
+                                .json()
+                                .get("jobs")
+                                .propertyNames())
+                        .containsExactlyElementsOf(JOBS);
             }
         }
     }
@@ -125,23 +134,33 @@ class JobsPropertyTest {
         teams.run("retire", node.id()).json();
         retired = node.id();
         Teams.awaitEnd(children);
-        for (String job : JOBS) await().atMost(Teams.PATIENCE).until(() -> stateOf(node, job, client), "retired"::equals);
+        for (String job : JOBS)
+            await().atMost(Teams.PATIENCE).until(() -> stateOf(node, job, client), "retired"::equals);
     }
 
     /** The erasure itself ends only when the outputs have dropped the key, which {@link FeedsTest} waits for. */
     private static void erase(Teams teams, Tidetable client) {
         for (String job : JOBS) Teams.add(client.job(job), ERASED, 1);
-        teams.run("erase", "lead,next,next_heard,next_looks", ERASED, "--no-wait").json();
-        for (String table : List.of("lead", "next", "next_copy", "next_heard")) assertThat(Teams.sums(client, table)).doesNotContainKey(ERASED);
+        teams.run("erase", "lead,next,next_heard,next_looks", ERASED, "--no-wait")
+                .json();
+        for (String table : List.of("lead", "next", "next_copy", "next_heard"))
+            assertThat(Teams.sums(client, table)).doesNotContainKey(ERASED);
     }
 
     private static String stateOf(LocalNode node, String job, Tidetable client) {
-        return Futures.await(client.status(job)).nodes().stream().filter(each -> each.id().equals(node.id())).map(Status.NodeStatus::state).findFirst().orElse("");
+        return Futures.await(client.status(job)).nodes().stream()
+                .filter(each -> each.id().equals(node.id()))
+                .map(Status.NodeStatus::state)
+                .findFirst()
+                .orElse("");
     }
 
     private static void awaitFed(Tidetable client) {
         Map<String, Long> upstream = Teams.sums(client, "lead");
-        for (String table : FED) await().atMost(Teams.PATIENCE).untilAsserted(() -> assertThat(Teams.sums(client, table)).as(table).isEqualTo(upstream));
+        for (String table : FED)
+            await().atMost(Teams.PATIENCE)
+                    .untilAsserted(() ->
+                            assertThat(Teams.sums(client, table)).as(table).isEqualTo(upstream));
     }
 
     private static Map<String, Long> allAt(long sum) {

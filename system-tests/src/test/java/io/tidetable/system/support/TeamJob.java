@@ -1,9 +1,9 @@
 package io.tidetable.system.support;
 
-import io.tidetable.api.StringField;
-import io.tidetable.api.Source;
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
+import io.tidetable.api.Source;
+import io.tidetable.api.StringField;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -66,7 +66,7 @@ public final class TeamJob implements Job {
                     var out = context.blank();
                     out.set(foundKey, event, key);
                     out.set(foundSum, row.get(copied));
- context.emit(out);
+                    context.emit(out);
                 })
                 .keyBy(foundKey)
                 .fold("note", looks, (record, row, _) -> row.set(lastSeen, record.get(foundSum)));

@@ -1,30 +1,30 @@
 package io.tidetable.tools.backup;
 
-import io.tidetable.storage.io.Durably;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
-import io.tidetable.wire.Catalog;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.time.Duration;
-import io.tidetable.wire.jobs.FeedPosition;
-import io.tidetable.node.feeds.FeedStream;
-import java.nio.file.Files;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
-import java.io.IOException;
-import java.util.List;
-import java.util.Optional;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
-import io.tidetable.wire.Outputs;
-import java.nio.file.Path;
-import io.tidetable.node.security.PrivateFiles;
-import io.tidetable.node.feeds.Repacker;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
+import io.tidetable.node.feeds.FeedStream;
+import io.tidetable.node.feeds.Repacker;
+import io.tidetable.node.security.PrivateFiles;
+import io.tidetable.storage.io.Durably;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.FeedPosition;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 
 /**
  * The records of a followed output that lie between the follower's backup and the upstream's, which is taken later. A restore starts
@@ -38,7 +38,10 @@ public record UnfedRecords(Tidetable follower, Feed feed, Path folder) {
     private static final int END = -1;
 
     public static List<UnfedRecords> of(Tidetable follower, Catalog catalog, Path folder) {
-        return catalog.feeds().followed().stream().filter(feed -> !feed.fillsCopy()).map(feed -> new UnfedRecords(follower, feed, folder)).toList();
+        return catalog.feeds().followed().stream()
+                .filter(feed -> !feed.fillsCopy())
+                .map(feed -> new UnfedRecords(follower, feed, folder))
+                .toList();
     }
 
     /** Where the feed stands in that snapshot of the follower. */
@@ -54,10 +57,14 @@ public record UnfedRecords(Tidetable follower, Feed feed, Path folder) {
     public void write(Tidetable upstream, FeedPosition from, long epoch) throws IOException {
         if (from.origin().cluster() != upstream.map().cluster() || from.cursor().isEmpty()) return;
         boolean whole = true;
-        try (var out = new DataOutputStream(new BufferedOutputStream(new GZIPOutputStream(Files.newOutputStream(PrivateFiles.closeFile(file())))))) {
+        try (var out = new DataOutputStream(new BufferedOutputStream(
+                new GZIPOutputStream(Files.newOutputStream(PrivateFiles.closeFile(file())))))) {
             for (OutputCursor cursor = OutputCursor.parse(from.cursor()); whole && cursor.completeEpoch() < epoch; ) {
                 OutputPage page = upstream.readOutput(feed.output(), cursor, OutputPage.MOST_RECORDS, Duration.ZERO);
-                var repacker = new Repacker(feed, Repacker.recordFields(feed, upstream.map().catalog()), follower.source(feed.source()).fields());
+                var repacker = new Repacker(
+                        feed,
+                        Repacker.recordFields(feed, upstream.map().catalog()),
+                        follower.source(feed.source()).fields());
                 for (OutputRecord record : page.records()) {
                     if (record.epoch() > epoch) break;
                     byte[] event = repacker.ofRecord(record.fields().packed());
@@ -79,7 +86,11 @@ public record UnfedRecords(Tidetable follower, Feed feed, Path folder) {
 
     /** Whether the restored feed still stands in the old cluster's output. */
     public boolean areDue() {
-        return areSaved() && new FeedStream(follower, feed).start().filter(at -> at.origin().cluster() != upstream().map().cluster()).isPresent();
+        return areSaved()
+                && new FeedStream(follower, feed)
+                        .start()
+                        .filter(at -> at.origin().cluster() != upstream().map().cluster())
+                        .isPresent();
     }
 
     /** Sends those that an earlier run has not, and moves the feed to the start of the restored upstream's output. */
@@ -98,7 +109,8 @@ public record UnfedRecords(Tidetable follower, Feed feed, Path folder) {
         }
         Tidetable upstream = upstream();
         long cluster = upstream.map().cluster();
-        OutputCursor first = OutputCursor.fromEpoch(1).movedTo(cluster, upstream.table(Outputs.PREFIX + feed.output()).number(), 0, new long[Outputs.SHARDS]);
+        OutputCursor first = OutputCursor.fromEpoch(1)
+                .movedTo(cluster, upstream.table(Outputs.PREFIX + feed.output()).number(), 0, new long[Outputs.SHARDS]);
         stream.send(new FeedPosition(FeedPosition.Origin.ofOutput(cluster), first.toString(), true));
         stream.awaitCommits();
     }

@@ -1,6 +1,7 @@
 package io.tidetable.wire.jobs;
 
 import java.util.List;
+
 /**
  * A job's subscription to another job's output or table. The nodes send it in as the stream {@link #STREAM} of its source.
  *

@@ -1,8 +1,9 @@
 package io.tidetable.wire.jobs;
 
 import io.tidetable.wire.codec.MalformedException;
-import java.util.Optional;
 import io.tidetable.wire.codec.StoredCodec;
+import java.util.Optional;
+
 /**
  * How far a {@link Feed} has got. It is its stream's state, so it commits with the records.
  *
@@ -26,10 +27,10 @@ public record FeedPosition(Origin origin, String cursor, boolean whole, long res
     }
 
     public FeedPosition(Origin origin, String cursor, boolean whole) {
- this(origin, cursor, whole, 0);
- }
+        this(origin, cursor, whole, 0);
+    }
 
- /** Empty for a feed that has not started. An admin's batch can set any state, and a copy is then loaded anew. */
+    /** Empty for a feed that has not started. An admin's batch can set any state, and a copy is then loaded anew. */
     public static Optional<FeedPosition> of(byte[] state) {
         try {
             return state.length == 0 ? Optional.empty() : Optional.of(CODEC.decode(state));
@@ -40,7 +41,9 @@ public record FeedPosition(Origin origin, String cursor, boolean whole, long res
 
     /** Whether a feed in that state lets its job run. A copy must have been loaded with the fields that it now has. */
     public static boolean isWhole(Feed feed, byte[] state) {
-        return of(state).map(at -> at.whole && (!feed.fillsCopy() || at.origin.followedSince == feed.since())).orElse(!feed.fillsCopy());
+        return of(state)
+                .map(at -> at.whole && (!feed.fillsCopy() || at.origin.followedSince == feed.since()))
+                .orElse(!feed.fillsCopy());
     }
 
     public byte[] encode() {

@@ -2,6 +2,7 @@ package io.tidetable.wire.jobs;
 
 import java.util.List;
 import java.util.Optional;
+
 /**
  * What a job publishes for other jobs, and what it follows of theirs.
  *
@@ -35,10 +36,15 @@ public record Feeds(List<Published> published, List<Feed> followed) {
     public Feeds after(Feeds earlier, int version) {
         return new Feeds(
                 published.stream()
-                        .map(now -> earlier.publication(now.table).filter(old -> old.fields.equals(now.fields)).orElse(new Published(now.table, now.fields, version)))
+                        .map(now -> earlier.publication(now.table)
+                                .filter(old -> old.fields.equals(now.fields))
+                                .orElse(new Published(now.table, now.fields, version)))
                         .toList(),
                 followed.stream()
-                        .map(now -> earlier.followed.stream().filter(old -> old.equals(now.since(old.since()))).findFirst().orElse(now.since(version)))
+                        .map(now -> earlier.followed.stream()
+                                .filter(old -> old.equals(now.since(old.since())))
+                                .findFirst()
+                                .orElse(now.since(version)))
                         .toList());
     }
 }

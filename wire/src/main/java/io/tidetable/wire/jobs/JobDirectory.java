@@ -2,12 +2,12 @@ package io.tidetable.wire.jobs;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.function.Function;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -63,11 +63,15 @@ public record JobDirectory(long revision, long lastNumber, List<NamedJob> jobs) 
         Map<String, JobNames> others = new LinkedHashMap<>();
         if (number != MAIN_NUMBER) others.put(MAIN, ofMain);
         for (NamedJob other : jobs) if (other.number() != number) others.put(other.name(), other.names());
-        Optional<String> taken = others.entrySet().stream().flatMap(other -> names.clashWith(other.getKey(), other.getValue()).stream()).findFirst();
-        List<JobNames> all = Stream.concat(others.values().stream(), Stream.of(names)).toList();
+        Optional<String> taken = others.entrySet().stream()
+                .flatMap(other -> names.clashWith(other.getKey(), other.getValue()).stream())
+                .findFirst();
+        List<JobNames> all =
+                Stream.concat(others.values().stream(), Stream.of(names)).toList();
         return taken.isPresent() || upstreamFirst(all, Function.identity()).size() == all.size()
                 ? taken
-                : Optional.of("the job would follow itself, directly or through other jobs, and feeds must form no cycle");
+                : Optional.of(
+                        "the job would follow itself, directly or through other jobs, and feeds must form no cycle");
     }
 
     /** Those jobs, each after all that it follows. The jobs of a cycle, and their followers, are left out. */
@@ -75,7 +79,10 @@ public record JobDirectory(long revision, long lastNumber, List<NamedJob> jobs) 
         List<T> left = new ArrayList<>(jobs);
         List<T> sorted = new ArrayList<>();
         while (true) {
-            Optional<T> next = left.stream().filter(job -> left.stream().noneMatch(other -> names.apply(job).follows(names.apply(other)))).findFirst();
+            Optional<T> next = left.stream()
+                    .filter(job ->
+                            left.stream().noneMatch(other -> names.apply(job).follows(names.apply(other))))
+                    .findFirst();
             if (next.isEmpty()) return sorted;
             left.remove(next.get());
             sorted.add(next.get());
@@ -98,8 +105,7 @@ public record JobDirectory(long revision, long lastNumber, List<NamedJob> jobs) 
     public Optional<String> objectionTo(JobChange change, JobNames ofMain) {
         NamedJob job = numbered(change.job()).orElse(null);
         if (job == null) return Optional.of("the job has been removed");
-        if (change instanceof JobChange.Claim claim)
-            return clash(job.number(), claim.names(), ofMain);
+        if (change instanceof JobChange.Claim claim) return clash(job.number(), claim.names(), ofMain);
         if (change instanceof JobChange.Resize resize)
             return objectionToResizing(job, resize.resources(), resize.roomBytes());
         return Optional.empty();

@@ -12,7 +12,13 @@ import java.util.stream.Stream;
  * @param deployed false while they are only reserved for a deploy, which may yet fail
  * @param follows the other jobs' outputs that its feeds read
  */
-public record JobNames(int version, boolean deployed, List<String> tables, List<String> outputs, List<String> sources, List<String> follows) {
+public record JobNames(
+        int version,
+        boolean deployed,
+        List<String> tables,
+        List<String> outputs,
+        List<String> sources,
+        List<String> follows) {
     /** A job's reports may arrive in any order. Two reservations for one version are both kept, since either may be the one that is deployed. */
     public JobNames after(JobNames report) {
         if (report.version != version) return report.version > version ? report : this;
@@ -27,20 +33,22 @@ public record JobNames(int version, boolean deployed, List<String> tables, List<
                 false,
                 union(tables, other.tables),
                 union(outputs, other.outputs),
-                union(sources, other.sources), union(follows, other.follows));
+                union(sources, other.sources),
+                union(follows, other.follows));
     }
 
     public boolean containsAll(JobNames other) {
         return tables.containsAll(other.tables)
                 && outputs.containsAll(other.outputs)
-                && sources.containsAll(other.sources) && follows.containsAll(other.follows);
+                && sources.containsAll(other.sources)
+                && follows.containsAll(other.follows);
     }
 
     public boolean follows(JobNames upstream) {
- return !Collections.disjoint(follows, upstream.outputs);
- }
+        return !Collections.disjoint(follows, upstream.outputs);
+    }
 
- /** The refusal for these names, if the job of that name has one of the tables or outputs. */
+    /** The refusal for these names, if the job of that name has one of the tables or outputs. */
     public Optional<String> clashWith(String job, JobNames taken) {
         return Stream.concat(
                         tables.stream().filter(taken.tables::contains).map(name -> "table '" + name + "'"),

@@ -1,6 +1,5 @@
 package io.tidetable.wire.upgrade;
 
-import io.tidetable.wire.jobs.Feeds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.wire.Catalog;
@@ -8,6 +7,7 @@ import io.tidetable.wire.Declarations;
 import io.tidetable.wire.DeployTimes;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.TimerDates;
+import io.tidetable.wire.jobs.Feeds;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -50,7 +50,9 @@ class ReleasedCatalogTest {
                         Map.of("events", List.of("b")),
                         Map.of("x", List.of("c")),
                         Map.of("t:held:x", List.of(entry("key", 0))),
-                        Map.of("t", 7L), Map.of(), Feeds.NONE));
+                        Map.of("t", 7L),
+                        Map.of(),
+                        Feeds.NONE));
         var timers = new TimerDates(TimerDates.Kind.NAMED, Map.of("t.due", 10L), 0, 13, new TimerDates.Gap(11, 12));
         assertThat(catalog.times()).isEqualTo(new DeployTimes(timers, Map.of("t", 14L), Map.of("output:o", 15L), 9000));
     }

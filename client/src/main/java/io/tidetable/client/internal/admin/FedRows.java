@@ -1,27 +1,28 @@
 package io.tidetable.client.internal.admin;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.time.Duration;
+import io.tidetable.client.Futures;
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.internal.jobs.JobClients;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.FeedPosition;
 import io.tidetable.wire.jobs.Feeds;
-import io.tidetable.client.Futures;
+import io.tidetable.wire.jobs.NamedJob;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
-import io.tidetable.client.internal.jobs.JobClients;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.Map;
-import io.tidetable.wire.jobs.NamedJob;
-import io.tidetable.client.OutputCursor;
-import io.tidetable.wire.Outputs;
-import io.tidetable.wire.Refusal;
-import io.tidetable.client.RefusedException;
-import io.tidetable.client.RowKey;
 import java.util.Set;
-import io.tidetable.client.Tidetable;
+import java.util.concurrent.locks.LockSupport;
+
 /** What an erasure must know of feeds, which carry a key into other jobs. */
 final class FedRows {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -36,7 +37,8 @@ final class FedRows {
         for (Deque<RowKey> left = new ArrayDeque<>(rows); !left.isEmpty(); ) {
             RowKey row = left.remove();
             if (!all.add(row)) continue;
-            for (String copy : copies.computeIfAbsent(row.table(), table -> copiesOf(table, jobs))) left.add(new RowKey(copy, row.key()));
+            for (String copy : copies.computeIfAbsent(row.table(), table -> copiesOf(table, jobs)))
+                left.add(new RowKey(copy, row.key()));
         }
         return List.copyOf(all);
     }
@@ -52,17 +54,23 @@ final class FedRows {
         for (Feed feed : follower.map().catalog().feeds().followed()) {
             while (upstream.hasTable(Outputs.PREFIX + feed.output()) && !hasPassed(feed, follower, upstream, epoch)) {
                 if (System.nanoTime() - startNanos > PATIENCE.toNanos())
-                    throw new RefusedException(Refusal.UNAVAILABLE, "in job '" + follower.jobId().name() + "', " + feed.describe() + " is paused or behind");
+                    throw new RefusedException(
+                            Refusal.UNAVAILABLE,
+                            "in job '" + follower.jobId().name() + "', " + feed.describe() + " is paused or behind");
                 LockSupport.parkNanos(POLL.toNanos());
             }
         }
     }
 
     private static boolean hasPassed(Feed feed, Tidetable follower, Tidetable upstream, long epoch) {
-        return FeedPosition.of(Futures.await(follower.stream(feed.source(), Feed.STREAM)).state().bytes())
-                .filter(at -> at.whole() && at.origin().cluster() == upstream.map().cluster())
+        return FeedPosition.of(Futures.await(follower.stream(feed.source(), Feed.STREAM))
+                        .state()
+                        .bytes())
+                .filter(at ->
+                        at.whole() && at.origin().cluster() == upstream.map().cluster())
                 .map(at -> upstream.readOutput(feed.output(), OutputCursor.parse(at.cursor()), 1, Duration.ZERO))
-                .filter(page -> page.next().completeEpoch() >= epoch && page.records().stream().allMatch(next -> next.epoch() > epoch))
+                .filter(page -> page.next().completeEpoch() >= epoch
+                        && page.records().stream().allMatch(next -> next.epoch() > epoch))
                 .isPresent();
     }
 

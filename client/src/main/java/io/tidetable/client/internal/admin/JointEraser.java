@@ -79,9 +79,12 @@ public final class JointEraser {
     }
 
     private Map<Tidetable, List<RowKey>> byJob(List<RowKey> rows) {
-        Map<Tidetable, List<RowKey>> unordered = FedRows.withCopies(rows, jobs).stream().collect(Collectors.groupingBy(row -> asker.jobOf(row.table())));
+        Map<Tidetable, List<RowKey>> unordered =
+                FedRows.withCopies(rows, jobs).stream().collect(Collectors.groupingBy(row -> asker.jobOf(row.table())));
         Map<Tidetable, List<RowKey>> ordered = new LinkedHashMap<>();
-        for (var job : JobDirectory.upstreamFirst(unordered.entrySet(), each -> each.getKey().map().catalog().names())) ordered.put(job.getKey(), job.getValue());
+        for (var job : JobDirectory.upstreamFirst(
+                unordered.entrySet(), each -> each.getKey().map().catalog().names()))
+            ordered.put(job.getKey(), job.getValue());
         // Maps of different ages can show a cycle.
         ordered.putAll(unordered);
         return ordered;

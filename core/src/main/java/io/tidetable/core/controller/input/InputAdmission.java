@@ -1,6 +1,5 @@
 package io.tidetable.core.controller.input;
 
-import io.tidetable.core.metadata.FeedGate;
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.context.Manifest;
 import io.tidetable.core.controller.context.Reports;
@@ -9,6 +8,7 @@ import io.tidetable.core.controller.time.SourceWatermarks;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.FeedGate;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.StreamId;
@@ -87,7 +87,10 @@ public final class InputAdmission {
         ShuffleBudgets.Plan plan = shuffleBudgets.open(reports, needsTime, hasRoom);
         admitsInput = hasRoom && plan.shuffleBudget().work() == ShuffleBudget.Work.ALL;
         boolean onlyFeeds = FeedGate.isClosed(state);
-        manifest = Manifest.admitting(reports.byMember(), state, plan.admissible().and(range -> !onlyFeeds || range.events() == 0 || FeedGate.passes(range.stream())));
+        manifest = Manifest.admitting(
+                reports.byMember(),
+                state,
+                plan.admissible().and(range -> !onlyFeeds || range.events() == 0 || FeedGate.passes(range.stream())));
         behind = BehindStreams.of(
                 reports.byMember().values(),
                 shuffleBudgets.storedStream().filter(stream -> catalog.hasEventTime(stream.source())));

@@ -1,6 +1,5 @@
 package io.tidetable.core.spi.input;
 
-import java.util.stream.Stream;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
@@ -9,6 +8,7 @@ import io.tidetable.wire.Reply;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Input that this node fetches or is given, and sends in as a producer. No call may block. The defaults have none. */
 public interface Sources {
@@ -28,7 +28,10 @@ public interface Sources {
         public static final Lag NONE = new Lag(false, 0, List.of());
 
         public Lag and(Lag other) {
-            return new Lag(fetches || other.fetches, Math.max(unsentNanos, other.unsentNanos), Stream.concat(sent.stream(), other.sent.stream()).toList());
+            return new Lag(
+                    fetches || other.fetches,
+                    Math.max(unsentNanos, other.unsentNanos),
+                    Stream.concat(sent.stream(), other.sent.stream()).toList());
         }
     }
 

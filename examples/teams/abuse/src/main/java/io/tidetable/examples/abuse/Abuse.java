@@ -1,14 +1,14 @@
 package io.tidetable.examples.abuse;
 
+import io.tidetable.api.BooleanField;
+import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
-import io.tidetable.api.Source;
-import io.tidetable.api.Table;
-import io.tidetable.api.StringField;
-import io.tidetable.api.IntegerField;
-import io.tidetable.api.Schema;
-import io.tidetable.api.BooleanField;
 import io.tidetable.api.MutableTuple;
+import io.tidetable.api.Schema;
+import io.tidetable.api.Source;
+import io.tidetable.api.StringField;
+import io.tidetable.api.Table;
 
 /** Flags a video once enough of its views have led to reports. The views come from a copy of the counters job's table. */
 public final class Abuse implements Job {

@@ -1,12 +1,12 @@
 package io.tidetable.examples.counters;
 
-import java.time.Duration;
+import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.api.Source;
-import io.tidetable.api.Table;
 import io.tidetable.api.StringField;
-import io.tidetable.api.IntegerField;
+import io.tidetable.api.Table;
+import java.time.Duration;
 
 /** Counts each video's plays and watch time, and lets other jobs copy both. */
 public final class Counters implements Job {

@@ -1,12 +1,12 @@
 package io.tidetable.examples.watchtime;
 
+import io.tidetable.api.DoubleField;
+import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.api.Source;
-import io.tidetable.api.Table;
 import io.tidetable.api.StringField;
-import io.tidetable.api.IntegerField;
-import io.tidetable.api.DoubleField;
+import io.tidetable.api.Table;
 
 /** Models how long each viewer watches, as a moving average of their plays. It shares nothing with the other jobs. */
 public final class WatchTime implements Job {
