@@ -97,6 +97,7 @@ public final class Node {
             case ToMember.Invite invite -> membership.invited(invite);
             case ToMember.Decided decided -> membership.decided(from, decided);
             case ToMember.State state -> membership.received(from, state);
+            case ToMember.SenderCopy copy -> leadership.keep(copy);
             case ToMember.Answer(long ticket, Reply reply) -> forwarder.answered(ticket, reply);
             case ToMember.Removed removed -> {
                 if (removed.incarnation() == incarnation) context.host().restart("removed from the cluster");

@@ -74,6 +74,8 @@ final class Roles {
     }
 
     private ToController.Heartbeat heartbeat() {
+        // They share the packet of the heartbeat.
+        epochs.ingest.nameSenders();
         List<Problem> problems = Stream.of(
                         rows.programs.problems().stream().map(Problem.Code.JOB::fault),
                         rows.replicas.problems().stream().map(Problem.Code.PARTITION::fault),
@@ -81,6 +83,7 @@ final class Roles {
                         upkeep.scrub.problems().stream().map(Problem.Code.DISK_DAMAGE::fault),
                         upkeep.scrub.notices().stream().map(Problem.Code.DISK_DAMAGE::notice),
                         context.ports().engine().problems().stream().map(Problem.Code.JOB::fault),
+                        epochs.ingest.problems().stream(),
                         context.ports().sources().problems().stream())
                 .flatMap(each -> each)
                 .toList();
@@ -94,8 +97,7 @@ final class Roles {
                 membership.joining(),
                 membership.retiring(),
                 rows.checkpointer.load(epochs.ingest.backlogBytes()),
-                problems,
-                new ToController.Producers(epochs.ingest.producersDigest(), lease.allProducers()));
+                problems);
     }
 
     void receive(Peer from, Envelope envelope) {

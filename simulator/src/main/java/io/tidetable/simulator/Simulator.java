@@ -8,6 +8,7 @@ public final class Simulator {
     private static final String USAGE = """
             usage: simulate run FIRST COUNT [THREADS [MOST_FAILURES]]   runs that range of seeds
                    simulate replay SEED                                 prints one seed's trace
+                   simulate weather NODES [SECONDS]                     measures stale reads while faults keep striking
                    simulate scale NODES [PARTITIONS [STREAMS [EVENTS]]] counts packets and bytes, and times epochs""";
 
     private Simulator() {}
@@ -24,6 +25,10 @@ public final class Simulator {
         System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
         System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", replay ? "info" : "off");
         if (replay) return replay(numbers[0]);
+        if (args[0].equals("weather")) {
+            Weather.print(numbers[0], numbers.length > 1 ? numbers[1] : 300, System.out);
+            return 0;
+        }
         if (args[0].equals("scale")) {
             var shape = new Scale.Shape(
                     numbers[0],

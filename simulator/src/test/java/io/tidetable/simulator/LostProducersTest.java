@@ -9,8 +9,10 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** P6: a producer whose node is lost keeps reads stale until it turns up at another, or has been silent for five seconds. */
 class LostProducersTest extends Script {
@@ -43,15 +45,66 @@ class LostProducersTest extends Script {
         assertThat(stale()).isFalse();
     }
 
-    private void lose(boolean controller, boolean paused) {
+    @Test
+    void anotherThatStartsMeanwhileNeitherEndsTheWaitNorLengthensIt() {
+        lose(false, false);
+        ask(reader, new Request.ProgressReport(0, 0, 2, move(0).source(), "other", false, 0));
+        run(2500 * MILLI);
+        assertThat(stale()).isTrue();
+        assertThat(status().problems()).anyMatch(line -> line.contains("stream 's' went through a node that is lost"));
+        turnTo(reader);
+        run(400 * MILLI);
+        assertThat(stale()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatCameAfterItsNodesLastHeartbeatCountsToo(boolean ofController) {
+        Server victim = victim(ofController);
+        turnTo(victim);
+        run(10 * MILLI);
+        contact = null;
+        victim.kill();
+        run(4 * SECOND);
+        assertThat(stale()).isTrue();
+    }
+
+    /** The first node has heard no farewell, and excuses the producer for its silence. */
+    @Test
+    void aNodeThatItHasLeftWithoutAWordDoesNotSpeakForIt() {
+        Server victim = victim(false);
+        turnTo(reader);
+        run(SECOND);
+        turnTo(victim);
+        run(SECOND);
+        contact = null;
+        victim.kill();
+        run(3 * SECOND);
+        assertThat(stale()).isTrue();
+    }
+
+    @Test
+    void theNextControllerGoesOnWaiting() {
+        lose(false, false);
+        run(1500 * MILLI);
+        world.control.depose();
+        run(3 * SECOND);
+        assertThat(stale()).isTrue();
+    }
+
+    private Server victim(boolean controller) {
         serve();
         run(6 * SECOND);
         reader = owner(partition(ACCOUNT));
         assertThat(reader).isNotEqualTo(leader());
-        Server victim = world.servers.stream()
+        return world.servers.stream()
                 .filter(server -> !server.equals(reader) && server.equals(leader()) == controller)
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private void lose(boolean controller, boolean paused) {
+        Server victim = victim(controller);
         turnTo(victim);
         run(2 * SECOND);
         assertThat(stale()).isFalse();

@@ -78,6 +78,7 @@ class RollingRestartTest extends Script {
     /** Later in the interval, a move would void the input that has been routed for the next tick. */
     @Test
     void partitionsMoveJustAfterACommit() {
+        world.dice.endLongDelays();
         serve();
         world.timeline.every(50 * MILLI, this::produce);
         world.timeline.runFor(2 * SECOND);

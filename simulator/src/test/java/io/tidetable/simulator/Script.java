@@ -47,6 +47,9 @@ abstract class Script {
     /** Whether the machines of those who ask still acknowledge what they are sent. */
     boolean callersReachable = true;
 
+    /** Whether nodes read all that those who ask have sent. */
+    boolean callersRead = true;
+
     Script() {
         this(Mode.FAULTS, setup(5, 5, 2, false));
     }
@@ -103,6 +106,11 @@ abstract class Script {
             @Override
             public boolean reachable() {
                 return !hangsUp && callersReachable;
+            }
+
+            @Override
+            public void whenRead(Runnable task) {
+                if (callersRead) task.run();
             }
 
             @Override

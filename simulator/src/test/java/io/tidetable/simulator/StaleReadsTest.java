@@ -89,6 +89,7 @@ class StaleReadsTest extends Script {
     /** Its last batch is not routed in time. That is as old as it is, and not older by the tick's wait for the node. */
     @Test
     void aPauseThatBeginsAtATickDoesNotAgeWhatTheNodeLeavesBehind() {
+        world.dice.endLongDelays();
         untilSent(ToExecutor.Tick.class, () -> {});
         world.timeline.runFor(490 * MILLI);
         taker.handicaps.workSlowdown = 10_000;
@@ -107,6 +108,7 @@ class StaleReadsTest extends Script {
 
     @Test
     void inputThatIsBeingRoutedWhenAPauseBeginsStillGetsIntoItsEpoch() {
+        world.dice.endLongDelays();
         untilSent(ToExecutor.Tick.class, () -> {});
         world.timeline.runFor(10 * MILLI);
         taker.handicaps.workSlowdown = 40;
@@ -151,15 +153,48 @@ class StaleReadsTest extends Script {
     }
 
     @Test
-    void aSilentProducerMakesReadsStaleUntilItIsGivenUp() {
+    void aSilentProducersEventsCountOnlyOnceItIsHeardAgain() {
         var producer = new MarkingProducer();
         assertThat(staleShare(producer::answer)).isZero();
+        producer.give();
+        for (int step = 0; step < 300; step++) {
+            world.timeline.runFor(10 * MILLI);
+            assertThat(read().stale()).as("after %d steps", step).isFalse();
+        }
+        assertThat(status().healthy()).isTrue();
+        assertThat(status().problems()).singleElement().asString().contains("stream 's' is silent");
+        assertThat(staleShare(producer::answer)).as("once it is back").isOne();
+        assertThat(status().problems()).noneMatch(line -> line.contains("silent"));
+    }
+
+    @Test
+    void aSilentProducerCountsWhileItsNodeHasBytesOfItUnread() {
+        var producer = new MarkingProducer();
+        assertThat(staleShare(producer::answer)).isZero();
+        callersRead = false;
         assertThat(staleShare()).isOne();
         world.timeline.runFor(2 * SECOND);
-        assertThat(staleShare()).isZero();
+        assertThat(staleShare()).as("once it is given up").isZero();
+    }
 
-        producer.give();
-        assertThat(staleShare(producer::answer)).as("once it is back").isOne();
+    @Test
+    void aSilentProducerCountsIfItWasBeingPushedBackOn() {
+        var producer = new MarkingProducer();
+        assertThat(staleShare(producer::answer)).isZero();
+        int events = 3 << 20;
+        ask(taker, new Request.Produce(0, 0, move(0).source(), "other", 1, 1 + events, events, new byte[events]));
+        assertThat(answer(taker, move(0))).isInstanceOf(Reply.Refused.class);
+        assertThat(staleShare()).isOne();
+    }
+
+    @Test
+    void aSilentProducerCountsIfItsNodeHasStalled() {
+        var producer = new MarkingProducer();
+        assertThat(staleShare(producer::answer)).isZero();
+        taker.handicaps.stalledNanos = 300 * MILLI;
+        world.timeline.runFor(600 * MILLI);
+        taker.handicaps.stalledNanos = 0;
+        assertThat(staleShare()).isOne();
     }
 
     @Test
@@ -348,15 +383,27 @@ class StaleReadsTest extends Script {
                 List.of(),
                 List.of(),
                 usual.load(),
-                List.of(),
-                usual.producers());
+                List.of());
         Objects.requireNonNull(leader().incarnation())
                 .node()
                 .receive(state.member(taker.name).peer(), new Envelope(state.routingVersion(), full));
     }
 
     @Test
-    void producersGetTwoIntervalsFromTheEndOfARecoveryToFindANewNode() {
+    void aLostNodesSenderEndsTheWaitByTurningUpAtAnother() {
+        answer(taker, move(0));
+        taker.kill();
+        within(5, () -> state.member(taker.name) == null && state.layout().settled());
+        world.timeline.runFor(500 * MILLI);
+        answer(reader, move(1));
+        world.timeline.runFor(200 * MILLI);
+        assertThat(read().stale()).isFalse();
+    }
+
+    @Test
+    void aSenderWithoutProgressReportsGetsTwoIntervalsFromTheEndOfARecoveryToFindANewNode() {
+        answer(taker, move(0));
+        world.timeline.runFor(200 * MILLI);
         taker.kill();
         within(5, () -> state.member(taker.name) == null && state.layout().settled());
 

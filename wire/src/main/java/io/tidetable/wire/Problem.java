@@ -46,7 +46,8 @@ public record Problem(Code code, Severity severity, String text) {
         KAFKA_SINK,
         FULL_PORT,
         JOB_PROCESS,
-        FEED;
+        FEED,
+        SILENT_PRODUCER;
 
         public Problem fault(String text) {
             return new Problem(this, Severity.FAULT, text);

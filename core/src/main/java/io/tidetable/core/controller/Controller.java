@@ -11,6 +11,8 @@ import io.tidetable.core.controller.health.HeartbeatTracker;
 import io.tidetable.core.controller.health.OwnPauses;
 import io.tidetable.core.controller.health.TaskTimes;
 import io.tidetable.core.controller.input.Freshness;
+import io.tidetable.core.controller.input.MissingSenders;
+import io.tidetable.core.controller.input.SenderDirectory;
 import io.tidetable.core.controller.membership.Admissions;
 import io.tidetable.core.controller.membership.Fencing;
 import io.tidetable.core.controller.membership.Leases;
@@ -55,6 +57,7 @@ final class Controller {
     private final ClusterState state;
     private final OwnPauses pauses;
     private final HeartbeatTracker tracker;
+    private final MissingSenders missing;
     private final Freshness freshness;
     private final Leases leases;
     private final Leavers leavers;
@@ -77,13 +80,14 @@ final class Controller {
     private long proposedNanos;
     private boolean installed;
 
-    Controller(LeaderContext context) {
+    Controller(LeaderContext context, SenderDirectory senders) {
         this.context = context;
         state = context.state();
         pauses = new OwnPauses(context.now());
         var detector = new FailureDetector(state, context.tuning());
         tracker = new HeartbeatTracker(context, detector);
-        freshness = new Freshness(context);
+        missing = new MissingSenders(context, senders);
+        freshness = new Freshness(context, missing);
         leases = new Leases(context, tracker, freshness);
         leavers = new Leavers(state, leases);
         fencing = new Fencing(context, tracker, detector);
@@ -177,6 +181,7 @@ final class Controller {
         tracker.age(pauses.look(context.now()));
         admissions.invite();
         leases.endNotices();
+        missing.poll();
         reviewMembers();
         if (inFlight == null) resignation.consider(coordinator.betweenEpochs());
         context.after(POLL.toNanos(), this::poll);
@@ -190,7 +195,6 @@ final class Controller {
     /** Returns whether the heartbeat calls for a decision at once. */
     private boolean heard(Peer from, ToController.Heartbeat heartbeat) {
         tracker.heard(from, heartbeat);
-        freshness.heard(from, heartbeat.producers());
         admissions.retire(heartbeat.retiring());
         if (heartbeat.vitals().diskFull()) admissions.review();
         return heartbeat.vitals().diskFull();
@@ -203,6 +207,7 @@ final class Controller {
         switch (message) {
             case ToController.Join _ -> {}
             case ToController.Follows follows -> leases.follows(from, follows.routingVersion());
+            case ToController.Senders senders -> missing.heard(from, senders);
             case ToController.WantState _ -> image().forEach(part -> context.send(from, part));
             case ToController.Heartbeat heartbeat -> {
                 boolean urgent = heard(from, heartbeat);
@@ -233,6 +238,7 @@ final class Controller {
                         planner.awaited(),
                         Stream.of(
                                         coordinator.problems(),
+                                        missing.problem().stream().toList(),
                                         fencing.problems().stream()
                                                 .map(Problem.Code.UNFIT_NODE::fault)
                                                 .toList(),

@@ -2,7 +2,9 @@ package io.tidetable.core.controller;
 
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.controller.context.LeaderContext;
+import io.tidetable.core.controller.input.SenderDirectory;
 import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToMember;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Proposal;
 import io.tidetable.core.spi.Ports;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Leadership implements ControlLog.Listener {
     private final NodeConfig config;
     private final Ports ports;
+    private final SenderDirectory senders = new SenderDirectory();
     private @Nullable Controller controller;
 
     public Leadership(NodeConfig config, Ports ports) {
@@ -30,7 +33,7 @@ public final class Leadership implements ControlLog.Listener {
 
     private void takeLead(ClusterState state) {
         following();
-        controller = new Controller(new LeaderContext(config, ports, state));
+        controller = new Controller(new LeaderContext(config, ports, state), senders);
         controller.start();
     }
 
@@ -53,6 +56,10 @@ public final class Leadership implements ControlLog.Listener {
     /** If this node is the controller, has it look at once for members that are gone. */
     public void reviewMembers() {
         if (controller != null) controller.reviewMembers();
+    }
+
+    public void keep(ToMember.SenderCopy copy) {
+        senders.copy(copy);
     }
 
     /** Returns whether this node is the controller. */

@@ -12,6 +12,7 @@ import io.tidetable.core.metadata.decision.Span;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.engine.EpochRun;
+import io.tidetable.wire.Problem;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
@@ -69,7 +70,7 @@ public final class IngestService {
         this.context = context;
         this.state = context.state();
         this.lease = lease;
-        lag = new InputLag(context, streams, this::shareBytes);
+        lag = new InputLag(context, lease, streams, this::shareBytes);
         reporter = new Reporter(context, programs, streams.values(), lag, hasUpdates, outOfRoom, roomForSlowStreams);
     }
 
@@ -82,6 +83,8 @@ public final class IngestService {
         var submission = new Submission(
                 request, caller, sequence, arrivalNanos, context.host().stalledNanos());
         submission.restored = restored;
+        if (!request.bulk() && request.count() > 0 && unavailable().isEmpty())
+            lag.arrived(position.stream(), caller, stream.heldBytes());
         Optional<Reply.Refused> refusal = refusal(request, position, stream, submission.queuedNanos());
         // The previous batch on this connection was refused. If that was a resend, this batch leaves no gap, and we
         // would
@@ -91,6 +94,7 @@ public final class IngestService {
         sequence.turnedBackTo = request.to();
         if (refusal.isPresent()) {
             if (refusal.get().reason() != Refusal.INVALID) lag.answered(position.stream(), submission.queuedNanos());
+            lag.refused(position.stream());
             caller.reply(refusal.get());
             return;
         }
@@ -178,9 +182,13 @@ public final class IngestService {
         });
     }
 
-    /** As {@link ProgressReports#digest}. */
-    public long producersDigest() {
-        return lag.producersDigest();
+    /** Tells the controller which senders have come and gone. */
+    public void nameSenders() {
+        lag.nameSenders();
+    }
+
+    public List<Problem> problems() {
+        return lag.problems();
     }
 
     public void progressReport(Request.ProgressReport mark, Caller caller) {

@@ -3,18 +3,22 @@ package io.tidetable.core.ingest;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.RecentPeak;
+import io.tidetable.core.message.Sender;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.input.Sources;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Problem;
 import io.tidetable.wire.Request;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * R11: works out how old the input is that a report's ranges lack. If that waits for producers' answers, it follows in a
@@ -27,9 +31,14 @@ final class InputLag {
     /** P6: input that is this many intervals old should have been committed. */
     private static final int OLD_INTERVALS = 2;
 
+    private static final int NAMED_STREAMS = 4;
+
     private final Context context;
     private final Map<StreamId, Backlog> streams;
     private final ProgressReports progressReports;
+    private final SenderList senders;
+    private final Backlog.Share share;
+    private final Map<StreamId, LastBatch> lastBatches = new LinkedHashMap<>();
     private final Map<StreamId, Long> offered = new HashMap<>();
 
     /**
@@ -46,11 +55,15 @@ final class InputLag {
     private long tickNanos;
     private long readByNanos;
     private boolean owed;
+    private long routingVersion = -1;
+    private long reroutedNanos;
 
-    InputLag(Context context, Map<StreamId, Backlog> streams, Backlog.Share share) {
+    InputLag(Context context, Lease lease, Map<StreamId, Backlog> streams, Backlog.Share share) {
         this.context = context;
         this.streams = streams;
-        progressReports = new ProgressReports(context, this::covered, share);
+        this.share = share;
+        progressReports = new ProgressReports(context, this::covered, share, lastBatches);
+        senders = new SenderList(context, lease, this::senders);
     }
 
     /**
@@ -68,14 +81,22 @@ final class InputLag {
         long waitNanos = context.host().stalledNanos() > 0 ? context.state().intervalNanos() / CATCH_UP_DIVISOR : 0;
         readByNanos = context.now() + waitNanos;
         if (waitNanos > 0) context.host().after(waitNanos, this::tellIfKnown);
+        if (progressReports.earliestNanos().isEmpty()) {
+            excuseSilent();
+            context.host().after(progressReports.silenceNanos(), this::excuseSilent);
+        }
         return takeIfKnown();
+    }
+
+    private void excuseSilent() {
+        progressReports.excuseSilent(this::tellIfKnown);
     }
 
     /** The streams that must hold their source's watermark: this node knows of old input of theirs, here or on its way. */
     List<StreamId> takeBehind() {
         Catalog catalog = context.state().job().catalog();
         if (!catalog.hasTimers()) return List.of();
-        long oldNanos = context.now() - OLD_INTERVALS * context.state().intervalNanos();
+        long oldNanos = oldNanos();
         Set<StreamId> behind = new LinkedHashSet<>(progressReports.behind(oldNanos));
         behind.addAll(pushedBack);
         pushedBack.clear();
@@ -90,6 +111,8 @@ final class InputLag {
     }
 
     void heard(Request.ProgressReport mark, Caller caller) {
+        if (!mark.bulk() && !progressReports.knows(mark.producer()))
+            senders.arrived(new Sender(new StreamId(mark.source(), mark.stream()), true));
         progressReports.heard(mark, caller);
         tellIfKnown();
     }
@@ -101,22 +124,74 @@ final class InputLag {
 
     void review() {
         progressReports.review();
+        excuseSilent();
+        long oldNanos = oldNanos();
+        lastBatches
+                .entrySet()
+                .removeIf(last -> last.getValue().nanos() < oldNanos
+                        && !streams.containsKey(last.getKey())
+                        && !watermarked.contains(last.getKey()));
         tellIfKnown();
     }
 
-    /** Call when streams may have advanced. */
+    private long oldNanos() {
+        return context.now() - OLD_INTERVALS * context.state().intervalNanos();
+    }
+
+    /** Call after each decision. */
     void follow() {
+        if (routingVersion != context.state().routingVersion()) {
+            routingVersion = context.state().routingVersion();
+            reroutedNanos = context.now();
+            senders.tell();
+        }
         if (!owed) return;
         progressReports.dropDeparted();
         tellIfKnown();
     }
 
-    long producersDigest() {
-        return progressReports.digest();
+    /** A live batch with events has come, and this node holds so many bytes of its stream already. */
+    void arrived(StreamId stream, Caller caller, long heldBytes) {
+        boolean fillsWindow = heldBytes >= (ProgressReports.SHARES_UNDER_WAY - 1) * share.bytes(false);
+        boolean isNew = lastBatches.put(stream, new LastBatch(caller, context.now(), fillsWindow)) == null;
+        // Just after a failover the controller may be waiting for it.
+        if (isNew && reroutedNanos > oldNanos()) senders.arrived(new Sender(stream, false));
+    }
+
+    /** The stream's last batch must be sent again. */
+    void refused(StreamId stream) {
+        lastBatches.computeIfPresent(stream, (_, last) -> new LastBatch(last.caller(), last.nanos(), true));
+    }
+
+    private Set<Sender> senders() {
+        Set<Sender> all = new LinkedHashSet<>();
+        progressReports.attached().forEach(stream -> all.add(new Sender(stream, true)));
+        for (StreamId stream : lastBatches.keySet())
+            if (!all.contains(new Sender(stream, true))) all.add(new Sender(stream, false));
+        return all;
+    }
+
+    void nameSenders() {
+        senders.tell();
+    }
+
+    /** For the cluster's status. */
+    List<Problem> problems() {
+        List<StreamId> silent = progressReports.silent();
+        if (silent.isEmpty()) return List.of();
+        String names = silent.stream()
+                .limit(NAMED_STREAMS)
+                .map(stream -> "'" + stream.name() + "'")
+                .collect(Collectors.joining(", "));
+        String more = silent.size() > NAMED_STREAMS ? " and " + (silent.size() - NAMED_STREAMS) + " more" : "";
+        return List.of(Problem.Code.SILENT_PRODUCER.note("the producer of stream " + names + more
+                + " is silent. Events that wait in it make no read stale until it is heard again"));
     }
 
     void turnAway(String why) {
         progressReports.turnAway(why);
+        if (!context.state().participates(context.self())) progressReports.forgetAll();
+        lastBatches.keySet().retainAll(streams.keySet());
     }
 
     /** A batch that had waited this long at its producer has been answered. */
@@ -128,6 +203,7 @@ final class InputLag {
     /** A batch was refused for running ahead. The watermark must not take the silence that follows for the stream's end. */
     void pushedBack(StreamId stream, long queuedNanos) {
         pushedBack.add(stream);
+        refused(stream);
         answered(stream, queuedNanos);
     }
 

@@ -4,11 +4,9 @@ import io.tidetable.core.member.Context;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.wire.Limits;
-import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * R11: the producers that send through this node, and what they say of the events that it cannot see yet. After each
- * report it asks each of them when it was given the first event that the epoch will lack. One that does not answer may
- * hold any amount, so nothing is known until it answers, hangs up or is given up for dead.
+ * report it asks each of them when it was given the first event that the epoch will lack.
+ *
+ * <p>P6: a producer that was on time and falls silent is excused, so its events count only once it is heard again. Any other
+ * that does not answer may hold any amount, so nothing is known until it answers, hangs up or is given up for dead.
  */
 final class ProgressReports {
     private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.PROGRESS_REPORT_HOLD_MILLIS);
@@ -35,14 +35,14 @@ final class ProgressReports {
     private static final int MAX_PRODUCERS = 100_000;
 
     /** A producer may have one share in the open epoch, one ready for the next, and one on its way. */
-    private static final int SHARES_UNDER_WAY = 3;
+    static final int SHARES_UNDER_WAY = 3;
+
+    /** A producer is silent once it has owed an answer, and sent no batch, for this part of an interval. */
+    private static final int SILENCE_DIVISOR = 2;
 
     private static final class Producer {
         final StreamId stream;
         final boolean bulk;
-
-        /** The same at every node that it turns to. */
-        final long hash;
 
         Caller caller;
 
@@ -59,14 +59,18 @@ final class ProgressReports {
         /** Whether this node has stopped taking input since then. Its silence then means that it has gone elsewhere. */
         boolean turnedAway;
 
+        /** Whether this node has stalled since the question. The producer may have given this node up. */
+        boolean metStall;
+
+        /** Whether an epoch has counted as fresh without its answer to the question. */
+        boolean excused;
+
         /** Set once it sends through another node, which speaks only for the events from this offset on. */
         OptionalLong leftAt = OptionalLong.empty();
 
         Producer(StreamId stream, boolean bulk, Caller caller) {
             this.bulk = bulk;
             this.stream = stream;
-            byte[] name = stream.name().getBytes(StandardCharsets.UTF_8);
-            hash = Partitioning.hash(name, 0, name.length) + stream.source();
             this.caller = caller;
         }
     }
@@ -74,6 +78,7 @@ final class ProgressReports {
     private final Context context;
     private final ToLongFunction<StreamId> covered;
     private final Backlog.Share share;
+    private final Map<StreamId, LastBatch> lastBatches;
     private final Map<Long, Producer> producers = new LinkedHashMap<>();
 
     /** Those that have yet to answer in this round. */
@@ -86,7 +91,12 @@ final class ProgressReports {
     private long earliestNanos = Long.MAX_VALUE;
 
     /** @param covered the offset that a stream will have reached when the epoch under way has committed */
-    ProgressReports(Context context, ToLongFunction<StreamId> covered, Backlog.Share share) {
+    ProgressReports(
+            Context context,
+            ToLongFunction<StreamId> covered,
+            Backlog.Share share,
+            Map<StreamId, LastBatch> lastBatches) {
+        this.lastBatches = lastBatches;
         this.share = share;
         this.context = context;
         this.covered = covered;
@@ -99,6 +109,10 @@ final class ProgressReports {
         awaited.putAll(producers);
         awaited.values().removeIf(producer -> producer.bulk);
         producers.values().forEach(this::ask);
+    }
+
+    boolean knows(long producer) {
+        return producers.containsKey(producer);
     }
 
     void heard(Request.ProgressReport mark, Caller caller) {
@@ -117,6 +131,7 @@ final class ProgressReports {
         producers.put(mark.producer(), producer);
         producer.held = mark;
         producer.turnedAway = false;
+        producer.excused = false;
         producer.caller = caller;
         if (!answers) ask(producer);
         else if (awaited.remove(mark.producer()) != null) earliestNanos = Math.min(earliestNanos, mark.nanos());
@@ -128,6 +143,7 @@ final class ProgressReports {
         if (producer == null) return;
         ask(producer);
         producer.leftAt = OptionalLong.of(leave.offset());
+        lastBatches.remove(producer.stream);
         if (departed(producer)) {
             producers.remove(leave.producer());
             awaited.remove(leave.producer());
@@ -140,6 +156,56 @@ final class ProgressReports {
         stopped.values().removeIf(producer -> !mayWake(producer));
         for (Producer producer : producers.values())
             if (context.now() - producer.askedNanos > HOLD_NANOS) ask(producer);
+    }
+
+    long silenceNanos() {
+        return context.state().intervalNanos() / SILENCE_DIVISOR;
+    }
+
+    /** Stops waiting in this round for the producers that are silent of their own accord. The task runs after each. */
+    void excuseSilent(Runnable then) {
+        if (context.host().stalledNanos() >= silenceNanos())
+            producers.values().forEach(producer -> producer.metStall = true);
+        long askedIn = round;
+        awaited.forEach((id, producer) -> {
+            if (!isExcusable(producer)) return;
+            Runnable excuse = () -> {
+                if (round != askedIn || !isExcusable(producer) || awaited.remove(id) == null) return;
+                producer.excused = true;
+                then.run();
+            };
+            LastBatch last = lastBatches.get(producer.stream);
+            Caller ofBatches = last == null ? producer.caller : last.caller();
+            producer.caller.whenRead(
+                    () -> ofBatches.whenRead(() -> context.host().execute(excuse)));
+        });
+    }
+
+    private boolean isExcusable(Producer producer) {
+        if (producer.held != null || producer.behind || producer.turnedAway || producer.leftAt.isPresent())
+            return false;
+        long pausedNanos = context.host().pausedNanos() - producer.pausedNanos;
+        if (producer.metStall || pausedNanos >= silenceNanos()) return false;
+        LastBatch last = lastBatches.get(producer.stream);
+        if (last != null && last.pushedBack()) return false;
+        long sinceNanos = last == null ? producer.askedNanos : Math.max(producer.askedNanos, last.nanos());
+        return context.now() - sinceNanos - pausedNanos >= silenceNanos();
+    }
+
+    /** The streams of the producers whose events do not count, since they are silent. */
+    List<StreamId> silent() {
+        return Stream.concat(
+                        producers.values().stream().filter(producer -> producer.excused), stopped.values().stream())
+                .filter(producer -> !producer.bulk)
+                .map(producer -> producer.stream)
+                .toList();
+    }
+
+    /** Call once this node is fenced. The controller waits for its producers from then on. */
+    void forgetAll() {
+        producers.clear();
+        awaited.clear();
+        stopped.clear();
     }
 
     /** Sends every producer to another node. Each counts here until it says that it has found one. */
@@ -155,12 +221,11 @@ final class ProgressReports {
         return awaited.isEmpty() ? OptionalLong.of(earliestNanos) : OptionalLong.empty();
     }
 
-    /** The sum of the hashes of the producers that only this node speaks for. */
-    long digest() {
-        long sum = 0;
-        for (Producer producer : producers.values())
-            if (!producer.bulk && producer.leftAt.isEmpty()) sum += producer.hash;
-        return sum;
+    /** The streams of the live producers that no other node is known to speak for. */
+    Stream<StreamId> attached() {
+        return producers.values().stream()
+                .filter(producer -> !producer.bulk && producer.leftAt.isEmpty())
+                .map(producer -> producer.stream);
     }
 
     Set<StreamId> streams() {
@@ -226,6 +291,7 @@ final class ProgressReports {
         producer.held = null;
         producer.askedNanos = context.now();
         producer.pausedNanos = context.host().pausedNanos();
+        producer.metStall = context.host().stalledNanos() >= silenceNanos();
         producer.caller.reply(reply);
     }
 }

@@ -13,7 +13,7 @@ public final class Lease {
     private volatile long untilNanos;
     private long closedTimestampNanos;
     private long freshNanos;
-    private long allProducers;
+    private long directoryVersion;
 
     public Lease(Context context) {
         this.context = context;
@@ -29,7 +29,7 @@ public final class Lease {
 
     public void renew(ToMember.Lease lease) {
         untilNanos = Math.max(untilNanos, lease.untilNanos());
-        allProducers = lease.allProducers();
+        directoryVersion = Math.max(directoryVersion, lease.directoryVersion());
         if (lease.epoch() > context.state().committed()) return;
         closedTimestampNanos = Math.max(closedTimestampNanos, lease.closedTimestampNanos());
         freshNanos = Math.max(freshNanos, lease.freshNanos());
@@ -62,9 +62,9 @@ public final class Lease {
         return leaseEndNanos - LENGTH.toNanos() + TimeUnit.MILLISECONDS.toNanos(Limits.READ_LEASE_MILLIS);
     }
 
-    /** Kept for the next controller, which has no other way to know whom the last one was serving. */
-    public long allProducers() {
-        return allProducers;
+    /** Kept for the next controller, which tells by it whether its copy of the senders' directory is complete. */
+    public long directoryVersion() {
+        return directoryVersion;
     }
 
     /** All input that reached the cluster before this moment is in the committed epoch. */

@@ -48,17 +48,18 @@ public sealed interface ToController extends Message {
             List<String> joining,
             List<String> retiring,
             Status.NodeLoad load,
-            List<Problem> problems,
-            Producers producers)
+            List<Problem> problems)
             implements ToController {}
 
     /**
-     * Sums of the hashes of producers, by which the controller tells whether those of a lost node have turned up elsewhere.
+     * P6: who sends through this member. If the member is lost, reads are stale until they have turned up at others.
      *
-     * @param own of those that send through this member
-     * @param total of all, as its last lease said
+     * @param whole whether the member has no senders but those that have arrived
+     * @param directoryVersion the newest of which its leases have told
      */
-    record Producers(long own, long total) {}
+    @Tag(0x5e7d)
+    record Senders(boolean whole, List<Sender> arrived, List<Sender> gone, long directoryVersion)
+            implements ToController {}
 
     /** A heartbeat that goes with an epoch's message. Its lease can wait for the epoch coordinator's answer to that message. */
     @Tag(0x3514)

@@ -44,11 +44,19 @@ public sealed interface ToMember extends Message {
      * @param untilNanos when it must stop taking writes
      * @param closedTimestampNanos all input that reached the cluster before this is in {@code epoch}
      * @param freshNanos the same, counting the input that nodes fetch from outside
-     * @param allProducers the total of {@link ToController.Producers}
+     * @param directoryVersion that of the last {@link SenderCopy}
      */
     @Tag(0x5e3a)
-    record Lease(long untilNanos, long epoch, long closedTimestampNanos, long freshNanos, long allProducers)
+    record Lease(long untilNanos, long epoch, long closedTimestampNanos, long freshNanos, long directoryVersion)
             implements ToMember {}
+
+    /**
+     * Tells a voter where the senders are, since it may be the next controller.
+     *
+     * @param whole whether it replaces the voter's copy. Otherwise it has the changes since the version before.
+     */
+    @Tag(0x5e7e)
+    record SenderCopy(long version, boolean whole, List<Sender.Whereabouts> senders) implements ToMember {}
 
     @Tag(0x2bde)
     record Answer(long ticket, Reply reply) implements ToMember {}

@@ -300,9 +300,12 @@ public final class ClusterState implements ControlLog.Machine {
     /** The members that epochs wait for, and that clients are told of. One that is spared may be silent, and has nothing to give to an epoch. */
     public Collection<Member> participants() {
         if (nodes.fenced.isEmpty()) return members();
-        return members().stream()
-                .filter(member -> !spares(member.name()) || layout().owners().contains(member.peer()))
-                .toList();
+        return members().stream().filter(member -> participates(member.peer())).toList();
+    }
+
+    /** Whether that member is among the {@link #participants}. */
+    public boolean participates(Peer member) {
+        return !spares(member.name()) || layout().owners().contains(member);
     }
 
     /** The nodes that share the fetching of outside input, sorted. */

@@ -39,6 +39,14 @@ public interface Caller {
         return false;
     }
 
+    /**
+     * Runs the task, on any thread, once the requests that lie in the connection's socket have been handed over. It does
+     * not run if the node has stopped reading the connection. Any thread.
+     */
+    default void whenRead(Runnable task) {
+        task.run();
+    }
+
     /** Whether the connection has closed. Any thread. */
     default boolean gone() {
         return false;

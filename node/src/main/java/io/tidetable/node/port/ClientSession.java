@@ -136,6 +136,17 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         return Transport.seesNoLoss(channel);
     }
 
+    /** The loop polls its sockets between a task and a timer that the task sets. */
+    @Override
+    public void whenRead(Runnable task) {
+        Runnable ifReading = () -> {
+            if (channel.config().isAutoRead() || !channel.isActive()) task.run();
+        };
+        Transport.submit(channel.eventLoop(), () -> {
+            var _ = channel.eventLoop().schedule(ifReading, 1, TimeUnit.MILLISECONDS);
+        });
+    }
+
     @Override
     public boolean isKnown() {
         return account != null;

@@ -5,6 +5,7 @@ import io.tidetable.simulator.job.Model;
 import io.tidetable.simulator.job.Write;
 import io.tidetable.simulator.time.Show;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -12,12 +13,18 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A read that is not marked stale holds all that reached the cluster two intervals before it, less the twentieth of
- * an interval that is allowed for the way there. Without faults, no read is stale or refused.
+ * an interval that is allowed for the way there. It also holds what a known producer was given by then,
+ * even if that producer's node is lost. Without faults, no read is stale or refused.
  */
 public final class P6Fresh implements Invariant {
+    /** A missing producer is waited for from its last question, which may be a second before it was given the event. */
+    private static final long AWAITED_NANOS =
+            TimeUnit.MILLISECONDS.toNanos(Limits.PRODUCER_SILENCE_MILLIS - 2 * Limits.PROGRESS_REPORT_HOLD_MILLIS);
+
     private final long boundNanos;
     private final boolean calm;
 
@@ -53,5 +60,15 @@ public final class P6Fresh implements Invariant {
                     due.getValue().epoch <= read.epoch(),
                     () -> read + " is not marked stale, but lacks " + due.getValue() + " of " + due.getKey() / 1e9);
         }
+        for (Write.Event event : history.all(Write.Event.class))
+            if (event.countsAtOnce && event.acknowledged()) history.reads.forEach(read -> judge(read, event));
+    }
+
+    private void judge(History.Read read, Write.Event given) {
+        long age = read.sentAt() - given.sentAt;
+        if (read.stale() || age <= boundNanos || age > AWAITED_NANOS) return;
+        require(
+                given.epoch <= read.epoch(),
+                () -> read + " is not marked stale, but lacks " + given + ", given at " + given.sentAt / 1e9);
     }
 }

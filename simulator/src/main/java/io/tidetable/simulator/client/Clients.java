@@ -37,8 +37,15 @@ public final class Clients {
 
     /** @param unruly whether clients also hedge, resend for no reason and ask the wrong node */
     public void start(boolean unruly) {
-        for (int i = dice.between(1, 3); i > 0; i--) new Producer(this, "s" + i, unruly).start();
+        for (int i = dice.between(1, 3); i > 0; i--)
+            new Producer(this, "s" + i, unruly, unruly && dice.chance(0.4)).start();
         for (int i = dice.between(2, 3); i > 0; i--) new Session(this, unruly).start();
+    }
+
+    /** Producers that all give progress reports, and one session. */
+    public void startReporting(int producers) {
+        for (int i = producers; i > 0; i--) new Producer(this, "s" + i, false, true).start();
+        new Session(this, false).start();
     }
 
     /** How often a request or its reply is lost or comes very late. */

@@ -1,5 +1,6 @@
 package io.tidetable.simulator.client;
 
+import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.simulator.check.Violation;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.Write;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one stream. It pipelines batches to one node, and after any failure resends with other boundaries, often elsewhere. */
 final class Producer {
@@ -29,6 +31,9 @@ final class Producer {
     private final boolean unruly;
     private final long paceNanos;
     private final List<Write.Event> events = new ArrayList<>();
+    private final boolean reports;
+    private final List<ProgressContact> formerContacts = new ArrayList<>();
+    private @Nullable ProgressContact contact;
     private Server server;
     private int committed;
     private int sent;
@@ -37,14 +42,58 @@ final class Producer {
     /** It accepts dead letters for the events before this offset, since one of them has been refused as late. */
     private int acceptsLateTo;
 
-    Producer(Clients clients, String stream, boolean unruly) {
+    /** @param reports whether it gives progress reports. It then keeps to one node for as long as that takes its input. */
+    Producer(Clients clients, String stream, boolean unruly, boolean reports) {
+        this.reports = reports;
         this.clients = clients;
         this.dice = clients.dice;
         this.connections = new Connections(clients);
         this.stream = stream;
-        this.unruly = unruly;
+        this.unruly = unruly && !reports;
         this.paceNanos = dice.spread(100 * Timeline.MILLI, 600 * Timeline.MILLI);
         this.server = clients.anyServer();
+        if (reports) keepContact();
+    }
+
+    private void keepContact() {
+        if (contact != null && contact.wasAsked()) leaveFormer(events.size());
+        if (!clients.active() && committed == events.size()) {
+            if (contact != null) formerContacts.add(contact);
+            leaveFormer(0);
+            return;
+        }
+        clients.later(50 * Timeline.MILLI, this::keepContact);
+        Reply.ClusterMap map = connections.map();
+        if (map == null || map.nodes().isEmpty()) return;
+        if (contact != null
+                && !contact.failed()
+                && map.nodes().stream().anyMatch(node -> node.address().equals(server.name))) {
+            if (!server.awake() || !server.ready()) connections.fetchMap(() -> {});
+            return;
+        }
+        connections.refresh();
+        if (contact != null) formerContacts.add(contact);
+        server = clients.world.serverAt(dice.pick(map.nodes()).address());
+        contact = new ProgressContact(
+                clients,
+                server,
+                new StreamId(source(), stream),
+                offset -> offset < events.size() ? events.get((int) offset).sentAt : clients.world.now());
+        rewinds++;
+        sent = committed;
+        sendRest();
+    }
+
+    private void leaveFormer(long offset) {
+        formerContacts.forEach(former -> former.leave(offset));
+        formerContacts.clear();
+    }
+
+    private void sendRest() {
+        for (int to; sent < events.size(); sent = to) {
+            to = Math.min(events.size(), sent + (int) dice.spread(2, 20));
+            send(server, sent, to, rewinds);
+        }
     }
 
     void start() {
@@ -54,11 +103,7 @@ final class Producer {
         if (clients.active() && events.size() - committed < MAX_UNCOMMITTED) {
             for (int count = dice.between(1, 4); count > 0; count--) make();
         }
-        while (sent < events.size()) {
-            int to = Math.min(events.size(), sent + (int) dice.spread(2, 20));
-            send(server, sent, to, rewinds);
-            sent = to;
-        }
+        sendRest();
         if (unruly && clients.active() && dice.chance(0.2)) hedge();
         if (unruly && committed > 0 && dice.chance(0.03)) forge();
         if (clients.active() && dice.chance(0.03)) askPosition();
@@ -74,6 +119,8 @@ final class Producer {
                 new Write.Event.Place(stream, events.size()),
                 clients.targetFor(amount),
                 amount));
+        events.getLast().countsAtOnce =
+                (contact != null && contact.counts()) || formerContacts.stream().anyMatch(ProgressContact::counts);
         clients.owe(1);
     }
 
@@ -119,6 +166,7 @@ final class Producer {
         byte[] bytes = packed.toByteArray();
         // A batch behind a gap is no input yet, so it only counts as having arrived when it is known to have.
         boolean mayWait = unruly && from > committed;
+        ProgressContact through = contact;
         boolean standalone = (from + end) % 3 == 0;
         var rules = new TimeRules(from < acceptsLateTo ? TimeRules.Late.ACCEPTED : TimeRules.Late.REFUSED, true);
         connections.call(
@@ -149,6 +197,8 @@ final class Producer {
                                         ? (int) Math.min(end, done.nextOffset())
                                         : end,
                                 mayWait ? clients.world.now() : answer.arrivedAt());
+                    if (through != null && answer.reply() instanceof Reply.Committed && batch.getLast().tries == 1)
+                        through.committedThrough();
                     if (attempt == rewinds && end > committed) rewind(answer.reply(), batch);
                 });
     }
@@ -169,7 +219,7 @@ final class Producer {
     private void rewind(Reply failure, List<Write.Event> batch) {
         boolean onlyTry =
                 batch.getLast().equals(events.getLast()) && batch.stream().allMatch(e -> e.tries == 1);
-        if (failure instanceof Reply.Refused && onlyTry && dice.chance(0.5)) {
+        if (failure instanceof Reply.Refused && onlyTry && !reports && dice.chance(0.5)) {
             // Other events take these offsets, so the model notices if a refused one is applied after all.
             batch.forEach(event -> event.refused = true);
             events.subList(events.size() - batch.size(), events.size()).clear();
@@ -177,7 +227,7 @@ final class Producer {
         }
         rewinds++;
         sent = Math.max(0, committed - (dice.chance(0.3) ? dice.between(1, 3) : 0));
-        if (dice.chance(0.8)) server = clients.anyServer();
+        if (!reports && dice.chance(0.8)) server = clients.anyServer();
     }
 
     private int source() {

@@ -90,6 +90,9 @@ public abstract sealed class Write {
         public final long amount;
         public int tries;
 
+        /** P6: whether its producer was known to the cluster when it was given the event. */
+        public boolean countsAtOnce;
+
         public Event(History history, Ledger.Key account, long now, Place place, Ledger.Key target, long amount) {
             super(history, account, now);
             this.place = place;

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 /** The only source of chance in a run. */
 public final class Dice {
     private final SplittableRandom random;
+    private boolean longDelays = true;
 
     public Dice(long seed) {
         this.random = new SplittableRandom(seed);
@@ -36,7 +37,17 @@ public final class Dice {
     public long around(long typical) {
         long bits = random.nextLong();
         long delay = typical / 4 + ((typical * 3 / 2 * (bits & 1023)) >> 10);
-        return (bits >>> 58) == 0 ? delay * 8 : delay;
+        return longDelays && (bits >>> 58) == 0 ? delay * 8 : delay;
+    }
+
+    /** How long TCP takes to try again. */
+    public long retransmission() {
+        return spread(Timeline.MICRO, (longDelays ? 200 : 1) * Timeline.MILLI);
+    }
+
+    /** Ends the rare long delays, for a script that times steps to within less than one of those. */
+    public void endLongDelays() {
+        longDelays = false;
     }
 
     public <T> T pick(List<T> choices) {

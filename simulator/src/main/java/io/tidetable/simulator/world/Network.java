@@ -103,7 +103,7 @@ public final class Network {
 
     /** Channels that were held up try again, each after a time of its own, as TCP's retransmissions do. */
     void retry() {
-        for (Channel channel : blocked) channel.pumpAfter(world.dice.spread(Timeline.MICRO, 200 * Timeline.MILLI));
+        for (Channel channel : blocked) channel.pumpAfter(world.dice.retransmission());
         blocked.clear();
     }
 }

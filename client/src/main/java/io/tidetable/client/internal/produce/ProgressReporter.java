@@ -193,13 +193,17 @@ final class ProgressReporter {
 
         @Override
         public boolean late(long waitedNanos) {
+            long intervalNanos = dispatcher.view().topology().intervalNanos();
+            // A node asks at each tick. If it has been fenced, reads turn stale until this producer has found another.
+            if (matters() && waitedNanos > intervalNanos + intervalNanos / 20) dispatcher.wantMap(System.nanoTime());
             return waitedNanos > LATE_NANOS;
         }
 
         /** A new routing version while the node is silent means that the cluster goes on without it, member or not. */
         @Override
         public boolean abandons(long now, boolean late) {
-            return late && (!matters() || !contact.isMember() || routingVersion != routingVersion());
+            if (matters() && !contact.isMember()) return true;
+            return late && (!matters() || routingVersion != routingVersion());
         }
 
         private long routingVersion() {

@@ -113,6 +113,7 @@ public final class EpochCoordinator {
     /** Call only while no proposal is in flight, so that an epoch opens on the state that it will commit to. */
     public void advance() {
         long now = context.now();
+        if (phase == Phase.WAITING && freshness.takeCatchUpTick()) dueNanos = Math.min(dueNanos, now);
         if (phase == Phase.WAITING && now >= dueNanos && state.layout().staffed()) {
             gather(now);
         } else if (phase == Phase.GATHERING && reports.suffice(now)) {

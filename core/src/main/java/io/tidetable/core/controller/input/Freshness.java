@@ -13,17 +13,17 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** R11: works out up to which moment the committed epoch holds all input. {@code Leases} tells the members. */
 public final class Freshness {
-    /** Producers get this part of an interval to send again what a member held when it was removed or fenced. */
-    private static final int RESEND_DIVISOR = 2;
+    /** After a loss, this many epochs at most come ahead of the beat. More would not end an overload. */
+    private static final int CATCH_UP_TICKS = 4;
 
-    /** After an unplanned loss producers must first notice it and dial busy nodes, so they get this many intervals from the end of the recovery. */
-    private static final int RESEND_INTERVALS = 2;
+    /** They end once an epoch lacks no more than this part of an interval's input. */
+    private static final int CAUGHT_UP_DIVISOR = 10;
 
     private static final class Input {
-        boolean draining;
 
         /** All input that reached the member before this is committed. */
         long coveredNanos;
@@ -33,18 +33,11 @@ public final class Freshness {
 
         /** The deal that gave it that share. */
         long deal = ToController.Outside.NO_DEAL;
-
-        /** When it was told to refuse input, because it is leaving. A later tick reaches it after that news. */
-        long refusingNanos = Long.MAX_VALUE;
-
-        boolean mayHoldInput() {
-            return Math.min(coveredNanos, sentNanos) <= refusingNanos;
-        }
     }
 
     private final LeaderContext context;
     private final ClusterState state;
-    private final MissingProducers missing;
+    private final MissingSenders missing;
     private final Map<Peer, Input> inputs = new LinkedHashMap<>();
 
     /** Of the latest tick: each member's lag, and once the epoch has ended, the reports whose ranges it took. */
@@ -56,48 +49,27 @@ public final class Freshness {
     private long closedTimestampNanos;
     private long freshNanos;
 
-    /** No member can report input that went with another, so an epoch that began before this is not fresh. */
-    private long resentNanos;
-
-    private boolean recovering;
+    private int catchUpTicks;
+    private boolean ended;
     private boolean first = true;
 
-    public Freshness(LeaderContext context) {
+    public Freshness(LeaderContext context, MissingSenders missing) {
+        this.missing = missing;
         this.context = context;
         state = context.state();
         closedTimestampNanos = Lease.never(context.now());
         freshNanos = closedTimestampNanos;
-        resentNanos = closedTimestampNanos;
-        missing = new MissingProducers(closedTimestampNanos);
     }
 
     /** Call after each decision. */
     public void follow() {
-        List<Peer> participants =
-                state.participants().stream().map(Member::peer).toList();
-        List<Peer> lost = inputs.entrySet().stream()
-                .filter(entry -> !entry.getValue().draining && !participants.contains(entry.getKey()))
-                .map(Map.Entry::getKey)
-                .filter(peer -> !state.isMember(peer) || state.fencedWithHistory(peer.name()))
-                .toList();
-        boolean lostBefore = first && state.committed() > 0 && !state.layout().settled();
-        recovering |= lostBefore || !lost.isEmpty();
-        if (lostBefore) missing.lostBeforeTakeover(context.now());
-        lost.forEach(peer -> missing.lost(peer, context.now()));
-        missing.follow(participants, context.now());
-        boolean left = inputs.entrySet().stream()
-                .anyMatch(entry -> !participants.contains(entry.getKey())
-                        && entry.getValue().mayHoldInput());
-        inputs.keySet().retainAll(participants);
-        if (left) resentNanos = Math.max(resentNanos, context.now() + state.intervalNanos() / RESEND_DIVISOR);
-        if (recovering) resentNanos = context.now() + RESEND_INTERVALS * state.intervalNanos();
-        recovering &= !state.layout().settled();
-        for (Member member : state.participants()) {
-            Input input = inputs.computeIfAbsent(member.peer(), _ -> unreported());
-            input.draining = member.draining();
-            input.refusingNanos =
-                    state.leaving(member.name()) ? Math.min(input.refusingNanos, context.now()) : Long.MAX_VALUE;
+        if (missing.follow()) {
+            catchUpTicks = state.committed() > 0 ? CATCH_UP_TICKS : 0;
+            ended = false;
+            inputs.keySet()
+                    .retainAll(state.participants().stream().map(Member::peer).collect(Collectors.toSet()));
         }
+        for (Member member : state.participants()) inputs.computeIfAbsent(member.peer(), _ -> unreported());
         first = false;
     }
 
@@ -109,16 +81,22 @@ public final class Freshness {
         return input;
     }
 
-    public void heard(Peer member, ToController.Producers producers) {
-        missing.heard(member, producers, context.now());
+    /** Whether the next tick should come at once: the last epoch lacked input that a loss had held up, and that can be had now. */
+    public boolean takeCatchUpTick() {
+        if (catchUpTicks == 0 || !ended || !taken.isEmpty() || !missing.noneSince(context.now())) return false;
+        boolean behind = tickNanos - freshNanos > state.intervalNanos() / CAUGHT_UP_DIVISOR;
+        catchUpTicks = behind ? catchUpTicks - 1 : 0;
+        ended = false;
+        return behind;
     }
 
-    public long allProducers() {
-        return missing.total(context.now());
+    public long directoryVersion() {
+        return missing.directoryVersion();
     }
 
     public void ticked(long nanos) {
         tickNanos = nanos;
+        ended = false;
         lagNanos.clear();
         taken.clear();
     }
@@ -149,6 +127,7 @@ public final class Freshness {
     /** The committed epoch holds all of these reports' input that counts as lag. */
     public void holds(Map<Peer, ToController.Report> reports, Manifest manifest) {
         closedTimestampEpoch = state.committed();
+        ended = true;
         taken.putAll(reports);
         // A member's lag counts from the end of its ranges, so it says nothing if some of them were left out.
         taken.keySet().removeAll(manifest.leftOut());
@@ -172,7 +151,7 @@ public final class Freshness {
     }
 
     private void advance() {
-        if (!sharesAddUp() || tickNanos < Math.max(resentNanos, missing.untilNanos())) return;
+        if (!sharesAddUp() || !missing.noneSince(tickNanos)) return;
         long earliest =
                 inputs.values().stream().mapToLong(input -> input.sentNanos).reduce(tickNanos, Math::min);
         freshNanos = Math.max(freshNanos, earliest);

@@ -132,7 +132,7 @@ public final class Leases {
                         freshness.closedTimestampEpoch(),
                         freshness.closedTimestampNanos() + toMemberClock,
                         freshness.freshNanos() + toMemberClock,
-                        freshness.allProducers()));
+                        freshness.directoryVersion()));
     }
 
     /** A controller that is cut off, or is deposed and does not know it, must not keep its side's leases alive. */

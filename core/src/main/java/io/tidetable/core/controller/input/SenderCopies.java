@@ -1,0 +1,53 @@
+package io.tidetable.core.controller.input;
+
+import io.tidetable.core.controller.context.LeaderContext;
+import io.tidetable.core.message.Sender;
+import io.tidetable.core.message.ToMember;
+import io.tidetable.core.metadata.decision.Member;
+import io.tidetable.core.spi.cluster.Peer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Keeps the voters' copies of the {@link SenderDirectory} current. */
+final class SenderCopies {
+    private final LeaderContext context;
+    private final SenderDirectory directory;
+    private final Set<Sender> changed = new LinkedHashSet<>();
+    private List<Peer> holders = List.of();
+    private long changes;
+
+    SenderCopies(LeaderContext context, SenderDirectory directory) {
+        this.context = context;
+        this.directory = directory;
+    }
+
+    void changed(Sender sender) {
+        changed.add(sender);
+    }
+
+    /** Above every version of an earlier controller. */
+    long version() {
+        return (context.state().takeovers() << Integer.SIZE) + changes;
+    }
+
+    void send() {
+        List<Sender.Whereabouts> news = changed.stream()
+                .map(sender -> new Sender.Whereabouts(sender, directory.membersOf(sender)))
+                .toList();
+        changed.clear();
+        if (!news.isEmpty()) changes++;
+        List<Peer> voters = context.ports().controlLog().voters().stream()
+                .map(context.state()::member)
+                .filter(Objects::nonNull)
+                .map(Member::peer)
+                .toList();
+        for (Peer voter : voters) {
+            if (!holders.contains(voter))
+                context.send(voter, new ToMember.SenderCopy(version(), true, directory.all()));
+            else if (!news.isEmpty()) context.send(voter, new ToMember.SenderCopy(version(), false, news));
+        }
+        holders = voters;
+    }
+}

@@ -1,0 +1,10 @@
+package io.tidetable.core.ingest;
+
+import io.tidetable.core.spi.Caller;
+
+/**
+ * The last live batch that a stream has brought to this node.
+ *
+ * @param pushedBack whether it was refused for now, or has filled its sender's window. More events may then wait at the sender.
+ */
+record LastBatch(Caller caller, long nanos, boolean pushedBack) {}
