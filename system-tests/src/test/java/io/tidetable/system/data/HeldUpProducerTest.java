@@ -19,11 +19,13 @@ import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.system.support.LedgerJob;
 import io.tidetable.tools.cluster.LocalCluster;
+import io.tidetable.wire.Limits;
 import io.tidetable.wire.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -92,8 +94,29 @@ class HeldUpProducerTest {
     }
 
     @Test
-    void soDoThoseOfAProducerWhoseThreadIsHeldUp() {
-        readsAreStaleWhile("thread", () -> sendersLoop.execute(jam::join));
+    void theyGoOnDoingSoIfTheProducerThenFallsSilent() {
+        readsAreStaleWhile("thread", () -> {
+            var _ = sendersLoop.schedule(() -> jam.join(), 4L * readers.map().intervalMillis(), TimeUnit.MILLISECONDS);
+        });
+    }
+
+    @Test
+    void aProducerThatFallsSilentWhileItIsOnTimeIsNamedAndMakesNoReadStale() {
+        try (Producer producer = senders.producer("payments")) {
+            pay(producer, "earlier");
+            producer.flush();
+            jam = new CompletableFuture<>();
+            try {
+                sendersLoop.execute(jam::join);
+                await().atMost(Duration.ofMillis(Limits.PRODUCER_SILENCE_MILLIS - 500))
+                        .until(
+                                () -> readers.status().join(),
+                                status -> status.healthy()
+                                        && status.problems().stream().anyMatch(line -> line.contains("is silent")));
+            } finally {
+                jam.complete(null);
+            }
+        }
     }
 
     private static void readsAreStaleWhile(String user, Runnable holdUp) {
@@ -109,7 +132,7 @@ class HeldUpProducerTest {
                 holdUp.run();
                 pay(producer, user);
                 long sentNanos = System.nanoTime();
-                for (long age = 0; age < 6 * intervalNanos; age = System.nanoTime() - sentNanos) {
+                for (long age = 0; age < 9 * intervalNanos; age = System.nanoTime() - sentNanos) {
                     ReadResult read = session.get("totals", user);
                     assertThat(read.row()).isNull();
                     assertThat(read.stale() || age < 2 * intervalNanos)
