@@ -1,6 +1,7 @@
 package io.tidetable.core;
 
 import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Spread;
 import io.tidetable.core.message.ToController;
 import java.util.function.Supplier;
 
@@ -9,15 +10,16 @@ final class HeartbeatRole implements Role {
     private static final int SMALL_CLUSTER = 10;
 
     private final Context context;
+    private final Spread spread;
     private final Supplier<ToController.Heartbeat> heartbeats;
     private final long longestGapNanos;
     private long beats;
     private long sentNanos;
     private long greetedTakeover;
-    private long toldRoutingVersion;
 
-    HeartbeatRole(Context context, Supplier<ToController.Heartbeat> heartbeats) {
+    HeartbeatRole(Context context, Spread spread, Supplier<ToController.Heartbeat> heartbeats) {
         this.context = context;
+        this.spread = spread;
         this.heartbeats = heartbeats;
         long beat = Roles.BEAT.toNanos();
         longestGapNanos = Math.clamp(context.tuning().suspectAfter().toNanos() / 3, beat, 3 * beat);
@@ -28,10 +30,7 @@ final class HeartbeatRole implements Role {
     /** This role comes last, so readers are served by the new state before the controller is told so. */
     @Override
     public void reconcile() {
-        if (toldRoutingVersion != context.state().routingVersion()) {
-            toldRoutingVersion = context.state().routingVersion();
-            context.tellController(new ToController.Follows(toldRoutingVersion));
-        }
+        spread.confirm();
         // A new controller gives no partition a new owner until it has heard from every member.
         if (greetedTakeover == context.state().takeovers()) return;
         greetedTakeover = context.state().takeovers();

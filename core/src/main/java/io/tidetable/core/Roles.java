@@ -51,7 +51,7 @@ final class Roles {
         log = new UpdateRole(context, lease, rows);
         epochs = new EpochRole(context, lease, rows, log, this::reconcile);
         upkeep = new UpkeepRole(context, rows, log);
-        heartbeats = new HeartbeatRole(context, this::heartbeat);
+        heartbeats = new HeartbeatRole(context, lease.spread(), this::heartbeat);
         epochs.executor.onPrepared(heartbeats::accompany);
         roles = List.of(rows, reading, log, epochs, upkeep, heartbeats);
         var ownReads = new OwnReads(context, reading.reads, log.logs, log.copies);
@@ -61,6 +61,7 @@ final class Roles {
     }
 
     void reconcile() {
+        lease.spread().follow();
         // First, or a worker that the compiler is about to starve would take the aborted epoch back.
         if (context.state().layout().recovering()) context.workers().hurry();
         // The epoch under way holds the replicas, so it is committed or aborted before any role looks at them.

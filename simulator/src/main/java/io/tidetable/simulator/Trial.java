@@ -16,6 +16,7 @@ import io.tidetable.simulator.check.P5NextBatch;
 import io.tidetable.simulator.check.P6Fresh;
 import io.tidetable.simulator.check.P7Majority;
 import io.tidetable.simulator.check.R14Kept;
+import io.tidetable.simulator.check.R16Spread;
 import io.tidetable.simulator.check.Settled;
 import io.tidetable.simulator.check.Violation;
 import io.tidetable.simulator.client.Clients;
@@ -74,7 +75,8 @@ final class Trial implements AutoCloseable {
                 new P5NextBatch(epochs),
                 new P6Fresh(setup.intervalNanos(), mode == Mode.CALM),
                 new P7Majority(world),
-                new R14Kept(world, epochs));
+                new R14Kept(world, epochs),
+                new R16Spread());
         if (extra == Extra.TIMERS) invariants.add(new OnTime(epochs, world.trace));
         world.watch(epochs);
         chunks = new AppliedPieces(epochs.state());

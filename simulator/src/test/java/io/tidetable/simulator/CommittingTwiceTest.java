@@ -35,6 +35,7 @@ class CommittingTwiceTest extends Script {
 
     @Test
     void aPauseOfNearlyAnIntervalLeavesReadsFreshAndALongerStallDoesNot() {
+        world.dice.endLongDelays();
         long before = state.committed();
         world.timeline.runFor(5 * SECOND);
         assertThat(state.committed() - before).isEqualTo(20);

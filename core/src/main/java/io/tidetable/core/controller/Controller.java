@@ -16,7 +16,6 @@ import io.tidetable.core.controller.input.SenderDirectory;
 import io.tidetable.core.controller.membership.Admissions;
 import io.tidetable.core.controller.membership.Fencing;
 import io.tidetable.core.controller.membership.Leases;
-import io.tidetable.core.controller.membership.Leavers;
 import io.tidetable.core.controller.membership.Outage;
 import io.tidetable.core.controller.membership.Resignation;
 import io.tidetable.core.controller.placement.Balancer;
@@ -60,7 +59,6 @@ final class Controller {
     private final MissingSenders missing;
     private final Freshness freshness;
     private final Leases leases;
-    private final Leavers leavers;
     private final Fencing fencing;
     private final Admissions admissions;
     private final EpochCoordinator coordinator;
@@ -89,7 +87,6 @@ final class Controller {
         missing = new MissingSenders(context, senders);
         freshness = new Freshness(context, missing);
         leases = new Leases(context, tracker, freshness);
-        leavers = new Leavers(state, leases);
         fencing = new Fencing(context, tracker, detector);
         admissions = new Admissions(context, tracker, fencing);
         resignation = new Resignation(context, tracker);
@@ -156,9 +153,8 @@ final class Controller {
         state.members().forEach(member -> context.send(member.peer(), decided));
         // Following a failover's record takes this node a tenth of a second, which the others can spend on the same.
         context.ports().links().flush();
-        if (!installed) leases.tookOver();
-        leavers.follow();
         tracker.follow();
+        leases.reads().follow();
         freshness.follow();
         admissions.review();
         coordinator.decided(proposal);
@@ -180,7 +176,7 @@ final class Controller {
     private void poll() {
         tracker.age(pauses.look(context.now()));
         admissions.invite();
-        leases.endNotices();
+        leases.reads().poll();
         missing.poll();
         reviewMembers();
         if (inFlight == null) resignation.consider(coordinator.betweenEpochs());
@@ -206,7 +202,7 @@ final class Controller {
         if (!state.isMember(from)) return;
         switch (message) {
             case ToController.Join _ -> {}
-            case ToController.Follows follows -> leases.follows(from, follows.routingVersion());
+            case ToController.Follows follows -> leases.follows(from, follows);
             case ToController.Senders senders -> missing.heard(from, senders);
             case ToController.WantState _ -> image().forEach(part -> context.send(from, part));
             case ToController.Heartbeat heartbeat -> {
@@ -287,7 +283,7 @@ final class Controller {
     private List<Decision> repairs() {
         List<Decision> decisions = new ArrayList<>();
         if (!activations.isEmpty()
-                && !leavers.anyMayAnswer()
+                && leases.reads().routingHasSpread()
                 && (activations.size() >= state.layout().unsettled() || context.now() >= activationsDueNanos)) {
             decisions.addAll(activations);
             activations.clear();

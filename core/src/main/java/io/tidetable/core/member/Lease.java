@@ -10,6 +10,7 @@ public final class Lease {
     public static final Duration LENGTH = Duration.ofSeconds(1);
 
     private final Context context;
+    private final Spread spread;
     private volatile long untilNanos;
     private long closedTimestampNanos;
     private long freshNanos;
@@ -17,6 +18,7 @@ public final class Lease {
 
     public Lease(Context context) {
         this.context = context;
+        spread = new Spread(context);
         untilNanos = context.now();
         closedTimestampNanos = never(context.now());
         freshNanos = closedTimestampNanos;
@@ -30,9 +32,14 @@ public final class Lease {
     public void renew(ToMember.Lease lease) {
         untilNanos = Math.max(untilNanos, lease.untilNanos());
         directoryVersion = Math.max(directoryVersion, lease.directoryVersion());
+        spread.reached(lease.spreadVersion());
         if (lease.epoch() > context.state().committed()) return;
         closedTimestampNanos = Math.max(closedTimestampNanos, lease.closedTimestampNanos());
         freshNanos = Math.max(freshNanos, lease.freshNanos());
+    }
+
+    public Spread spread() {
+        return spread;
     }
 
     /** P7: writes need it. Any thread. */

@@ -28,9 +28,14 @@ public sealed interface ToController extends Message {
     @Tag(0x514a)
     record Join(Member member, long cluster, boolean diskFull, List<String> retiring) implements ToController {}
 
-    /** The sender has acted on all decisions up to that routing version. */
+    /**
+     * The sender has acted on all decisions up to that version of the state.
+     *
+     * @param awaitedVersion it wants a lease as soon as this version has spread; 0 if nobody waits
+     * @param removalsSpread whether it has been told that the last removal of a member has spread
+     */
     @Tag(0xd2c2)
-    record Follows(long routingVersion) implements ToController {}
+    record Follows(long version, long awaitedVersion, boolean removalsSpread) implements ToController {}
 
     @Tag(0x2c41)
     record WantState() implements ToController {}

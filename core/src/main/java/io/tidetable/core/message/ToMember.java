@@ -45,9 +45,16 @@ public sealed interface ToMember extends Message {
      * @param closedTimestampNanos all input that reached the cluster before this is in {@code epoch}
      * @param freshNanos the same, counting the input that nodes fetch from outside
      * @param directoryVersion that of the last {@link SenderCopy}
+     * @param spreadVersion R16: no node gives rows as current by an earlier version of the state
      */
     @Tag(0x5e3a)
-    record Lease(long untilNanos, long epoch, long closedTimestampNanos, long freshNanos, long directoryVersion)
+    record Lease(
+            long untilNanos,
+            long epoch,
+            long closedTimestampNanos,
+            long freshNanos,
+            long directoryVersion,
+            long spreadVersion)
             implements ToMember {}
 
     /**

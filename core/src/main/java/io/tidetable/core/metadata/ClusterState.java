@@ -226,6 +226,11 @@ public final class ClusterState implements ControlLog.Machine {
                 && (stopping(node) || fitMembers().size() >= ReplicaSet.SIZE);
     }
 
+    /** R16: whether the member may give rows as current. One that is on its way out, and in no replica set, does not lend hot rows either. */
+    public boolean givesRows(Member member) {
+        return fit(member) || placed(member.name());
+    }
+
     /** Whether the node is in some partition's replica set. */
     public boolean placed(String node) {
         for (Placement placement : partitions.placements)
@@ -331,6 +336,11 @@ public final class ClusterState implements ControlLog.Machine {
     /** The last incarnation of each node that was a member and is not now. */
     public Collection<Peer> absent() {
         return nodes.absent.values();
+    }
+
+    /** The incarnation that was removed last, or 0. */
+    public long lastRemoved() {
+        return nodes.removed.isEmpty() ? 0 : nodes.removed.getLast();
     }
 
     public boolean wasRemoved(Peer peer) {

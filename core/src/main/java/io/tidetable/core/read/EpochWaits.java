@@ -8,7 +8,7 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.function.BooleanSupplier;
 
-/** P4: tells a client when this node has an epoch, so that its callers are not shown one that another owner still lacks. */
+/** P4: tells a client when an epoch has spread, so that its callers are not shown one that another node still lacks. */
 public final class EpochWaits {
     private final ClusterState state;
     private final Reads reads;
@@ -33,14 +33,13 @@ public final class EpochWaits {
                 () -> caller.reply(
                         otherOwners.getAsBoolean()
                                 ? new Reply.Refused(request.id(), Refusal.NOT_OWNER, "this node knows of other owners")
-                                : new Reply.AtEpoch(
-                                        request.id(), reads.view().newest().epoch())));
+                                : new Reply.AtEpoch(request.id(), reads.spread().epoch())));
     }
 
-    /** An owner that has just been replaced may have missed the newest commit. It has lost its read lease once the layout has settled. */
     private boolean reached(long epoch) {
-        long newest = reads.view().newest().epoch();
-        return newest > epoch || (newest == epoch && state.layout().settled());
+        if (reads.spread().epoch() >= epoch) return true;
+        if (state.wholeEpoch() >= epoch) reads.spread().hurry();
+        return false;
     }
 
     private long ownersDigest() {

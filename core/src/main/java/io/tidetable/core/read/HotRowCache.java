@@ -2,6 +2,7 @@ package io.tidetable.core.read;
 
 import io.tidetable.core.member.Context;
 import io.tidetable.core.message.ToHotRowCache;
+import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.cluster.TrafficClass;
@@ -87,6 +88,12 @@ public final class HotRowCache {
     }
 
     private void await(Wanted wanted, Reader reader, int partition, Request.Read request) {
+        Member self = context.state().member(context.self().name());
+        // A node on its way out will soon mark all its reads stale, so the owner's answer is better.
+        if (self == null || !context.state().fit(self)) {
+            reader.answer(unlent(request.id()));
+return;
+        }
         if (answerFromCopy(wanted, reader)) return;
         if (!waiting.containsKey(wanted) && byTicket.size() < MAX_LOANS) borrow(wanted, partition, request);
         List<Reader> readers = waiting.get(wanted);

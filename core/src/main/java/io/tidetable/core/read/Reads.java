@@ -2,10 +2,12 @@ package io.tidetable.core.read;
 
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
+import io.tidetable.core.member.Spread;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.FeedGate;
 import io.tidetable.core.metadata.Layout;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
+import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.replica.Replica;
 import io.tidetable.core.replica.Replicas;
 import io.tidetable.core.spi.Caller;
@@ -107,7 +109,6 @@ public final class Reads {
 
     private View current() {
         Layout layout = state.layout();
-        long freshUntilNanos = FeedGate.isClosed(state) ? Lease.never(context.now()) : lease.freshUntilNanos();
         return new View(
                 state.cluster(),
                 state.job().catalog(),
@@ -116,9 +117,19 @@ public final class Reads {
                 standbys,
                 layout.routing().nodeOfPartition(),
                 layout.owners().indexOf(context.self()),
-                // However long the interval is, epochs may go on without a node once it has lost its read lease.
-                Math.min(freshUntilNanos, lease.readLeaseUntilNanos()),
+                freshUntilNanos(),
                 state.job().spec().restoring().isPresent());
+    }
+
+    /** R16: however long the interval is, epochs spread without a node that has lost its read lease or has no rows to give. */
+    private long freshUntilNanos() {
+        Member self = state.member(context.self().name());
+        if (self == null || !state.givesRows(self) || FeedGate.isClosed(state)) return Lease.never(context.now());
+        return Math.min(lease.freshUntilNanos(), lease.readLeaseUntilNanos());
+    }
+
+    Spread spread() {
+        return lease.spread();
     }
 
     public long oldestReadable() {

@@ -46,7 +46,8 @@ final class Session {
         else if (choice < 65) read(key, needed(key), false, _ -> {});
         else if (choice < 85) read(expiring() ? clients.anyKey(Ledger.LATELY) : key, 0, false, _ -> {});
         else if (choice < 93) read(key, needed(key), false, this::readOthersAt);
-        else if (choice < 97) readAgain();
+        else if (choice < 95) readAgain();
+        else if (choice < 98) readOnceSpread(key);
         else sync();
     }
 
@@ -80,6 +81,22 @@ final class Session {
                         if (answer.reply() instanceof Reply.Row row)
                             clients.history.ownReads.add(new History.OwnRead(key, answer.sentAt(), row.epoch()));
                     });
+    }
+
+    /** As a Redis port waits before it shows a new epoch. The pool's next read may go to any node. */
+    private void readOnceSpread(Ledger.Key key) {
+        int waitMillis = 3 * clients.world.setup.intervalMillis();
+        connections.call(clients.anyServer(), id -> new Request.AwaitEpoch(id, highestEpoch + 1, waitMillis), _ -> {
+            for (Server server : clients.world.servers) {
+                ReadOptions.Copy copy = dice.chance(0.7) ? ReadOptions.Copy.STANDBY : ReadOptions.Copy.BORROWED;
+                connections.call(
+                        server,
+                        id -> new Request.Read(
+                                        id, connections.cluster(), key.table(), key.bytes(), 0, false, waitMillis)
+                                .from(copy),
+                        _ -> {});
+            }
+        });
     }
 
     private boolean expiring() {

@@ -36,6 +36,7 @@ public final class Nemesis implements Watcher {
             "deaf",
             "no news from the controller",
             "congested lane",
+            "rejecting firewall",
             "false refusal of connections");
 
     private final World world;

@@ -25,11 +25,22 @@ final class NetworkFaults {
                 new Fault("one link", (victim, _) -> sever(List.of(victim), oneOther(victim))),
                 new Fault("one link one way", (victim, _) -> cut(List.of(victim), oneOther(victim))),
                 new Fault("no news from the controller", (victim, _) -> cutFromLeader(victim)),
+                new Fault("rejecting firewall", (victim, _) -> reject(victim)),
                 new Fault("flapping", this::flap),
                 new Fault("congested lane", this::congest),
                 new Fault(
                         "false refusal of connections",
                         (victim, _) -> Fault.toggle(on -> victim.handicaps.slandered = on)));
+    }
+
+    /** The node is removed at once, as a dead one is, and hears nothing of that while its lease still runs. */
+    private Runnable reject(Server victim) {
+        Runnable mend = split(List.of(victim));
+        victim.handicaps.rejects = true;
+        return () -> {
+            victim.handicaps.rejects = false;
+            mend.run();
+        };
     }
 
     private Runnable flap(Server victim, long forNanos) {

@@ -68,6 +68,7 @@ final class PeerLinks implements Links {
     @Override
     public boolean gone(Peer peer) {
         Server target = world.serverAt(peer.address());
+        if (target.handicaps.rejects && !target.equals(server)) return true;
         Incarnation there = target.incarnation();
         return (there == null || !there.peer.equals(peer) || target.handicaps.slandered)
                 && channels.containsKey(peer)

@@ -83,6 +83,9 @@ public final class Server {
         /** Others are told that it is gone, though it is not. */
         public boolean slandered;
 
+        /** The same, and also while it is cut off from them. */
+        public boolean rejects;
+
         /** The numbers of the job versions that fail to load on it. */
         public final Set<Integer> unloadableJobs = new HashSet<>();
 

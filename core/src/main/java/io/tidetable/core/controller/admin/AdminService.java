@@ -107,7 +107,7 @@ public final class AdminService {
                 ? tickets.settled(ticketed)
                 : Optional.empty();
         if (settled.isPresent()) {
-            leases.whenKnownToAll(() -> call.answer(settled.get()));
+            leases.reads().whenKnownToAll(() -> call.answer(settled.get()));
             moveOn();
             return;
         }
@@ -204,7 +204,7 @@ public final class AdminService {
                     forward.account(),
                     request().getClass().getSimpleName());
             // Whoever is told of a deploy must not then be given the earlier job or schemas as current.
-            leases.whenKnownToAll(() -> answer(new Reply.Done(request().id())));
+            leases.reads().whenKnownToAll(() -> answer(new Reply.Done(request().id())));
             current = null;
         }
 

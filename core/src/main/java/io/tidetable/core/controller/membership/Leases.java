@@ -1,17 +1,14 @@
 package io.tidetable.core.controller.membership;
 
+import io.tidetable.core.message.ToController;
+import java.util.LinkedHashMap;
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.health.HeartbeatTracker;
 import io.tidetable.core.controller.input.Freshness;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.spi.cluster.Peer;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -19,79 +16,39 @@ import java.util.Set;
 /**
  * P7: grants each member the right to take writes, for as long as a majority of the voters confirms this controller's lead.
  * A lease runs from a moment before any successor was elected, so a successor knows when all earlier leases have ended.
- *
- * <p>P4: a lease follows the decisions on the same link, so a node that renews it knows of all that came before. Once the
- * leases from before a decision no longer {@link Lease#holdsReadLease cover reads}, every node knows of it or refuses to say what is current.
  */
 public final class Leases {
-    /** @param untilNanos for each node that has yet to confirm the routing version, when its earlier read leases end */
-    private record Notice(long routingVersion, Map<Peer, Long> untilNanos, Runnable then) {}
 
     private final LeaderContext context;
     private final HeartbeatTracker tracker;
     private final Freshness freshness;
     private final Set<Peer> owed = new LinkedHashSet<>();
-    private final Map<Peer, Long> readLeaseUntilNanos = new HashMap<>();
-    private final Map<Peer, Long> followedRoutingVersion = new HashMap<>();
-    private final List<Notice> notices = new ArrayList<>();
+    private final ReadLeases reads;
 
-    /** Until when a node can answer reads by a lease of an earlier controller. */
-    private long inheritedUntilNanos;
-
-    private long firstRoutingVersion;
+    /** The members at which somebody waits for that version to spread. */
+    private final Map<Peer, Long> waiting = new LinkedHashMap<>();
 
     public Leases(LeaderContext context, HeartbeatTracker tracker, Freshness freshness) {
         this.context = context;
         this.tracker = tracker;
         this.freshness = freshness;
+        reads = new ReadLeases(context, this::announce);
     }
 
-    /** Call once the control log has this controller's takeover. */
-    public void tookOver() {
-        firstRoutingVersion = context.state().routingVersion();
-        inheritedUntilNanos = Lease.readLeaseUntil(context.now() + Lease.LENGTH.toNanos());
+    public ReadLeases reads() {
+        return reads;
     }
 
-    public void follows(Peer member, long routingVersion) {
-        if (routingVersion < firstRoutingVersion) return;
-        followedRoutingVersion.merge(member, routingVersion, Math::max);
-        followedRoutingVersion.keySet().removeIf(peer -> !context.state().isMember(peer));
-        endNotices();
+    public void follows(Peer member, ToController.Follows follows) {
+        reads.confirmed(member, follows);
+        if (follows.awaitedVersion() > reads.spreadVersion()) waiting.put(member, follows.awaitedVersion());
+        else if (follows.awaitedVersion() > 0) renew(member);
     }
 
-    /**
-     * Runs the task once each of the nodes has confirmed the present routing version, or holds no read lease from before it. How
-     * a node left makes no difference: a firewall refuses connections just as the machine of a dead process does.
-     */
-    void whenKnown(Collection<Peer> nodes, Runnable then) {
-        Map<Peer, Long> until = new HashMap<>();
-        for (Peer node : nodes)
-            until.put(node, Math.max(inheritedUntilNanos, readLeaseUntilNanos.getOrDefault(node, inheritedUntilNanos)));
-        notices.add(new Notice(context.state().routingVersion(), until, then));
-        endNotices();
-    }
-
-    /** As {@link #whenKnown}, for the members and for those that were removed with a lease. */
-    public void whenKnownToAll(Runnable then) {
-        Set<Peer> nodes = new HashSet<>(readLeaseUntilNanos.keySet());
-        context.state().members().forEach(member -> nodes.add(member.peer()));
-        if (context.now() < inheritedUntilNanos) nodes.addAll(context.state().absent());
-        whenKnown(nodes, then);
-    }
-
-    /** Call many times a second too, since leases end with time alone. */
-    public void endNotices() {
-        long now = context.now();
-        readLeaseUntilNanos.values().removeIf(until -> until <= now);
-        for (Notice notice : notices)
-            notice.untilNanos
-                    .entrySet()
-                    .removeIf(node -> node.getValue() <= now
-                            || followedRoutingVersion.getOrDefault(node.getKey(), 0L) >= notice.routingVersion);
-        List<Notice> over =
-                notices.stream().filter(notice -> notice.untilNanos.isEmpty()).toList();
-        notices.removeIf(notice -> notice.untilNanos.isEmpty());
-        over.forEach(notice -> notice.then.run());
+    private void announce() {
+        long majority = leadConfirmedNanos();
+        waiting.keySet().forEach(member -> grant(member, majority));
+        waiting.values().removeIf(version -> version <= reads.spreadVersion());
     }
 
     public void renew(Peer member) {
@@ -120,11 +77,10 @@ public final class Leases {
     /** Times go onto the member's clock as if its last heartbeat had taken no time to arrive. That errs early, which is safe. */
     private void grant(Peer peer, long majorityNanos) {
         HeartbeatTracker.Heard heard = tracker.latest(peer);
-        // A member that has confirmed nothing to this controller may have missed decisions before its takeover.
-        if (heard == null || !followedRoutingVersion.containsKey(peer)) return;
+        if (heard == null || !reads.hasConfirmed(peer) || !context.state().isMember(peer)) return;
         long toMemberClock = heard.heartbeat().sentNanos() - heard.nanos();
         long until = Math.min(heard.nanos(), majorityNanos) + Lease.LENGTH.toNanos();
-        readLeaseUntilNanos.merge(peer, Lease.readLeaseUntil(until), Math::max);
+        reads.granted(peer, until);
         context.send(
                 peer,
                 new ToMember.Lease(
@@ -132,7 +88,8 @@ public final class Leases {
                         freshness.closedTimestampEpoch(),
                         freshness.closedTimestampNanos() + toMemberClock,
                         freshness.freshNanos() + toMemberClock,
-                        freshness.directoryVersion()));
+                        freshness.directoryVersion(),
+                        reads.spreadVersion()));
     }
 
     /** A controller that is cut off, or is deposed and does not know it, must not keep its side's leases alive. */
