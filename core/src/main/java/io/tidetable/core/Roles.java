@@ -71,6 +71,7 @@ final class Roles {
 
     void renewed() {
         reading.reads.publish();
+        log.logs.renewed();
         epochs.ingest.answer();
     }
 

@@ -19,7 +19,7 @@ final class UpdateRole implements Role {
     UpdateRole(Context context, Lease lease, ReplicaRole rows) {
         copies = new LogCopies(context, rows.audit::countsAsInSync);
         rows.replicator.onLineage(copies::lineageArrived);
-        logs = new OwnedLogs(context, rows.replicas);
+        logs = new OwnedLogs(context, lease.spread(), rows.replicas);
         groupCommit = new GroupCommit(context);
         updates = new Updates(context, lease, rows.programs, rows.replicas, logs, groupCommit);
     }

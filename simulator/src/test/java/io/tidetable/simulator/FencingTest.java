@@ -169,22 +169,6 @@ class FencingTest extends SettlingScript {
         assertThat(state.members()).containsExactlyElementsOf(members);
     }
 
-    /** P4: it was heard a moment ago, so until it learns of the new term it would answer reads as the owner. */
-    @Test
-    void theFollowersOfANodeThatIsFencedForPausesWaitForItToHearOfThat() {
-        int partition =
-                partitions().filter(p -> owner(p).equals(node)).findFirst().orElseThrow();
-        for (int i = 0; i < 60 && !world.timeline.runUntil(() -> state.fencedWithHistory(node.name), 900 * MILLI); i++)
-            pause(List.of(node), 100 * MILLI);
-        assertThat(state.fencedWithHistory(node.name)).isTrue();
-        node.setPaused(true);
-        world.timeline.runFor(400 * MILLI);
-        assertThat(state.settled(partition)).isFalse();
-
-        node.setPaused(false);
-        within(1, () -> state.settled(partition));
-    }
-
     @Test
     void aControllerThatStuttersPassesItselfOverAndHandsOn() {
         node = leader();

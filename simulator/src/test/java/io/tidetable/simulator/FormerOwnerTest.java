@@ -29,7 +29,7 @@ class FormerOwnerTest extends AccountScript {
     private Server former;
 
     FormerOwnerTest() {
-        super(withoutStandbys(8, 16, 2));
+        super(balancingWithoutStandbys(8, 16));
     }
 
     @BeforeEach
@@ -59,6 +59,20 @@ class FormerOwnerTest extends AccountScript {
         assertNoReadLacksTheUpdate();
     }
 
+    /** It was heard a moment ago, so until it learns of the new term it answers reads as the owner. */
+    @Test
+    void afterItIsFencedForPauses() {
+        for (int i = 0;
+                i < 60 && !world.timeline.runUntil(() -> state.fencedWithHistory(former.name), 900 * MILLI);
+                i++) {
+            former.setPaused(true);
+            world.timeline.after(100 * MILLI, () -> former.setPaused(false));
+        }
+        assertThat(state.fencedWithHistory(former.name)).isTrue();
+        cutOffFormer();
+        assertNoReadLacksTheUpdate();
+    }
+
     /** A firewall that rejects connections has the owner removed at once, while its lease still runs. */
     @Test
     void afterItIsRemovedAlive() {
@@ -79,6 +93,10 @@ class FormerOwnerTest extends AccountScript {
         cutOffFormer();
         former.handicaps.slandered = true;
         within(5, () -> !owner(partition(row)).equals(former) && state.layout().settled());
+        within(5, () -> leader().ready());
+        answer(leader(), move(0));
+        assertThat(answer(leader(), new Request.AwaitEpoch(0, state.committed(), 5000)))
+                .isInstanceOf(Reply.AtEpoch.class);
 
         var read = new Request.Read(0, state.cluster(), row.table(), row.bytes(), before, false, 0);
         assertThat(askAs(former, SERVICE, read.showing(ReadOptions.Updates.OWN, SERVICE)))

@@ -1,5 +1,6 @@
 package io.tidetable.simulator;
 
+import static io.tidetable.simulator.time.Timeline.SECOND;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,17 +17,19 @@ class RepeatedFaultsTest extends SmallEpochs {
         super(Extra.NONE);
     }
 
-    /** Returns how many epochs committed meanwhile. */
-    private long killEachOwnerInTurn() {
-        long before = state.committed();
+    /** Returns after how many of the 20 faults an epoch committed before the next. */
+    private long killEachOwnerInTurn(int millisApart) {
+        int commits = 0;
         for (int kills = 0; kills < 20; kills++) {
+            long before = state.committed();
             Server victim = owner(partition(ACCOUNT));
             victim.kill();
-            world.timeline.runFor(400 * MILLI);
+            world.timeline.runFor(millisApart * MILLI * 4 / 5);
             victim.start();
-            world.timeline.runFor(100 * MILLI);
+            world.timeline.runFor(millisApart * MILLI / 5);
+            if (state.committed() > before) commits++;
         }
-        return state.committed() - before;
+        return commits;
     }
 
     @Test
@@ -34,16 +37,24 @@ class RepeatedFaultsTest extends SmallEpochs {
         serve();
         List<Reply> update = addOne(1);
         within(5, () -> !update.isEmpty());
-        killEachOwnerInTurn();
+        killEachOwnerInTurn(500);
         long stalledAt = state.committed();
-        within(10, () -> state.committed() > stalledAt + 2);
-        assertThat(countNow()).isEqualTo(1);
+        world.timeline.every(SECOND, () -> addOne(2));
+        within(10, () -> state.committed() > stalledAt);
+        world.timeline.runFor(2 * SECOND);
+        assertThat(countNow()).isEqualTo(2);
+    }
+
+    @Test
+    void epochsCommitBetweenFaultsThatComeFasterThanReadLeasesEnd() {
+        work();
+        assertThat(killEachOwnerInTurn(500)).isGreaterThan(2);
     }
 
     @Test
     void expectedToFailTheOtherPartitionsCommitMeanwhile() {
-        serve();
-        long epochs = killEachOwnerInTurn();
+        work();
+        long epochs = killEachOwnerInTurn(50);
         assertThatThrownBy(() -> assertThat(epochs).isGreaterThan(2)).isInstanceOf(AssertionError.class);
     }
 }

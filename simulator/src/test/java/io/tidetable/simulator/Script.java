@@ -251,6 +251,10 @@ abstract class Script {
         return setup(nodes, partitions, readableEpochs, false, 1 << 20, false, 3, 1, Patience.USUAL);
     }
 
+    static Setup balancingWithoutStandbys(int nodes, int partitions) {
+        return setup(nodes, partitions, 2, true, 1 << 20, false, 3, 1, Patience.USUAL);
+    }
+
     static Setup withRareCheckpoints(int nodes, int partitions) {
         return setup(nodes, partitions, 2, true, 1 << 20, true, 30, 1, Patience.USUAL);
     }

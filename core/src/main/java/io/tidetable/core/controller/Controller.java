@@ -283,7 +283,6 @@ final class Controller {
     private List<Decision> repairs() {
         List<Decision> decisions = new ArrayList<>();
         if (!activations.isEmpty()
-                && leases.reads().routingHasSpread()
                 && (activations.size() >= state.layout().unsettled() || context.now() >= activationsDueNanos)) {
             decisions.addAll(activations);
             activations.clear();

@@ -89,7 +89,11 @@ public final class Lease {
      * could speak for while it was on its way: an update, or the batch of a sender without progress reports.
      */
     public long freshUntilNanos() {
-        long interval = context.state().intervalNanos();
-        return freshNanos + 2 * interval - interval / 20;
+        return freshUntil(freshNanos, context.state().intervalNanos());
+    }
+
+    /** The same, for an epoch that holds all that was sent before that moment. */
+    public static long freshUntil(long freshNanos, long intervalNanos) {
+        return freshNanos + 2 * intervalNanos - intervalNanos / 20;
     }
 }

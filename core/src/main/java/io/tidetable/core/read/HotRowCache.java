@@ -92,7 +92,7 @@ public final class HotRowCache {
         // A node on its way out will soon mark all its reads stale, so the owner's answer is better.
         if (self == null || !context.state().fit(self)) {
             reader.answer(unlent(request.id()));
-return;
+            return;
         }
         if (answerFromCopy(wanted, reader)) return;
         if (!waiting.containsKey(wanted) && byTicket.size() < MAX_LOANS) borrow(wanted, partition, request);

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * FENCING     it asks the last active replica set for the tail; skipped if it holds that tail already
  * LOADING     it waits for the replica, which holds the request ids
  * STARTING    it copies the tail to the new replica set, and takes updates behind it
- * ACTIVATING  it waits for the control log to switch to the new segment, which it does once no leaver answers reads
+ * ACTIVATING  it waits for the control log to switch to the new segment
  * ACTIVE      it acknowledges updates
  * </pre>
  */

@@ -1,6 +1,7 @@
 package io.tidetable.core.wal;
 
 import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Spread;
 import io.tidetable.core.message.FlatEntry;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.message.Tail;
@@ -39,12 +40,12 @@ public final class OwnedLogs {
     private @Nullable Layout seen;
     private long toldTakeover;
 
-    public OwnedLogs(Context context, Replicas replicas) {
+    public OwnedLogs(Context context, Spread spread, Replicas replicas) {
         this.context = context;
         this.state = context.state();
         this.replicas = replicas;
         logs = new OwnedLog[state.partitions()];
-        acknowledgements = new Acknowledgements(context.tuning().commitsPerInterval());
+        acknowledgements = new Acknowledgements(context, spread);
         pending = new PendingUpdates(state.partitions(), acknowledgements);
         rows = new PendingRows(state.partitions());
         sums = new SumRisks(state, context.ports().engine());
@@ -59,6 +60,7 @@ public final class OwnedLogs {
             BitSet lost = new BitSet();
             for (int partition = 0; partition < logs.length; partition++) {
                 Placement placement = state.placement(partition);
+                acknowledgements.follow(partition, placement.assigned());
                 if (activates(logs[partition], placement)) activated.set(partition);
                 if (loses(partition, placement)) lost.set(partition);
             }
@@ -197,6 +199,11 @@ public final class OwnedLogs {
 
     PendingRows rows() {
         return rows;
+    }
+
+    /** Call after each lease. */
+    public void renewed() {
+        acknowledgements.release();
     }
 
     Acknowledgements acknowledgements() {

@@ -75,7 +75,7 @@ public final class EpochCoordinator {
     private boolean quiet;
     private boolean justEnded;
 
-    /** Whether the epoch opened before all segments were active. Its length then says nothing of its size. */
+    /** Whether the epoch opened before all segments were active, or waited for a leaver. Its length then says nothing of its size. */
     private boolean early;
 
     private long tick;
@@ -224,6 +224,10 @@ public final class EpochCoordinator {
         if (phase == Phase.OVERFLOWED) return List.of(new Decision.Abort());
         Layout layout = state.layout();
         if (phase != Phase.OPEN || prepared.size() < layout.owners().size() || !layout.settled()) return List.of();
+        if (givesWayToLeaver()) {
+            early = true;
+            return List.of();
+        }
         if (time.expiresRowsAheadOfUpdates(epoch.timeMillis(), prepared.values())) {
             phase = Phase.OVERFLOWED;
             time.goBack();
@@ -243,6 +247,14 @@ public final class EpochCoordinator {
         new Sinks(state).holds().ifPresent(decisions::add);
         decisions.add(commit);
         return List.copyOf(decisions);
+    }
+
+    /**
+     * Readers without a token are shown a new epoch only once it has spread, so a commit stalls them for as long as a lost node's
+     * read lease runs. The commit therefore waits for that lease, but only while the wait makes no read stale.
+     */
+    private boolean givesWayToLeaver() {
+        return !leases.reads().routingHasSpread() && freshness.canDelayCommit();
     }
 
     private long beatNanos() {

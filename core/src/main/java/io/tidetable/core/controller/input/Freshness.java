@@ -23,6 +23,9 @@ public final class Freshness {
     /** They end once an epoch lacks no more than this part of an interval's input. */
     private static final int CAUGHT_UP_DIVISOR = 10;
 
+    /** A commit is given this part of an interval to reach every node. */
+    private static final int COMMIT_DIVISOR = 4;
+
     private static final class Input {
 
         /** All input that reached the member before this is committed. */
@@ -88,6 +91,15 @@ public final class Freshness {
         catchUpTicks = behind ? catchUpTicks - 1 : 0;
         ended = false;
         return behind;
+    }
+
+    /** Whether the open epoch needs no other after it to make reads fresh, and there is still time to commit it before they turn stale. */
+    public boolean canDelayCommit() {
+        long intervalNanos = state.intervalNanos();
+        return context.now() + intervalNanos / COMMIT_DIVISOR < Lease.freshUntil(freshNanos, intervalNanos)
+                && missing.noneSince(tickNanos)
+                && lagNanos.keySet().containsAll(inputs.keySet())
+                && lagNanos.values().stream().allMatch(nanos -> nanos <= intervalNanos / CAUGHT_UP_DIVISOR);
     }
 
     public long directoryVersion() {

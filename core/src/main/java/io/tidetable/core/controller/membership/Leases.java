@@ -1,13 +1,13 @@
 package io.tidetable.core.controller.membership;
 
-import io.tidetable.core.message.ToController;
-import java.util.LinkedHashMap;
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.health.HeartbeatTracker;
 import io.tidetable.core.controller.input.Freshness;
 import io.tidetable.core.member.Lease;
+import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.spi.cluster.Peer;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.OptionalLong;
