@@ -73,7 +73,7 @@ final class Trial implements AutoCloseable {
                 new P3Whole(epochs),
                 new P4Session(),
                 new P5NextBatch(epochs),
-                new P6Fresh(setup.intervalNanos(), mode == Mode.CALM),
+                new P6Fresh(epochs, setup.intervalNanos(), mode == Mode.CALM),
                 new P7Majority(world),
                 new R14Kept(world, epochs),
                 new R16Spread());

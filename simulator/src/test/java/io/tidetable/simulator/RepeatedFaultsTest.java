@@ -1,7 +1,7 @@
 package io.tidetable.simulator;
 
-import static io.tidetable.simulator.time.Timeline.SECOND;
 import static io.tidetable.simulator.time.Timeline.MILLI;
+import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -33,6 +33,7 @@ public final class Epochs implements Watcher {
     /** For each epoch that has stored a batch, the last one that has applied a piece of it. */
     private final TreeMap<Long, Long> storedBatches = new TreeMap<>();
 
+    private final TreeSet<Long> ledByNewcomerAt = new TreeSet<>();
     private boolean anyTooLarge;
     private boolean calendarsWereStepped;
     private final Map<Long, Long> timersMillisOf = new HashMap<>();
@@ -66,6 +67,7 @@ public final class Epochs implements Watcher {
     public void committed(byte[] controlRecord) {
         Proposal proposal = Proposal.CODEC.decode(controlRecord);
         if (!state.apply(proposal)) return;
+        if (!state.isMember(state.controller())) ledByNewcomerAt.add(world.now());
         if (proposal.decisions().stream().anyMatch(Decision.FenceKeepingHistory.class::isInstance))
             world.trace.count(FENCED, 1);
         proposal.decisions().forEach(this::note);
@@ -97,6 +99,11 @@ public final class Epochs implements Watcher {
 
     public ClusterState state() {
         return state;
+    }
+
+    /** Whether a node that had just started took the lead between those times, as one does after a restart of all. */
+    boolean restartedBetween(long from, long to) {
+        return !ledByNewcomerAt.subSet(from, to).isEmpty();
     }
 
     boolean isPartial(long epoch) {

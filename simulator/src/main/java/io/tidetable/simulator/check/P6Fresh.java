@@ -27,10 +27,12 @@ public final class P6Fresh implements Invariant {
 
     private final long boundNanos;
     private final boolean calm;
+    private final Epochs epochs;
 
-    public P6Fresh(long intervalNanos, boolean calm) {
+    public P6Fresh(Epochs epochs, long intervalNanos, boolean calm) {
         this.boundNanos = 2 * intervalNanos - intervalNanos / 20;
         this.calm = calm;
+        this.epochs = epochs;
     }
 
     @Override
@@ -67,6 +69,7 @@ public final class P6Fresh implements Invariant {
     private void judge(History.Read read, Write.Event given) {
         long age = read.sentAt() - given.sentAt;
         if (read.stale() || age <= boundNanos || age > AWAITED_NANOS) return;
+        if (epochs.restartedBetween(given.sentAt - AWAITED_NANOS, read.sentAt())) return;
         require(
                 given.epoch <= read.epoch(),
                 () -> read + " is not marked stale, but lacks " + given + ", given at " + given.sentAt / 1e9);
