@@ -7,6 +7,7 @@ import io.tidetable.core.spi.engine.OffHeap;
 import io.tidetable.core.spi.engine.OutputClock;
 import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.engine.Rows;
+import io.tidetable.core.spi.engine.StageWork;
 import io.tidetable.engine.exec.CompiledProgram;
 import io.tidetable.engine.exec.LoadedVersions;
 import io.tidetable.engine.guard.Watchdog;
@@ -153,6 +154,11 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     /** Off-heap bytes that rows have freed and the process still holds. Any thread. */
     public long spareBytes() {
         return store.spareBytes();
+    }
+
+    @Override
+    public List<StageWork> takeStageWork() {
+        return watchdog.takeStageWork();
     }
 
     @Override

@@ -107,7 +107,8 @@ final class Incarnation implements AutoCloseable {
                 engine,
                 around.sources,
                 around.role.names(),
-                around.stopwatch);
+                around.stopwatch,
+                around.policy.meters().readTimes());
         host.execute(() -> {
             node.complete(new Node(config.protocol().forIncarnation(self), ports));
             node.join().start();

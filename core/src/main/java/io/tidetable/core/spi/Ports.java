@@ -25,4 +25,5 @@ public record Ports(
         Engine engine,
         Sources sources,
         NameRegistry names,
-        Stopwatch stopwatch) {}
+        Stopwatch stopwatch,
+        ReadTimes readTimes) {}

@@ -184,7 +184,7 @@ final class FoldExecutor {
     }
 
     private void runBatch(TaskState task, int round) {
-        activity.progress();
+        long startNanos = activity.progress();
         editors.prefetch(task, probes, batch.size, batch.mixed);
         for (int from = 0; from < batch.size; from = batch.runEnd(from)) {
             Plan.Stage stage = batch.stage(from);
@@ -196,10 +196,19 @@ final class FoldExecutor {
                 record(task, stage, from, end);
                 for (int i = from; i < end; i++) applyBuiltIn(task, stage, round, i);
             }
+            if (!task.replaying) startNanos = count(stage, round, end - from, startNanos);
         }
         if (task.replaying) return;
         batch.vote();
         task.busyNanos -= shuffle.combine();
+    }
+
+    /** Returns the time. A dead letter counts in the stage that failed, and a record that is only passed on counts in its own round. */
+    private long count(Plan.Stage stage, int round, int records, long startNanos) {
+        long now = System.nanoTime();
+        if (stage.id() != Plan.DEAD_LETTER_STAGE && stage.round() == round)
+            activity.counts.of(stage).ran(records, now - startNanos);
+        return now;
     }
 
     private void fold(TaskState task, Plan.Stage stage, int from, int end) {
@@ -266,6 +275,7 @@ final class FoldExecutor {
 
     private void reject(TaskState task, Plan.Stage stage, Slots record, Throwable failure) {
         undo(editors.of(task, stage.table()));
+        activity.counts.of(stage).failed();
         Slots letter = letters.of(stage, record, failure);
         recorded.add(deadLetterStage, letter);
         timerService.made.failed(stage, record);

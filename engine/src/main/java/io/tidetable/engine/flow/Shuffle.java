@@ -259,6 +259,7 @@ public final class Shuffle {
     }
 
     private void reject(Plan.Stage stage, Slots record, Throwable cause) {
+        activity.counts.of(stage).failedToCombine();
         int partition = Partitioning.ofHash(record.hash(stage.key()), partitions);
         sendLetter(partition, letters.of(stage, record, cause));
     }

@@ -15,6 +15,8 @@ public final class Activity {
     private static final long IDLE = Long.MIN_VALUE;
     private static final long READING = Long.MIN_VALUE;
 
+    public final WorkCounts counts;
+
     private final Plan plan;
     private final AtomicLong sinceNanos = new AtomicLong(IDLE);
 
@@ -29,6 +31,7 @@ public final class Activity {
 
     public Activity(Plan plan) {
         this.plan = plan;
+        counts = new WorkCounts(plan);
     }
 
     /** Every few dozen records: reading the clock for each would cost as much as a cache miss. Returns the time. */

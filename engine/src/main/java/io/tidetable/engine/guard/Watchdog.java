@@ -1,5 +1,6 @@
 package io.tidetable.engine.guard;
 
+import io.tidetable.core.spi.engine.StageWork;
 import io.tidetable.engine.plan.Plan;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,7 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** What is wrong with an engine's user code: where it hangs, and which stages were seen not to be deterministic. */
+/** What an engine's user code does: how much work, where it hangs, and which stages were seen not to be deterministic. */
 public final class Watchdog {
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
@@ -17,6 +18,7 @@ public final class Watchdog {
 
     private final Set<Activity> running = ConcurrentHashMap.newKeySet();
     private final Map<String, String> unrepeatable = new TreeMap<>();
+    private final Map<String, StageWork> untaken = new TreeMap<>();
     private int version;
 
     /** @param checkEvery one in how many records is folded twice */
@@ -41,6 +43,21 @@ public final class Watchdog {
     public void forget(Activity activity) {
         activity.rest();
         running.remove(activity);
+        activity.counts.drainTo(this::add);
+    }
+
+    /** A replaced job's last work is dropped, so that its failures are not held against its successor. */
+    private synchronized void add(StageWork work) {
+        untaken.merge(
+                work.stage(),
+                work,
+                (a, b) -> a.jobVersion() == b.jobVersion() ? a.plus(b) : a.jobVersion() > b.jobVersion() ? a : b);
+    }
+
+    public synchronized List<StageWork> takeStageWork() {
+        List<StageWork> work = List.copyOf(untaken.values());
+        untaken.clear();
+        return work;
     }
 
     /** A deploy clears what was found in the job before. */

@@ -36,6 +36,7 @@ public final class Gatherer {
     private final List<Plan.Stage> combining;
 
     private final DeadLetters letters;
+    private final Activity activity;
     private final HotKeys hotKeys;
     private final Buffer received = new Buffer();
     private final Input input = new Input(new Buffer(), new Longs());
@@ -46,6 +47,7 @@ public final class Gatherer {
     public Gatherer(Plan plan, StreamOrder streamOrder, DeadLetters letters, HotKeys hotKeys, Activity activity) {
         this.streamOrder = streamOrder;
         this.letters = letters;
+        this.activity = activity;
         this.hotKeys = hotKeys;
         combiner = new Combiner(plan, activity, this::reject);
         combining =
@@ -95,6 +97,7 @@ public final class Gatherer {
     }
 
     private void reject(Plan.Stage stage, Slots record, Throwable cause) {
+        activity.counts.of(stage).failedToCombine();
         input.packed.addSmall(Plan.DEAD_LETTER_STAGE);
         letters.of(stage, record, cause).encode(input.packed);
     }

@@ -5,6 +5,7 @@ import io.tidetable.engine.deadletter.DeadLetters;
 import io.tidetable.engine.flow.Pipe;
 import io.tidetable.engine.flow.Shuffle;
 import io.tidetable.engine.guard.Activity;
+import io.tidetable.engine.guard.WorkCounts;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.plan.Plan;
@@ -31,6 +32,7 @@ public final class ChangeFeed {
     private final Shuffle shuffle;
     private final DeadLetters letters;
     private final Activity activity;
+    private final WorkCounts.Counter counter;
     private final Pipe.Branch next;
     private final Slots change;
     private final RowImage before;
@@ -52,6 +54,7 @@ public final class ChangeFeed {
         this.shuffle = shuffle;
         this.letters = letters;
         this.activity = activity;
+        counter = activity.counts.add(watch);
         next = new Pipe(watch.change(), watch.then(), plan, shuffle).next;
         change = new Slots(watch.change());
         int[] positions = watch.copies().stream().mapToInt(Watch.Copy::position).toArray();
@@ -119,6 +122,8 @@ public final class ChangeFeed {
     }
 
     private void send(TaskState task, Buffer changes) {
+        if (changes.size() == 0) return;
+        long startNanos = System.nanoTime();
         int sent = 0;
         for (long at = changes.start(); at < changes.end() && !shuffle.overflowed(); at += Memory.getLong(at)) {
             send(task, at + Long.BYTES, at + Memory.getLong(at));
@@ -127,6 +132,7 @@ public final class ChangeFeed {
             shuffle.combine();
         }
         shuffle.combine();
+        counter.ran(sent, System.nanoTime() - startNanos);
     }
 
     /** R5: if a function throws on a change, the change becomes a dead letter, and the row keeps what was written. */
@@ -138,6 +144,7 @@ public final class ChangeFeed {
             next.accept(change);
         } catch (Throwable e) {
             shuffle.rollBack();
+            counter.failed();
             byte[] packed = Memory.read(from, (int) (end - from));
             String name = new String(Memory.read(change.address(KEY), change.length(KEY)), StandardCharsets.UTF_8);
             String cause = "the change of key '%s': %s".formatted(name, DeadLetters.describe(e));

@@ -117,6 +117,7 @@ public final class ReadTask {
     private int read(Program.Input input, ReadLimit limit, List<long[]> times) {
         boolean timed = shuffle.progress.awaitedTimeOf(input.source()).isPresent();
         activity.reading(input.stream());
+        long startNanos = System.nanoTime();
         long offset = input.offset();
         for (byte[] batch : input.batches()) {
             if (limit.stopsBeforeBatch()) break;
@@ -126,6 +127,7 @@ public final class ReadTask {
             if (timed) times.add(shuffle.progress.endBatch());
         }
         shuffle.progress.report(input, shuffle);
+        activity.counts.ofSource(input.source()).ran(offset - input.offset(), System.nanoTime() - startNanos);
         return (int) (offset - input.offset());
     }
 
@@ -288,6 +290,7 @@ public final class ReadTask {
     }
 
     private void post(Program.Input input, long offset, Slots letter) {
+        activity.counts.ofSource(input.source()).failed();
         int partition = Math.floorMod(input.stream().hashCode() + offset, partitions);
         shuffle.sendLetter(partition, letter);
     }

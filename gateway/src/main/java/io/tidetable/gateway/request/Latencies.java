@@ -14,6 +14,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,6 +42,14 @@ public final class Latencies implements MultiCollector {
                 Stream.generate(LongAdder::new).limit(boundsNanos.length + 1L).toArray(LongAdder[]::new);
         private final DoubleAdder sumNanos = new DoubleAdder();
         private final TimeWindowMax longest = new TimeWindowMax(Clock.SYSTEM, DistributionStatisticConfig.DEFAULT);
+
+        /** How many requests each bucket has had. The last bucket also gets those that were slower than its bound. */
+        public Map<Long, Long> countsByBoundNanos() {
+            Map<Long, Long> byBound = new HashMap<>();
+            for (int i = 0; i < counts.length; i++)
+                byBound.merge(boundsNanos[Math.min(i, boundsNanos.length - 1)], counts[i].sum(), Long::sum);
+            return byBound;
+        }
 
         /** Counts so many requests, each of which took that long. */
         public void record(int requests, long nanos) {

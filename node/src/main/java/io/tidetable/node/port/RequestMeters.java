@@ -3,6 +3,7 @@ package io.tidetable.node.port;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.prometheus.metrics.model.snapshots.Labels;
+import io.tidetable.core.spi.ReadTimes;
 import io.tidetable.gateway.request.Latencies;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
@@ -60,6 +61,10 @@ public final class RequestMeters {
     /** Counts reads that were answered together. */
     void reads(int count, long nanos) {
         reads.record(count, nanos);
+    }
+
+    public ReadTimes readTimes() {
+        return new MeteredReadTimes(reads);
     }
 
     void update(long nanos) {

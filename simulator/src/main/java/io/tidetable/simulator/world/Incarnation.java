@@ -4,6 +4,7 @@ import io.tidetable.core.Node;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.spi.Ports;
+import io.tidetable.core.spi.ReadTimes;
 import io.tidetable.core.spi.cluster.ControlLog;
 import io.tidetable.core.spi.cluster.NameRegistry;
 import io.tidetable.core.spi.cluster.Peer;
@@ -53,7 +54,8 @@ public final class Incarnation {
                         engine,
                         server.sources,
                         NameRegistry.NONE,
-                        server.stopwatch));
+                        server.stopwatch,
+                        ReadTimes.NONE));
         protocol.execute(node::start);
     }
 

@@ -10,6 +10,7 @@ import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.engine.Routing;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.ShuffleBudget;
+import io.tidetable.core.spi.engine.StageWork;
 import io.tidetable.core.spi.engine.TimeNews;
 import io.tidetable.core.spi.engine.Workers;
 import io.tidetable.engine.OffHeapEngine;
@@ -89,6 +90,14 @@ final class SteadyEngine implements Engine {
     @Override
     public OffHeap keyMemory() {
         return real.keyMemory();
+    }
+
+    /** Without the real times, which would keep a seed from repeating. */
+    @Override
+    public List<StageWork> takeStageWork() {
+        return real.takeStageWork().stream()
+                .map(work -> new StageWork(work.jobVersion(), work.stage(), work.records(), 0, work.deadLetters()))
+                .toList();
     }
 
     @Override

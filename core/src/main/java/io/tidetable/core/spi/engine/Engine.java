@@ -66,4 +66,7 @@ public interface Engine {
 
     /** Where user code has been stuck on one record for a second or more (stage and key), or was seen not to be deterministic. */
     List<String> problems();
+
+    /** What each stage has done since the last call. Any thread. */
+    List<StageWork> takeStageWork();
 }
