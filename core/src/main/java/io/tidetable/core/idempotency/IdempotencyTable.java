@@ -1,12 +1,21 @@
 package io.tidetable.core.idempotency;
 
+import static io.tidetable.core.idempotency.IdEntries.BODY;
+import static io.tidetable.core.idempotency.IdEntries.EXPIRES;
+import static io.tidetable.core.idempotency.IdEntries.HIGH;
+import static io.tidetable.core.idempotency.IdEntries.LOW;
+import static io.tidetable.core.idempotency.IdEntries.PAGE_ENTRIES;
+import static io.tidetable.core.idempotency.IdEntries.POSITION;
+import static io.tidetable.core.idempotency.IdEntries.SHORT_LIFE_EPOCHS;
+import static io.tidetable.core.idempotency.IdEntries.STAMP;
+import static io.tidetable.core.idempotency.IdEntries.TAG;
+import static io.tidetable.core.idempotency.IdEntries.WIDTH;
+
 import io.tidetable.core.member.Context;
 import io.tidetable.core.message.FlatEntries;
-import io.tidetable.core.message.FlatEntry;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.metadata.UncountedEpochs;
 import io.tidetable.core.spi.engine.OffHeap;
-import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Restoring;
 import io.tidetable.wire.RowUpdate;
@@ -104,16 +113,6 @@ public final class IdempotencyTable {
         }
     }
 
-    private static final int HIGH = 0;
-    private static final int LOW = 1;
-    private static final int BODY = 2;
-    private static final int STAMP = 3;
-    private static final int POSITION = 4;
-    private static final int EXPIRES = 5;
-    /** Its {@link RowTag}. Checkpoints of 0.6.0 and earlier releases lack this word. */
-    private static final int TAG = 6;
-
-    private static final int WIDTH = 7;
     /**
      * In a checkpoint, an entry with this stamp is no id. Its first word is the batch time until which the ids behind it
      * stay. Checkpoints of earlier releases have none.
@@ -123,28 +122,24 @@ public final class IdempotencyTable {
     /** How fast batch time runs at most, against real time. */
     private static final double BATCH_TIME_PACE = 1 + 1.0 / Restoring.GAIN_DIVISOR;
 
-    private static final int PAGE_ENTRIES = 1 << 15;
-    /** No id that a client made lives longer. */
-    private static final int SHORT_LIFE_EPOCHS = 2 * Limits.REQUEST_ID_EPOCHS;
-
     /** Runs stay so much longer, so that most commits need not look at them. */
     private static final int RUN_SLACK_EPOCHS = 8;
 
     private final double beatMillis;
     private final Fingerprints fingerprints;
-    private final List<Page> pages = new ArrayList<>(0);
+    private final List<IdPage> pages = new ArrayList<>(0);
 
     /** Oldest first. None expires before the one before it. */
-    private final Deque<Page> runs = new ArrayDeque<>(0);
+    private final Deque<IdPage> runs = new ArrayDeque<>(0);
 
     private long runsExpire;
 
     // Long-lived keys have pages of their own, or one of them would keep a page of short-lived ids from expiring.
-    private @Nullable Page openForShort;
-    private @Nullable Page openForLong;
+    private @Nullable IdPage openForShort;
+    private @Nullable IdPage openForLong;
 
     // These let the usual look-up and commit leave all pages alone but the last.
-    private @Nullable Page newest;
+    private @Nullable IdPage newest;
     private long expiresBeforeNewest = -1;
     private long earliestExpiry = Long.MAX_VALUE;
 
@@ -210,53 +205,8 @@ public final class IdempotencyTable {
      */
     public record Applied(long[] entries, long timeMillis, List<byte[]> restored, List<Long> erased, long runExpires) {
         public static Applied of(List<LogEntry> updates, long timeMillis) {
-            FlatEntries flat = FlatEntries.of(updates);
-            var entry = new FlatEntry();
-            var body = new RowUpdateReader();
-            long[] out = new long[flat.size() * WIDTH];
-            List<byte[]> restored = new ArrayList<>(0);
-            List<Long> erased = new ArrayList<>(0);
-            boolean isRun = flat.size() <= PAGE_ENTRIES;
-            long expires = 0;
-            for (int i = 0, at = 0; i < flat.size(); i++) {
-                out[at + BODY] = flat.open(i, entry).body(body).changeHash();
-                out[at + HIGH] = entry.requestHigh();
-                out[at + LOW] = entry.requestLow();
-                out[at + STAMP] = entry.stamp();
-                out[at + POSITION] = entry.position();
-                out[at + EXPIRES] = entry.expires();
-                out[at + TAG] = isCallersKey(entry) ? RowTag.ofHash(body.keyHash()) : RowTag.NONE;
-                at += WIDTH;
-                expires = Math.max(expires, entry.expires());
-                isRun &= entry.idKind() == LogEntry.IdKind.MADE_UP && expires - out[STAMP] <= SHORT_LIFE_EPOCHS;
-                if (entry.idKind() == LogEntry.IdKind.ERASURE) erased.add(RowTag.ofHash(body.keyHash()));
-                if (entry.requestHigh() != RestoredKeys.CARRIER) continue;
-                isRun = false;
-                LongBuffer keys = keysOf(entry.decode(), restored);
-                out = Arrays.copyOf(out, out.length + keys.limit());
-                at += keys.get(out, at, keys.limit()).limit();
-            }
-            return new Applied(out, timeMillis, restored, erased, isRun ? expires : 0);
+            return IdEntries.of(FlatEntries.of(updates), timeMillis);
         }
-
-        private static LongBuffer keysOf(LogEntry carrier, List<byte[]> fingerprints) {
-            LongBuffer keys = LongBuffer.allocate(RestoredKeys.most(carrier) * WIDTH);
-            RestoredKeys.unpack(carrier, keys, fingerprints::add);
-            return keys.flip();
-        }
-
-        private static boolean isCallersKey(FlatEntry entry) {
-            return switch (entry.idKind()) {
-                case CALLERS_KEY -> true;
-                case MADE_UP, ERASURE -> false;
-                case UNRECORDED -> mayBeCallersKey(entry.stamp(), entry.expires());
-            };
-        }
-    }
-
-    /** For an id that 0.6.0 or an earlier release logged. Only its life tells it from one that a client made. */
-    private static boolean mayBeCallersKey(long stamp, long expires) {
-        return expires - stamp != Limits.REQUEST_ID_EPOCHS;
     }
 
     public void add(Applied applied) {
@@ -277,7 +227,7 @@ public final class IdempotencyTable {
     }
 
     private void addRun(Applied applied) {
-        var run = new Page(applied.entries);
+        var run = new IdPage(applied.entries);
         long life = applied.runExpires - run.firstStamp;
         run.untilMillis = applied.timeMillis + (long) Math.ceil(life * beatMillis);
         run.expires = runsExpire = Math.max(runsExpire, applied.runExpires);
@@ -295,7 +245,7 @@ public final class IdempotencyTable {
     private void erase(long tag) {
         straysInBase = strays();
         fingerprints.forget(tag);
-        for (Page page : pages) page.erase(tag);
+        for (IdPage page : pages) page.erase(tag);
         baseDue = true;
     }
 
@@ -333,10 +283,10 @@ public final class IdempotencyTable {
     @SuppressWarnings("ReferenceEquality")
     private void add(long[] source, int at, long untilMillis) {
         long life = source[at + EXPIRES] - source[at + STAMP];
-        Page page = life <= SHORT_LIFE_EPOCHS ? openForShort : openForLong;
+        IdPage page = life <= SHORT_LIFE_EPOCHS ? openForShort : openForLong;
         // A page spans a third of its ids' life, so a look-up meets few pages however long keys live.
         if (page == null || page.count == PAGE_ENTRIES || source[at + STAMP] > page.firstStamp + life / 3) {
-            page = new Page(source[at + STAMP]);
+            page = new IdPage(source[at + STAMP]);
             if (life <= SHORT_LIFE_EPOCHS) openForShort = page;
             else openForLong = page;
             pages.add(page);
@@ -350,7 +300,7 @@ public final class IdempotencyTable {
 
     /** @param leastExpiry the id cannot have been logged with an earlier expiry, so older pages are passed over */
     public @Nullable Answer find(long high, long low, long leastExpiry) {
-        for (Page run : runs.reversed()) {
+        for (IdPage run : runs.reversed()) {
             if (run.expires < leastExpiry) break;
             int at = run.find(high, low);
             if (at >= 0) return answerAt(run.entries, at);
@@ -365,7 +315,7 @@ public final class IdempotencyTable {
 
     private @Nullable Answer findInPages(long high, long low, long leastExpiry) {
         if (newest == null) return null;
-        for (Page page : expiresBeforeNewest < leastExpiry ? List.of(newest) : pages) {
+        for (IdPage page : expiresBeforeNewest < leastExpiry ? List.of(newest) : pages) {
             int at = page.expires < leastExpiry ? -1 : page.find(high, low);
             if (at >= 0) return answerAt(page.entries, at);
         }
@@ -379,9 +329,9 @@ public final class IdempotencyTable {
 
     public void expire(long committed, long timeMillis, UncountedEpochs uncounted) {
         if (earliestExpiry >= committed) return;
-        Predicate<Page> over =
+        Predicate<IdPage> over =
                 page -> page.untilMillis < timeMillis && uncounted.lapsed(page.firstStamp, page.expires, committed);
-        for (Page page : pages) {
+        for (IdPage page : pages) {
             if (!over.test(page)) continue;
             keysExpiredThrough = Math.max(keysExpiredThrough, page.lastKeyStamp);
             straysInBase = RowTag.widen(straysInBase, page.strays);
@@ -389,7 +339,7 @@ public final class IdempotencyTable {
         pages.removeIf(over);
         while (!runs.isEmpty() && over.test(runs.getFirst())) runs.removeFirst();
         earliestExpiry = runs.isEmpty() ? Long.MAX_VALUE : runs.getFirst().expires + RUN_SLACK_EPOCHS;
-        for (Page page : pages) earliestExpiry = Math.min(earliestExpiry, page.expires);
+        for (IdPage page : pages) earliestExpiry = Math.min(earliestExpiry, page.expires);
         if (openForShort != null && over.test(openForShort)) openForShort = null;
         if (openForLong != null && over.test(openForLong)) openForLong = null;
         if (newest != null && over.test(newest)) newest = pages.isEmpty() ? null : pages.getLast();
@@ -425,87 +375,10 @@ public final class IdempotencyTable {
                 untilMillis = entry[0];
                 continue;
             }
-            if (untagged) entry[TAG] = mayBeCallersKey(entry[STAMP], entry[EXPIRES]) ? RowTag.UNKNOWN : RowTag.NONE;
+            if (untagged)
+                entry[TAG] = IdEntries.mayBeCallersKey(entry[STAMP], entry[EXPIRES]) ? RowTag.UNKNOWN : RowTag.NONE;
             add(entry, 0, untilMillis);
             addFingerprint(entry, 0, Math.max(untilMillis, leastMillis));
-        }
-    }
-
-    private static final class Page {
-        private static final char[] NO_INDEX = {};
-
-        long[] entries;
-        /** Open addressing, at most half full: an entry's number plus one. A run has none until it is searched. */
-        char[] index;
-
-        int count;
-        long expires;
-        long untilMillis;
-        /** The newest stamp of a caller's key, or 0. */
-        long lastKeyStamp;
-
-        long oldestErasedStamp = Long.MAX_VALUE;
-
-        long strays = RowTag.NONE;
-        final long firstStamp;
-
-        Page(long firstStamp) {
-            this.firstStamp = firstStamp;
-            entries = new long[4 * WIDTH];
-            index = new char[8];
-        }
-
-        /** A run, to which nothing is added. */
-        Page(long[] entries) {
-            this.entries = entries;
-            firstStamp = entries[STAMP];
-            count = entries.length / WIDTH;
-            index = NO_INDEX;
-        }
-
-        void add(long[] source, int at) {
-            if (count * WIDTH == entries.length) {
-                entries = Arrays.copyOf(entries, 2 * entries.length);
-                makeIndex(2 * index.length);
-            }
-            System.arraycopy(source, at, entries, count * WIDTH, WIDTH);
-            link(count++);
-            expires = Math.max(expires, source[at + EXPIRES]);
-            if (source[at + TAG] != RowTag.NONE) lastKeyStamp = Math.max(lastKeyStamp, source[at + STAMP]);
-            strays = RowTag.widen(strays, source[at + TAG]);
-            if (RowTag.isErased(source[at + TAG])) oldestErasedStamp = Math.min(oldestErasedStamp, source[at + STAMP]);
-        }
-
-        void erase(long tag) {
-            for (int at = 0; lastKeyStamp > 0 && at < count * WIDTH; at += WIDTH) {
-                if (entries[at + TAG] != tag && !RowTag.isUnknown(entries[at + TAG])) continue;
-                entries[at + TAG] = RowTag.erased(entries[at + TAG]);
-                oldestErasedStamp = Math.min(oldestErasedStamp, entries[at + STAMP]);
-            }
-        }
-
-        private void makeIndex(int slots) {
-            index = new char[slots];
-            for (int number = 0; number < count; number++) link(number);
-        }
-
-        private void link(int number) {
-            int slot = home(entries[number * WIDTH + HIGH], entries[number * WIDTH + LOW]);
-            while (index[slot] != 0) slot = (slot + 1) & (index.length - 1);
-            index[slot] = (char) (number + 1);
-        }
-
-        int find(long high, long low) {
-            if (index.length == 0) makeIndex(4 * Integer.highestOneBit(count));
-            for (int slot = home(high, low); index[slot] != 0; slot = (slot + 1) & (index.length - 1)) {
-                int at = (index[slot] - 1) * WIDTH;
-                if (entries[at + HIGH] == high && entries[at + LOW] == low) return at;
-            }
-            return -1;
-        }
-
-        private int home(long high, long low) {
-            return (int) (((high * 31 + low) * 0x9e3779b97f4a7c15L) >>> 40) & (index.length - 1);
         }
     }
 }

@@ -1,0 +1,79 @@
+package io.tidetable.core.idempotency;
+
+import io.tidetable.core.idempotency.IdempotencyTable.Applied;
+import io.tidetable.core.message.FlatEntries;
+import io.tidetable.core.message.FlatEntry;
+import io.tidetable.core.message.LogEntry;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.RowUpdateReader;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Request ids with their answers, as an {@link IdempotencyTable} and its checkpoints keep them: seven words each. */
+final class IdEntries {
+    static final int HIGH = 0;
+    static final int LOW = 1;
+    static final int BODY = 2;
+    static final int STAMP = 3;
+    static final int POSITION = 4;
+    static final int EXPIRES = 5;
+    /** Its {@link RowTag}. Checkpoints of 0.6.0 and earlier releases lack this word. */
+    static final int TAG = 6;
+
+    static final int WIDTH = 7;
+    static final int PAGE_ENTRIES = 1 << 15;
+    /** No id that a client made lives longer. */
+    static final int SHORT_LIFE_EPOCHS = 2 * Limits.REQUEST_ID_EPOCHS;
+
+    private IdEntries() {}
+
+    static Applied of(FlatEntries flat, long timeMillis) {
+        var entry = new FlatEntry();
+        var body = new RowUpdateReader();
+        long[] out = new long[flat.size() * WIDTH];
+        List<byte[]> restored = new ArrayList<>(0);
+        List<Long> erased = new ArrayList<>(0);
+        boolean isRun = flat.size() <= PAGE_ENTRIES;
+        long expires = 0;
+        for (int i = 0, at = 0; i < flat.size(); i++) {
+            out[at + BODY] = flat.open(i, entry).body(body).changeHash();
+            out[at + HIGH] = entry.requestHigh();
+            out[at + LOW] = entry.requestLow();
+            out[at + STAMP] = entry.stamp();
+            out[at + POSITION] = entry.position();
+            out[at + EXPIRES] = entry.expires();
+            out[at + TAG] = isCallersKey(entry) ? RowTag.ofHash(body.keyHash()) : RowTag.NONE;
+            at += WIDTH;
+            expires = Math.max(expires, entry.expires());
+            isRun &= entry.idKind() == LogEntry.IdKind.MADE_UP && expires - out[STAMP] <= SHORT_LIFE_EPOCHS;
+            if (entry.idKind() == LogEntry.IdKind.ERASURE) erased.add(RowTag.ofHash(body.keyHash()));
+            if (entry.requestHigh() != RestoredKeys.CARRIER) continue;
+            isRun = false;
+            LongBuffer keys = keysOf(entry.decode(), restored);
+            out = Arrays.copyOf(out, out.length + keys.limit());
+            at += keys.get(out, at, keys.limit()).limit();
+        }
+        return new Applied(out, timeMillis, restored, erased, isRun ? expires : 0);
+    }
+
+    private static LongBuffer keysOf(LogEntry carrier, List<byte[]> fingerprints) {
+        LongBuffer keys = LongBuffer.allocate(RestoredKeys.most(carrier) * WIDTH);
+        RestoredKeys.unpack(carrier, keys, fingerprints::add);
+        return keys.flip();
+    }
+
+    private static boolean isCallersKey(FlatEntry entry) {
+        return switch (entry.idKind()) {
+            case CALLERS_KEY -> true;
+            case MADE_UP, ERASURE -> false;
+            case UNRECORDED -> mayBeCallersKey(entry.stamp(), entry.expires());
+        };
+    }
+
+    /** For an id that 0.6.0 or an earlier release logged. Only its life tells it from one that a client made. */
+    static boolean mayBeCallersKey(long stamp, long expires) {
+        return expires - stamp != Limits.REQUEST_ID_EPOCHS;
+    }
+}
