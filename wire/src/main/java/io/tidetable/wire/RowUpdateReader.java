@@ -132,8 +132,12 @@ public final class RowUpdateReader {
         return Packed.unzigzag(new PackedReader(bytes, valueStart, cursor).varint());
     }
 
+    public byte[] copy() {
+        return Arrays.copyOfRange(bytes, start, end);
+    }
+
     public RowUpdate decode() {
-        return RowUpdate.CODEC.decode(Arrays.copyOfRange(bytes, start, end));
+        return RowUpdate.CODEC.decode(copy());
     }
 
     /** As {@link RowUpdate#check}. */

@@ -15,7 +15,7 @@ final class IdPage {
 
     long[] entries;
     /** Open addressing, at most half full: an entry's number plus one. A run has none until it is searched. */
-    char[] index;
+    private char[] index;
 
     int count;
     long expires;
@@ -81,6 +81,11 @@ final class IdPage {
             if (entries[at + HIGH] == high && entries[at + LOW] == low) return at;
         }
         return -1;
+    }
+
+    /** As {@link IdempotencyTable#load}. Not for a run. */
+    int load(long high, long low) {
+        return index[home(high, low)];
     }
 
     private int home(long high, long low) {

@@ -324,7 +324,7 @@ public final class IdempotencyTable {
 
     /** Brings what {@link #find} looks at first into the cache. The caller must make some use of the result. */
     public long load(long high, long low) {
-        return newest == null ? 0 : newest.index[newest.home(high, low)];
+        return newest == null ? 0 : newest.load(high, low);
     }
 
     public void expire(long committed, long timeMillis, UncountedEpochs uncounted) {

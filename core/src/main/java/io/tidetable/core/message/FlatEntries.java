@@ -1,5 +1,7 @@
 package io.tidetable.core.message;
 
+import io.tidetable.core.spi.engine.EncodedUpdates;
+import io.tidetable.wire.RowUpdateReader;
 import io.tidetable.wire.codec.Codec;
 import java.util.AbstractList;
 import java.util.List;
@@ -63,8 +65,7 @@ public final class FlatEntries extends AbstractList<LogEntry> implements RandomA
         return reader.open(blocks[block(location)], offset(location));
     }
 
-    /** Brings some entries into the cache, with their misses overlapped. The caller must make some use of the result. */
-    public int load(int first, int count) {
+    private int load(int first, int count) {
         int sum = 0;
         for (int i = from + first; i < from + first + count; i++) {
             byte[] block = blocks[block(locations[i])];
@@ -91,10 +92,15 @@ public final class FlatEntries extends AbstractList<LogEntry> implements RandomA
 
     /** A view of the encoded updates. */
     public List<byte[]> bodies() {
-        return new AbstractList<>() {
+        return new EncodedUpdates() {
             @Override
-            public byte[] get(int index) {
-                return open(index, new FlatEntry()).copyOfBody();
+            public RowUpdateReader open(int index, RowUpdateReader reader) {
+                return FlatEntries.this.open(index, new FlatEntry()).body(reader);
+            }
+
+            @Override
+            public int load(int first, int count) {
+                return FlatEntries.this.load(first, count);
             }
 
             @Override

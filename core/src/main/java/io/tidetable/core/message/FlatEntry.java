@@ -124,7 +124,7 @@ public final class FlatEntry {
         return bodyEnd - bodyStart;
     }
 
-    public byte[] copyOfBody() {
+    private byte[] copyOfBody() {
         return Arrays.copyOfRange(bytes, bodyStart, bodyEnd);
     }
 
