@@ -37,8 +37,8 @@ class RequestIdsTest extends AccountScript {
 
     @Test
     void aKeyThatAnEarlierReleaseLoggedWithoutItsAccountIsStillRecognised() {
-        // An id that a client made is logged just as it was sent, as every key once was.
-        Reply first = answerAs("billing", addOne(state.committed()));
+        // A made-up key lives as long as a caller's, and is logged just as it was sent, as every key once was.
+        Reply first = answerAs("billing", addOne(Request.Update.datedKey(state.committed())));
 
         assertThat(answerAs("billing", KEYED)).isEqualTo(first);
         world.timeline.runFor(2 * SECOND);

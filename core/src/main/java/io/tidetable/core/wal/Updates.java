@@ -94,7 +94,7 @@ public final class Updates {
         this.groupCommit = groupCommit;
         context.every(MEMORY_PERIOD, this::followMemory);
         var keys = new KnownKeys(context);
-        verdicts = new Verdicts(replicas, keys, logs.sums(), logs.acknowledgements());
+        verdicts = new Verdicts(context.host(), replicas, keys, logs.sums(), logs.acknowledgements());
         retries = new Retries(context, logs.pending(), keys, verdicts);
         inbox = new UpdateInbox(context, groupCommit, this::takeBatch);
         Arrays.setAll(stride, _ -> new IncomingUpdate());

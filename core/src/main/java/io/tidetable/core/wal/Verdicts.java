@@ -1,5 +1,8 @@
 package io.tidetable.core.wal;
 
+import io.tidetable.core.spi.Host;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import io.tidetable.core.idempotency.IdempotencyTable;
 import io.tidetable.core.message.FlatEntry;
 import io.tidetable.core.replica.Replica;
@@ -14,15 +17,28 @@ import java.util.List;
  * table, where a retry finds it too.
  */
 final class Verdicts {
+    /** An epoch may judge thousands of updates, and other updates must not wait for all those answers. */
+    private static final int PER_TASK = 128;
+
     private record Waiter(IncomingUpdate update, long stamp, long expires) {}
 
     private final Replicas replicas;
     private final KnownKeys keys;
     private final SumRisks sums;
     private final Acknowledgements acknowledgements;
+    private final Host host;
     private final List<Waiter> waiters = new ArrayList<>();
 
-    Verdicts(Replicas replicas, KnownKeys keys, SumRisks sums, Acknowledgements acknowledgements) {
+    /** Their epochs have committed, or their partitions have moved. */
+    private final Deque<Waiter> due = new ArrayDeque<>();
+
+    // As of the last pass over the waiters.
+    private long passedAt;
+    private List<Replica> servingAtPass = List.of();
+    private int leftByPass;
+
+    Verdicts(Host host, Replicas replicas, KnownKeys keys, SumRisks sums, Acknowledgements acknowledgements) {
+        this.host = host;
         this.keys = keys;
         this.replicas = replicas;
         this.sums = sums;
@@ -51,23 +67,37 @@ final class Verdicts {
     }
 
     /** Call after the idempotency tables have taken in that epoch. */
+    @SuppressWarnings("ReferenceEquality") // The list stays the same for as long as it holds.
     void reconcile(long committed) {
+        // While epochs stand still, the callers that have gone are dropped whenever the list has doubled.
+        if (committed == passedAt && replicas.serving() == servingAtPass && waiters.size() <= 2 * leftByPass) return;
+        boolean idle = due.isEmpty();
         waiters.removeIf(waiter -> {
-            IncomingUpdate update = waiter.update;
-            if (update.caller.gone()) return true;
-            Replica replica = replicas.serving(update.partition);
-            if (replica != null && waiter.stamp > committed) return false;
-            IdempotencyTable.Answer answer =
-                    replica == null ? null : replica.idempotency().find(update.idHigh(), update.idLow, waiter.expires);
-            // R7: once logged, it is never refused. If this node's log lost it, the id may since stand for another
-            // update.
-            if (replica != null && answer != null && answer.bodyHash() == update.body.changeHash())
-                tell(update, answer, replica.idempotency(), committed);
-            else
-                update.caller.reply(
-                        new Reply.Unknown(update.request.id(), "the partition moved before the update was judged"));
-            return true;
+            if (waiter.update.caller.gone()) return true;
+            return (waiter.stamp <= committed || replicas.serving(waiter.update.partition) == null) && due.add(waiter);
         });
+        passedAt = committed;
+        servingAtPass = replicas.serving();
+        leftByPass = waiters.size();
+        if (idle) answerDue();
+    }
+
+    private void answerDue() {
+        for (int i = 0; i < PER_TASK && !due.isEmpty(); i++) answer(due.removeFirst());
+        // A timer, unlike a task, lets the thread look at its sockets first.
+        if (!due.isEmpty()) host.after(1, this::answerDue);
+    }
+
+    private void answer(Waiter waiter) {
+        IncomingUpdate update = waiter.update;
+        Replica replica = replicas.serving(update.partition);
+        IdempotencyTable.Answer answer = replica == null || waiter.stamp > passedAt
+                ? null
+                : replica.idempotency().find(update.idHigh(), update.idLow, waiter.expires);
+        // R7: once logged, it is never refused. If this node's log lost it, the id may since stand for another update.
+        if (replica != null && answer != null && answer.bodyHash() == update.body.changeHash())
+            tell(update, answer, replica.idempotency(), passedAt);
+        else update.caller.reply(new Reply.Unknown(update.request.id(), "the partition moved before the update was judged"));
     }
 
     /** Answers an update whose epoch has committed. */
