@@ -3,16 +3,23 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToHotRowCache;
 import io.tidetable.core.spi.cluster.TrafficClass;
+import io.tidetable.core.spi.engine.Lookups;
+import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.frame.ReadFrames;
+import io.tidetable.wire.frame.RowFrames;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +53,34 @@ class LoansTest extends Script {
                     .allSatisfy(
                             copy -> assertThat(copy).usingRecursiveComparison().isEqualTo(read(ACCOUNT, epoch)));
             assertThat(borrowed).isEqualTo(round);
+        }
+    }
+
+    @Test
+    void aBatchAnswersBorrowedAndOwnRowsInTheOrderOfItsReads() {
+        long epoch = ((Reply.Row) answer(borrower(), copyAt(0))).epoch();
+        Ledger.Key own = Stream.iterate(0, i -> i + 1)
+                .map(i -> new Ledger.Key(Ledger.ACCOUNTS, "k" + i))
+                .filter(key -> owner(partition(key)).equals(borrower()))
+                .findFirst()
+                .orElseThrow();
+        List<Ledger.Key> keys = List.of(ACCOUNT, own, ACCOUNT, own, ACCOUNT);
+        var frames = new ReadFrames();
+        for (Ledger.Key key : keys) {
+            byte[] frame =
+                    Request.CODEC.encode(new Request.Read(0, state.cluster(), key.table(), key.bytes(), 0, false, 0)
+                            .from(ReadOptions.Copy.BORROWED));
+            assertThat(frames.add(Unpooled.wrappedBuffer(frame), 0, frame.length))
+                    .isTrue();
+        }
+        var batch = new Lookups(frames, new RowFrames());
+
+        Objects.requireNonNull(borrower().incarnation()).node().read(batch);
+
+        for (int i = 0; i < keys.size(); i++) {
+            int start = (i == 0 ? 0 : batch.replyEnd(i - 1)) + Integer.BYTES;
+            assertThat(Arrays.copyOfRange(batch.replies.bytes(), start, batch.replyEnd(i)))
+                    .isEqualTo(Reply.CODEC.encode(read(keys.get(i), epoch)));
         }
     }
 

@@ -56,7 +56,7 @@ class FramesTest {
         for (Request other : List.of(
                 read(0),
                 read(Limits.KEY_BYTES + 1),
-                read(8).from(ReadOptions.Copy.BORROWED),
+                read(8).from(ReadOptions.Copy.BORROWED).showing(ReadOptions.Updates.OWN, "app"),
                 read(8).from(ReadOptions.Copy.STANDBY),
                 new Request.GetMap(1)))
             assertThat(add(Request.CODEC.encode(other))).isFalse();
@@ -95,6 +95,7 @@ class FramesTest {
         var read = new Request.Read(
                         frames.id(i), frames.cluster(i), frames.table(i), key, frames.epoch(i), frames.exact(i), wait)
                 .of(frames.fields(i));
+        if (frames.takesBorrowed(i)) return read.from(ReadOptions.Copy.BORROWED);
         return frames.own(i) ? read.showing(ReadOptions.Updates.OWN, frames.account(i)) : read;
     }
 
@@ -104,6 +105,7 @@ class FramesTest {
 
     private Request.Read anyRead(int keyBytes) {
         Request.Read read = read(keyBytes).of(new Projection(bytes(random.nextInt(3))));
+        if (random.nextInt(4) == 0) return read.from(ReadOptions.Copy.BORROWED);
         return random.nextBoolean()
                 ? read
                 : read.showing(ReadOptions.Updates.OWN, ACCOUNTS.get(random.nextInt(ACCOUNTS.size())));

@@ -6,10 +6,12 @@ import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.cluster.TrafficClass;
+import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.frame.AskedReads;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -79,6 +81,28 @@ public final class HotRowCache {
         var reader = new Reader(request, seen, caller, stale);
         var wanted = new Wanted(request.table(), ByteBuffer.wrap(request.key()), epoch);
         if (!answerFromCopy(wanted, reader)) context.host().execute(() -> await(wanted, reader, partition, request));
+    }
+
+    /**
+     * Gives a batch's reads the copies that are here, if those are of the view's newest epoch. Any thread.
+     *
+     * @param selected a bit for each read that this epoch satisfies
+     */
+    void give(Lookups batch, long selected, View seen) {
+        AskedReads asked = batch.requests;
+        long epoch = seen.newest().epoch();
+        for (long left = selected; left != 0; left &= left - 1) {
+            int read = Long.numberOfTrailingZeros(left);
+            if (!asked.takesBorrowed(read)
+                    || batch.rows(read) != null
+                    || asked.exact(read)
+                    || !asked.fields(read).isAll()) continue;
+            ByteBuffer key = ByteBuffer.wrap(asked.bytes(), asked.keyStart(read), asked.keyLength(read));
+            Reply.Row copy = copies.get(new Wanted(asked.table(read), key, epoch));
+            if (copy != null
+                    && copy.epoch() == epoch
+                    && copy.catalogVersion() == seen.catalog().version()) batch.give(read, copy);
+        }
     }
 
     private boolean answerFromCopy(Wanted wanted, Reader reader) {

@@ -11,15 +11,17 @@ import io.tidetable.wire.frame.AskedReads;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers a batch's usual reads together: those of this node's own rows that its newest epoch satisfies. It never
+ * Answers a batch's usual reads together: those of this node's own or borrowed rows that its newest epoch satisfies. It never
  * refuses or waits. What it leaves goes through {@code RequestRouter.handle}, which gives the same answers one by one.
  */
 public final class PlainReads {
     private final Engine engine;
     private final Reads reads;
     private final OwnReads ownReads;
+    private final HotRowCache hotRows;
 
-    public PlainReads(Engine engine, Reads reads, OwnReads ownReads) {
+    public PlainReads(Engine engine, Reads reads, OwnReads ownReads, HotRowCache hotRows) {
+        this.hotRows = hotRows;
         this.engine = engine;
         this.reads = reads;
         this.ownReads = ownReads;
@@ -35,10 +37,13 @@ public final class PlainReads {
         boolean holdsReadLease = reads.holdsReadLease();
         View seen = reads.view();
         CommittedEpoch newest = seen.newest();
-        direct(batch, select(batch, seen, newest.epoch(), holdsReadLease), seen.served(), newest.epoch());
+        long selected = select(batch, seen, newest.epoch(), holdsReadLease);
+        direct(batch, selected, seen.served(), newest.epoch());
+        hotRows.give(batch, selected, seen);
         batch.replies.begin(
                 newest.epoch(), reads.stale(seen, newest), seen.catalog().version());
         engine.read(batch, newest.epoch(), newest.timeMillis());
+        batch.answerGivenBefore(batch.size());
     }
 
     /** Hashes the keys of the reads that the newest epoch may answer, and returns a bit for each of those reads. */

@@ -58,7 +58,7 @@ public final class RequestRouter {
         this.context = context;
         this.reads = reads;
         this.ownReads = ownReads;
-        plainReads = new PlainReads(context.ports().engine(), reads, ownReads);
+        plainReads = new PlainReads(context.ports().engine(), reads, ownReads, hotRowCache);
         this.hotRowCache = hotRowCache;
         this.scans = scans;
         queries = new Queries(context, reads, scans);

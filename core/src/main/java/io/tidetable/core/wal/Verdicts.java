@@ -1,14 +1,14 @@
 package io.tidetable.core.wal;
 
-import io.tidetable.core.spi.Host;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import io.tidetable.core.idempotency.IdempotencyTable;
 import io.tidetable.core.message.FlatEntry;
 import io.tidetable.core.replica.Replica;
 import io.tidetable.core.replica.Replicas;
+import io.tidetable.core.spi.Host;
 import io.tidetable.wire.Reply;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 
 /**
@@ -97,7 +97,9 @@ final class Verdicts {
         // R7: once logged, it is never refused. If this node's log lost it, the id may since stand for another update.
         if (replica != null && answer != null && answer.bodyHash() == update.body.changeHash())
             tell(update, answer, replica.idempotency(), passedAt);
-        else update.caller.reply(new Reply.Unknown(update.request.id(), "the partition moved before the update was judged"));
+        else
+            update.caller.reply(
+                    new Reply.Unknown(update.request.id(), "the partition moved before the update was judged"));
     }
 
     /** Answers an update whose epoch has committed. */

@@ -30,6 +30,11 @@ public sealed interface AskedReads permits ReadFrames, ReadList {
 
     boolean exact(int read);
 
+    /** Whether a copy that this node has borrowed from the row's owner may answer the read. */
+    default boolean takesBorrowed(int read) {
+        return false;
+    }
+
     /** Whether the read must show its account's own updates. */
     boolean own(int read);
 

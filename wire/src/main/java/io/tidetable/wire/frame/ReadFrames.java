@@ -14,7 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
- * Some {@link Request.Read} requests to an owner, kept as the bytes that arrived and read in place. A node
+ * Some {@link Request.Read} requests to an owner or a borrower, kept as the bytes that arrived and read in place. A node
  * answers so many that making objects of them would cost more than finding their rows. The form is the {@link Codec}'s,
  * and {@code FramesTest} holds the two together. For one thread.
  *
@@ -44,7 +44,7 @@ public final class ReadFrames implements AskedReads {
     private String lastAccount = "";
 
     /**
-     * Copies in a request, if it is a well-formed read of a key of a legal length, from the owner. There must be room for one.
+     * Copies in a request, if it is a well-formed read of a key of a legal length, from the owner or a borrower. There must be room for one.
      *
      * @return false for any other request, which is left to the codec
      */
@@ -60,7 +60,8 @@ public final class ReadFrames implements AskedReads {
             skipSized(rest);
             accountEnds[size] = rest.position();
             maskStarts[size] = skipSized(rest);
-            if (bytes[keyEnds[size] + COPY_AFTER_KEY] != ReadOptions.Copy.OWNER.ordinal()) return false;
+            boolean asksOwner = bytes[keyEnds[size] + COPY_AFTER_KEY] == ReadOptions.Copy.OWNER.ordinal();
+            if (!asksOwner && (!takesBorrowed(size) || own(size))) return false;
             if (!own(size) && bytes[keyEnds[size] + UPDATES_AFTER_KEY] != ReadOptions.Updates.ANY.ordinal())
                 return false;
             if (rest.hasMore() || keyLength(size) == 0 || keyLength(size) > Limits.KEY_BYTES) return false;
@@ -125,6 +126,11 @@ public final class ReadFrames implements AskedReads {
     @Override
     public boolean exact(int read) {
         return bytes[keyEnds[read] + Long.BYTES] != 0;
+    }
+
+    @Override
+    public boolean takesBorrowed(int read) {
+        return bytes[keyEnds[read] + COPY_AFTER_KEY] == ReadOptions.Copy.BORROWED.ordinal();
     }
 
     @Override

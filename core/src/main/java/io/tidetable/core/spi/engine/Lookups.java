@@ -1,9 +1,11 @@
 package io.tidetable.core.spi.engine;
 
 import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Reply;
 import io.tidetable.wire.frame.AskedReads;
 import io.tidetable.wire.frame.RowSink;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,12 @@ public final class Lookups {
     private final @Nullable Rows[] rows = new Rows[AskedReads.CAPACITY];
     private final long[] hashes = new long[AskedReads.CAPACITY];
     private final int[] replyEnds = new int[AskedReads.CAPACITY];
+
+    /** By read, the row that it is {@linkplain #give given}. */
+    private final Reply.@Nullable Row[] given = new Reply.Row[AskedReads.CAPACITY];
+
+    /** A bit for each given read whose reply has yet to be added. */
+    private long unwritten;
 
     public Lookups(AskedReads requests, RowSink replies) {
         this.requests = requests;
@@ -50,6 +58,27 @@ public final class Lookups {
 
     /** As {@link RowSink#add}. */
     public boolean answer(int read, boolean found, int rowBytes) {
+        answerGivenBefore(read);
+        return add(read, found, rowBytes);
+    }
+
+    /** Has a read answered, in its turn, by a row that is at hand. The row must be of the replies' epoch and catalog. */
+    public void give(int read, Reply.Row row) {
+        given[read] = row;
+        unwritten |= 1L << read;
+    }
+
+    /** Call with {@link #size} once the engine has added its replies. */
+    public void answerGivenBefore(int limit) {
+        for (int read; (read = Long.numberOfTrailingZeros(unwritten)) < limit; unwritten &= unwritten - 1) {
+            Reply.Row row = Objects.requireNonNull(given[read]);
+            int length = row.row().length;
+            if (add(read, row.found(), length))
+                System.arraycopy(row.row(), 0, replies.bytes(), replies.end() - length, length);
+        }
+    }
+
+    private boolean add(int read, boolean found, int rowBytes) {
         if (!replies.add(requests.id(read), found, rowBytes)) return false;
         replyEnds[read] = replies.end();
         return true;
@@ -62,6 +91,7 @@ public final class Lookups {
 
     public void forgetReplies() {
         Arrays.fill(replyEnds, 0, size(), 0);
+        unwritten = 0;
     }
 
     /** Forgets what was found. Call it before the requests change. */
