@@ -30,7 +30,7 @@ public final class Memory {
 
     /** Two words of ones end here, and two of zeros start. A byte of 1 lies {@link #PAD_DISTANCE} further on, amid zeros. */
     private static final long MASK_EDGE =
-            Arena.global().allocateFrom(JAVA_LONG_UNALIGNED, -1, -1, 0, 0, 1, 0).address() + TWO_WORDS;
+            Arena.global().allocate(SLACK, SLACK).copyFrom(MemorySegment.ofArray(new long[] {-1, -1, 0, 0, 1, 0})).address() + TWO_WORDS;
 
     private static final int PAD_DISTANCE = TWO_WORDS;
 
