@@ -83,6 +83,16 @@ public final class Memory {
         UNSAFE.copyMemory(from, to, length);
     }
 
+    /** For ranges that do not overlap, whose length is a few times two words. A call of {@link #copy} costs more than such a copy. */
+    public static void copyUnits(long from, long to, int length) {
+        long end = from + length;
+        for (long lines = from + (length & -SLACK); from != lines; from += SLACK, to += SLACK) {
+            copySixWords(from, to, 0);
+            copyTwoWords(from, to, SIX_WORDS);
+        }
+        for (; from != end; from += TWO_WORDS, to += TWO_WORDS) copyTwoWords(from, to, 0);
+    }
+
     /** For ranges that do not overlap, and are mostly the size of an event. */
     public static void copyShort(long from, long to, int length) {
         if (length < TWO_WORDS || length > 4 * TWO_WORDS) {

@@ -23,7 +23,7 @@ public final class Undo {
     }
 
     public void backUp(long row, int bytes) {
-        Memory.copy(row, backupAddress, bytes);
+        Memory.copyUnits(row, backupAddress, bytes);
         relyOn(row, backupAddress, bytes);
     }
 

@@ -42,7 +42,7 @@ public final class VersionLog {
     /** Returns the address of a copy of the version, which has that many bytes. */
     public long save(long row, int bytes) {
         long copy = reserve(bytes);
-        Memory.copy(row, copy, bytes);
+        Memory.copyUnits(row, copy, bytes);
         Version.setForm(copy, Version.form(row) | Version.SAVED);
         keep(bytes);
         return copy;
