@@ -30,7 +30,7 @@ import io.tidetable.engine.time.TimerService;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.engine.tuple.Sums;
 import io.tidetable.wire.Partitioning;
-import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.RowUpdateReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +64,7 @@ final class FoldExecutor {
     private final RecordedInput recorded = new RecordedInput();
     private final Buffer again = new Buffer();
     private final Buffer key = new Buffer();
+    private final RowUpdateReader update = new RowUpdateReader();
     private final Warmer warmer = new Warmer(0);
     private final TimerService timerService;
     private int untilCheck;
@@ -153,24 +154,23 @@ final class FoldExecutor {
     }
 
     private void update(TaskState task, int from, boolean saturating) {
-        RowUpdate[] updates = new RowUpdate[Math.min(ProbeBatch.SIZE, task.updates.size() - from)];
-        List<byte[]> encoded = task.updates.subList(from, from + updates.length);
+        List<byte[]> encoded = task.updates.subList(from, Math.min(from + ProbeBatch.SIZE, task.updates.size()));
         warmer.load(encoded);
-        for (int i = 0; i < updates.length; i++) {
-            updates[i] = RowUpdate.CODEC.decode(encoded.get(i));
-            probes.set(i, updates[i].table(), Partitioning.hash(updates[i].key(), 0, updates[i].key().length));
-        }
-        editors.prefetch(task, probes, updates.length, true);
-        for (int i = 0; i < updates.length; i++) {
-            ChangeFeed feed = changes.of(task, updates[i].table());
+        for (int i = 0; i < encoded.size(); i++)
+            probes.set(i, update.open(encoded.get(i)).table(), update.keyHash());
+        editors.prefetch(task, probes, encoded.size(), true);
+        for (int i = 0; i < encoded.size(); i++) {
+            int table = update.open(encoded.get(i)).table();
+            ChangeFeed feed = changes.of(task, table);
             if (feed != null && (shuffle.overflowed() || shuffle.hasEnoughChanges())) return;
             task.takenUpdates++;
-            RowEditor row = open(task, probes.probe(i), updates[i].key());
-            if (feed != null) feed.opening(row, probes.probe(i), key.start(), key.size());
-            EventTimeBufferQueue dropped =
-                    updates[i].delete() && plan.isHeld(updates[i].table()) ? new EventTimeBufferQueue(row) : null;
+            RowEditor row = editors.of(task, table);
+            long copy = key.fill(update.bytes(), 0, update.bytes().length);
+            if (feed == null) row.open(probes.probe(i), copy + update.keyStart(), update.keyLength());
+            else feed.opening(row, probes.probe(i), copy + update.keyStart(), update.keyLength());
+            EventTimeBufferQueue dropped = update.delete() && plan.isHeld(table) ? new EventTimeBufferQueue(row) : null;
             try {
-                if (!row.apply(updates[i], saturating)) task.unapplied.add(from + i);
+                if (!row.apply(update, copy, saturating)) task.unapplied.add(from + i);
                 if (feed != null) feed.written(row, Changes.Cause.UPDATE);
                 boolean written = row.isWritten();
                 row.commit();
@@ -178,7 +178,7 @@ final class FoldExecutor {
             } catch (ArithmeticException overflow) {
                 row.rollBack();
                 task.unapplied.add(from + i);
-                if (!task.replaying) failedUpdates.add(updates[i], overflow);
+                if (!task.replaying) failedUpdates.add(update.decode(), overflow);
             }
         }
     }

@@ -8,6 +8,7 @@ import io.tidetable.engine.deadletter.DeadLetters;
 import io.tidetable.engine.guard.Activity;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.shuffle.Combiner;
 import io.tidetable.engine.shuffle.Outbox;
 import io.tidetable.engine.shuffle.RoundBudget;
@@ -18,6 +19,7 @@ import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
 import java.util.List;
+import java.util.Optional;
 
 /** The sending side of one thread: takes records for stages, undoes those of a failed record, and combines what it can. */
 public final class Shuffle {
@@ -160,6 +162,20 @@ public final class Shuffle {
         staged.addDraft(stage.id(), drafter, drafter.hash(stage.key()));
         madeBytes += staged.bytes() - before;
         sent++;
+    }
+
+    /** The ordered stage to which those steps only send each record, if records need no rank. */
+    public Optional<Plan.Stage> soleStage(List<Step> steps) {
+        if (order.needed || steps.size() != 1 || !(steps.getFirst() instanceof Step.Send(int id)))
+            return Optional.empty();
+        return Optional.of(plan.stages().get(id)).filter(stage -> stage.merge() == null && stage.fold() != null);
+    }
+
+    /** As {@link Outbox#addEvents}, in a read task, for a source that has a {@link #soleStage}. */
+    public long sendEvents(Plan.Stage stage, Slots event, int header, long from, long stop, long end) {
+        long reached = outbox.addEvents(event, stage.id(), stage.key(), header, from, stop, end);
+        recount();
+        return reached;
     }
 
     public void sendLetter(int partition, Slots letter) {

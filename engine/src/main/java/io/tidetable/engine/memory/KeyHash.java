@@ -23,7 +23,9 @@ public final class KeyHash {
 
     public static long of(long at, int length) {
         if (length > 0 && length < Memory.TWO_WORDS) return finish(LOW_SEED, HIGH_SEED, at, length);
-        return length == 0 || length >= LONG_KEY_BYTES ? Partitioning.hash(ACCESS, at, length, ACCESS) : inRounds(at, length);
+        return length == 0 || length >= LONG_KEY_BYTES
+                ? Partitioning.hash(ACCESS, at, length, ACCESS)
+                : inRounds(at, length);
     }
 
     private static long inRounds(long from, int length) {

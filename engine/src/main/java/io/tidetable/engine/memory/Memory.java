@@ -1,7 +1,6 @@
 package io.tidetable.engine.memory;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -29,8 +28,11 @@ public final class Memory {
     private static final Unsafe UNSAFE = unsafe();
 
     /** Two words of ones end here, and two of zeros start. A byte of 1 lies {@link #PAD_DISTANCE} further on, amid zeros. */
-    private static final long MASK_EDGE =
-            Arena.global().allocate(SLACK, SLACK).copyFrom(MemorySegment.ofArray(new long[] {-1, -1, 0, 0, 1, 0})).address() + TWO_WORDS;
+    private static final long MASK_EDGE = Arena.global()
+                    .allocate(SLACK, SLACK)
+                    .copyFrom(MemorySegment.ofArray(new long[] {-1, -1, 0, 0, 1, 0}))
+                    .address()
+            + TWO_WORDS;
 
     private static final int PAD_DISTANCE = TWO_WORDS;
 
@@ -102,7 +104,7 @@ public final class Memory {
         int last = length - TWO_WORDS;
         copyTwoWords(from, to, 0);
         copyTwoWords(from, to, Math.min(last, TWO_WORDS));
-        copyTwoWords(from, to, Math.min(last, 2 * TWO_WORDS));
+        if (last > 2 * TWO_WORDS) copyTwoWords(from, to, 2 * TWO_WORDS);
         copyTwoWords(from, to, last);
     }
 

@@ -14,13 +14,28 @@ public final class Varints {
 
     public static long get(long at) {
         long word = Memory.getLong(at);
-        return stops(word) != 0 ? digits(word, stops(word)) : getLong(at);
+        return endsIn(word) ? valueIn(word) : getLong(at);
     }
 
     /** @throws MalformedException if it has no end */
     public static long after(long at) {
-        long stops = stops(Memory.getLong(at));
-        return stops != 0 ? at + (Long.numberOfTrailingZeros(stops) >>> 3) + 1 : afterLong(at);
+        long word = Memory.getLong(at);
+        return endsIn(word) ? at + bytesIn(word) : afterLong(at);
+    }
+
+    /** Whether the varint with which that word starts also ends in it. The compiler never merges two loads of one word. */
+    public static boolean endsIn(long word) {
+        return stops(word) != 0;
+    }
+
+    /** The value of a varint that {@link #endsIn} the word. */
+    public static long valueIn(long word) {
+        return digits(word, stops(word));
+    }
+
+    /** Its size. */
+    public static long bytesIn(long word) {
+        return (Long.numberOfTrailingZeros(stops(word)) >>> 3) + 1L;
     }
 
     /** For one that nearly always takes one byte: the processor then guesses where the next value lies. */

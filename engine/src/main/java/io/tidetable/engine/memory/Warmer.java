@@ -88,6 +88,15 @@ public final class Warmer {
         sink += a + b + c + d + e;
     }
 
+    /** Loads all of an array, unless it has more lines than the uses that will be made of it. */
+    public void load(long[] array, int uses) {
+        int step = LINE / Long.BYTES;
+        if (array.length > uses * step) return;
+        long sum = array[array.length - 1];
+        for (int at = 0; at < array.length; at += step) sum += array[at];
+        sink += sum;
+    }
+
     /** Loads the start of each array. */
     public void load(List<byte[]> arrays) {
         long sum = 0;

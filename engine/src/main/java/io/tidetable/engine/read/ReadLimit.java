@@ -34,6 +34,11 @@ final class ReadLimit {
         return reached;
     }
 
+    /** How much more the task may make before {@link #stopsBeforeEvent} asks again. */
+    long bytesUntilAsking() {
+        return stepBytes - Math.max(0, shuffle.bytes() - askedAtBytes);
+    }
+
     boolean reached() {
         return reached;
     }

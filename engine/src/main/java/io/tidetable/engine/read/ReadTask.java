@@ -9,6 +9,7 @@ import io.tidetable.engine.flow.Shuffle;
 import io.tidetable.engine.guard.Activity;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.shuffle.Outbox;
 import io.tidetable.engine.store.ProbeBatch;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.BatchKind;
@@ -30,6 +31,8 @@ import java.util.stream.LongStream;
 
 /** One thread's read tasks: checks each event, and runs it through the steps before the first shuffle. */
 public final class ReadTask {
+    private static final int PASSED_BYTES = 16 << 10;
+
     private final Plan plan;
     private final int partitions;
     private final Shuffle shuffle;
@@ -118,12 +121,16 @@ public final class ReadTask {
         boolean timed = shuffle.progress.awaitedTimeOf(input.source()).isPresent();
         activity.reading(input.stream());
         long startNanos = System.nanoTime();
+        Plan.Stage sole = soleStage(input).orElse(null);
         long offset = input.offset();
         for (byte[] batch : input.batches()) {
             if (limit.stopsBeforeBatch()) break;
             copy.fill(batch, 0, batch.length);
             PackedReader in = new PackedReader(batch, 0, batch.length);
-            while (in.hasMore() && !limit.reached()) offset = routeSome(input, offset, batch, in, limit);
+            while (in.hasMore() && !limit.reached()) {
+                int passed = sole == null ? 0 : passOn(input, sole, in, limit);
+                offset = passed > 0 ? offset + passed : routeSome(input, offset, batch, in, limit);
+            }
             if (timed) times.add(shuffle.progress.endBatch());
         }
         shuffle.progress.report(input, shuffle);
@@ -147,6 +154,24 @@ public final class ReadTask {
                         "the job makes more of it than an epoch can hold");
         }
         return count;
+    }
+
+    private Optional<Plan.Stage> soleStage(Program.Input input) {
+        boolean hasEvents = input.kind() == BatchKind.EVENTS || input.kind() == BatchKind.KAFKA_RECORDS;
+        if (!hasEvents || input.source() < 0 || input.source() >= pipes.length) return Optional.empty();
+        return shuffle.soleStage(plan.inlets().get(input.source()).steps());
+    }
+
+    /** Sends some events on as they are, since no code of the job runs on them here. Returns how many. */
+    private int passOn(Program.Input input, Plan.Stage stage, PackedReader in, ReadLimit limit) {
+        if (limit.stopsBeforeEvent()) return 0;
+        activity.progress();
+        int header = input.kind() == BatchKind.EVENTS ? Outbox.NO_HEADER : KafkaEntry.EVENT.header();
+        int before = shuffle.outbox.records();
+        long from = copy.start() + in.position();
+        long stop = from + Math.min(copy.end() - from, Math.min(PASSED_BYTES, limit.bytesUntilAsking()));
+        in.skip((int) (shuffle.sendEvents(stage, events[input.source()], header, from, stop, copy.end()) - from));
+        return shuffle.outbox.records() - before;
     }
 
     /** Returns the offset after the events that it took. */

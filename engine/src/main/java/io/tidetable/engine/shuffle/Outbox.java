@@ -2,9 +2,14 @@ package io.tidetable.engine.shuffle;
 
 import io.tidetable.core.spi.engine.Routing;
 import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Varints;
+import io.tidetable.engine.tuple.FieldLoop;
 import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.codec.MalformedException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,6 +27,7 @@ import java.util.stream.IntStream;
 public final class Outbox {
     public static final int HEADER_BYTES = 8;
     public static final int RUN_BYTES = 8;
+    public static final int NO_HEADER = Integer.MIN_VALUE;
 
     private final Buffer data = new Buffer();
 
@@ -101,6 +107,53 @@ public final class Outbox {
 
     public void addPartial(int partition, int stage, Slots record, long weight) {
         add(partialBucket(partition), Varints.putSmall(reserve(record), weight), stage, record);
+    }
+
+    /**
+     * Adds a packed batch's events as they are, for an ordered stage of a job without ranks. Stops before an event that is not
+     * plainly right, so that only the general path makes dead letters, and returns the address there.
+     *
+     * @param event a flyweight of their shape
+     * @param header the byte before each event's fields, or {@link #NO_HEADER}
+     * @param stop no event that starts there or later is taken
+     */
+    public long addEvents(Slots event, int stage, int key, int header, long from, long stop, long end) {
+        FieldLoop decoding = event.shape().checkedDecoding();
+        long slots = event.slots();
+        int partitions = places.length / 2;
+        // A stage's id may take more bytes than the length that it replaces, but not more than the event does.
+        long to = data.reserve(Math.toIntExact(end - from + 2 * (stop - from)));
+        long origin = data.start();
+        long entry = records.reserve(Math.toIntExact((stop - from) * Long.BYTES));
+        long at = from;
+        try {
+            while (at < stop) {
+                long size = Varints.getSmall(at);
+                long fields = Varints.afterSmall(at);
+                long next = fields + size;
+                if (size <= 0 || size > end - fields) break;
+                if (header != NO_HEADER && Memory.getByte(fields++) != header) break;
+                if (decoding.run(fields, next, slots) != next) break;
+                int keyLength = Memory.getInt(slots + key);
+                if (keyLength == 0 || keyLength > Limits.KEY_BYTES) break;
+                long hash = KeyHash.of(Memory.getLong(slots + key + Slots.ADDRESS), keyLength);
+                long copy = Varints.putSmall(to, stage);
+                Memory.appendLong(fields, copy, (int) (next - fields));
+                to = copy + next - fields;
+                Memory.putLong(entry, pair((int) (to - origin), orderedBucket(Partitioning.ofHash(hash, partitions))));
+                entry += Long.BYTES;
+                at = next;
+            }
+        } catch (MalformedException _) {
+            // The general path meets it again.
+        }
+        data.endAt(to);
+        records.endAt(entry);
+        return at;
+    }
+
+    public int records() {
+        return records.size() / Long.BYTES;
     }
 
     private long reserve(Slots record) {

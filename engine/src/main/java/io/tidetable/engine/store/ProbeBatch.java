@@ -14,7 +14,7 @@ import java.lang.foreign.MemorySegment;
  *  0  hash of the key
  *  8  table
  * 12  reference to the newest version of a key with that hash, or 0
- * 16  that version's address
+ * 16  that version's address; until it is found, the place of the index's segment
  * 24  its slot's size
  * </pre>
  */
@@ -51,11 +51,13 @@ public final class ProbeBatch {
         return Memory.getInt(probe + CAPACITY);
     }
 
-    static void found(long probe, int head, RowHeap heap) {
+    /** Returns the version's address. */
+    static long found(long probe, int head, long place) {
+        long row = RowHeap.address(place, head);
         Memory.putInt(probe + HEAD, head);
-        long place = heap.place(head);
-        Memory.putLong(probe + ROW, RowHeap.address(place, head));
+        Memory.putLong(probe + ROW, row);
         Memory.putInt(probe + CAPACITY, RowHeap.capacityIn(place));
+        return row;
     }
 
     /** @param index up to {@link #SIZE}, which is for a row outside the batch */
@@ -79,23 +81,36 @@ public final class ProbeBatch {
         draft.trustProbes();
         if (oneKey(end)) {
             int head = index.guess((int) hash(first));
-            for (long probe = first; probe != end; probe += PROBE_BYTES) found(probe, head, heap);
+            for (long probe = first; probe != end; probe += PROBE_BYTES) found(probe, head, heap.place(head));
             return;
         }
         int slots = 0;
-        for (long probe = first; probe != end; probe += PROBE_BYTES)
-            if (table(probe) == table) warmer.set(slots++, index.homeSlot((int) hash(probe)));
+        long[] directory = index.directory();
+        for (long probe = first; probe != end; probe += PROBE_BYTES) {
+            if (table(probe) != table) continue;
+            int hash = (int) hash(probe);
+            long segment = KeyIndex.placeIn(directory, hash);
+            Memory.putLong(probe + ROW, segment);
+            warmer.set(slots++, KeyIndex.slot(segment, hash));
+        }
+        long[] pages = heap.places();
+        warmer.load(pages, slots);
         warmer.load(slots, KeyIndex.USUAL_PROBE_BYTES);
+        touchRows(pages, table, end);
+    }
+
+    private void touchRows(long[] pages, int table, long end) {
+        Warmer rows = warmer;
         int found = 0;
         int least = Integer.MAX_VALUE;
         for (long probe = first; probe != end; probe += PROBE_BYTES) {
-            int head = table(probe) == table ? index.guess((int) hash(probe)) : 0;
+            int head = table(probe) == table ? KeyIndex.guess(row(probe), (int) hash(probe)) : 0;
             if (head == 0) continue;
-            found(probe, head, heap);
-            warmer.set(found++, row(probe));
-            least = Math.min(least, capacity(probe));
+            long place = RowHeap.placeIn(pages, head);
+            rows.set(found++, found(probe, head, place));
+            least = Math.min(least, RowHeap.capacityIn(place));
         }
-        warmer.load(found, least);
+        rows.load(found, least);
     }
 
     /** A hot key fills whole batches. Its row is in the cache, and is looked up once for them all. */

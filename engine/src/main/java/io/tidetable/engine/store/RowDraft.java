@@ -272,8 +272,7 @@ public class RowDraft {
 
     private void find(long probe) {
         head = table.index.find((int) keyHash, key, keyLength);
-        ProbeBatch.found(probe, head, heap);
-        long newest = ProbeBatch.row(probe);
+        long newest = ProbeBatch.found(probe, head, heap.place(head));
         if (head != 0 && unfired.isLive(newest, Version.form(newest), timeMillis)) {
             show(newest, ProbeBatch.capacity(probe), Version.form(newest));
         } else {

@@ -25,6 +25,7 @@ import io.tidetable.engine.tuple.Sums;
 import io.tidetable.engine.tuple.Transfer;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.RowUpdateReader;
 import io.tidetable.wire.catalog.Deadlines;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -133,13 +134,16 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
      * Applies an update that has passed {@link RowUpdate#check}, perhaps under a newer catalog than the job's.
      * Returns false, having changed nothing, if one of its conditions does not hold.
      *
+     * @param copy the address of a copy of the reader's bytes
      * @param saturating whether a sum stops at the limits of 64 bits, as it did in earlier releases
      * @throws ArithmeticException if it passes them otherwise; the caller must then roll back
      */
-    public boolean apply(RowUpdate update, boolean saturating) {
-        for (RowUpdate.Edit edit : update.edits()) if (edit.isCondition() && !holds(edit)) return false;
+    public boolean apply(RowUpdateReader update, long copy, boolean saturating) {
+        for (update.rewind(); update.nextEdit(); )
+            if (update.isCondition() && !holds(update, copy + update.valueStart())) return false;
         if (update.delete()) delete();
-        for (RowUpdate.Edit edit : update.edits()) if (!edit.isCondition()) apply(edit, saturating);
+        for (update.rewind(); update.nextEdit(); )
+            if (!update.isCondition()) applyEdit(update, copy + update.valueStart(), saturating);
         return true;
     }
 
@@ -296,34 +300,28 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
         return intAt(offset(field.id(), field));
     }
 
-    private boolean holds(RowUpdate.Edit condition) {
-        return FieldTests.holds(
-                layout,
-                fields,
-                fixedBytes,
-                subjectOf(condition),
-                condition.comparison(),
-                transfer.offHeap(condition.value()));
+    private boolean holds(RowUpdateReader condition, long value) {
+        return FieldTests.holds(layout, fields, fixedBytes, subjectOf(condition), condition.comparison(), value);
     }
 
-    private int subjectOf(RowUpdate.Edit edit) {
+    private int subjectOf(RowUpdateReader edit) {
         if (edit.subject() >= layout.count)
             throw new IllegalStateException(
                     "field " + edit.subject() + " of '" + shape.name() + "' is in no catalog loaded here");
         return edit.subject();
     }
 
-    private void apply(RowUpdate.Edit edit, boolean saturating) {
+    private void applyEdit(RowUpdateReader edit, long value, boolean saturating) {
         int offset = layout.offset(subjectOf(edit));
-        long value = transfer.offHeap(edit.value());
-        switch (layout.shape.type(edit.field())) {
+
+        switch (layout.shape.type(edit.subject())) {
             case INTEGER -> {
                 long had = edit.add() ? longAt(offset) : 0;
                 long given = Packed.unzigzag(Varints.get(value));
                 if (Sums.overflows(had, given) && !saturating)
                     throw Sums.overflow(
                             layout.shape
-                                    .fieldAt(layout.shape.slot(edit.field()))
+                                    .fieldAt(layout.shape.slot(edit.subject()))
                                     .name(),
                             had,
                             given);
@@ -340,7 +338,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
             case STRING, BYTES -> putBytes(offset, Varints.after(value), (int) Varints.get(value));
             case FLOATS -> {
                 boolean zeros = Varints.get(value) == 0;
-                for (int at = 0; offset + at < layout.offset(edit.field() + 1); at += Float.BYTES)
+                for (int at = 0; offset + at < layout.offset(edit.subject() + 1); at += Float.BYTES)
                     putInt(offset + at, zeros ? 0 : Memory.getInt(Varints.after(value) + at));
             }
         }

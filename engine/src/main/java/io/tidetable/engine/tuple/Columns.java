@@ -21,6 +21,9 @@ public final class Columns {
     /** A wider value could span nine bytes, so it takes a whole word. */
     private static final int MAX_BITS = Long.SIZE - Byte.SIZE;
 
+    /** Eight values fill whole bytes. Up to this width, four of them fit a word, and are handled together. */
+    private static final int OCTET = 8, MAX_OCTET_BITS = 16;
+
     private static final long LENGTH = 0xffffffffL;
 
     private Columns() {}
@@ -51,10 +54,11 @@ public final class Columns {
     private static long writeNumbers(long first, long end, int stride, int count, long mask, Buffer out) {
         long least = Long.MAX_VALUE;
         long most = Long.MIN_VALUE;
-        for (long slot = first; slot != end; slot += stride) {
-            long value = Memory.getLong(slot) & mask;
-            least = Math.min(least, value);
-            most = Math.max(most, value);
+        for (long low = first, high = end - stride; low <= high; low += stride, high -= stride) {
+            long a = Memory.getLong(low) & mask;
+            long b = Memory.getLong(high) & mask;
+            least = Math.min(least, Math.min(a, b));
+            most = Math.max(most, Math.max(a, b));
         }
         out.addVarint(Packed.zigzag(least));
         if (count == 1) return least;
@@ -66,9 +70,12 @@ public final class Columns {
             for (long slot = first; slot != end; slot += stride, to += Long.BYTES)
                 Memory.putLong(to, Memory.getLong(slot) - least);
         } else if (width > 0) {
+            int octets = width <= MAX_OCTET_BITS ? count / OCTET : 0;
+            writeOctets(first, stride, octets, mask, least, width, to);
+            to += (long) octets * width;
             long bits = 0;
             int filled = 0;
-            for (long slot = first; slot != end; slot += stride) {
+            for (long slot = first + (long) octets * OCTET * stride; slot != end; slot += stride) {
                 bits |= ((Memory.getLong(slot) & mask) - least) << filled;
                 Memory.putLong(to, bits);
                 filled += width;
@@ -82,14 +89,54 @@ public final class Columns {
         return least;
     }
 
+    private static void writeOctets(long first, long stride, int octets, long mask, long least, int width, long start) {
+        long leasts = quartet(least, least, least, least, width);
+        long slot = first;
+        for (long to = start, end = start + (long) octets * width; to != end; to += width, slot += OCTET * stride) {
+            long low = getQuartet(slot, stride, mask, width) - leasts;
+            long high = getQuartet(slot + 4 * stride, stride, mask, width) - leasts;
+            Memory.putLong(to, low | (high << (2 * width) << (2 * width)));
+            Memory.putLong(to + Long.BYTES, high >>> (Long.SIZE - 4 * width));
+        }
+    }
+
+    private static long getQuartet(long slot, long stride, long mask, int width) {
+        return quartet(
+                Memory.getLong(slot) & mask,
+                Memory.getLong(slot + stride) & mask,
+                Memory.getLong(slot + 2 * stride) & mask,
+                Memory.getLong(slot + 3 * stride) & mask,
+                width);
+    }
+
+    /** A sum, so that the least can be taken from all four values at once. */
+    private static long quartet(long a, long b, long c, long d, int width) {
+        return a + (b << width) + ((c + (d << width)) << (2 * width));
+    }
+
+    private static void putQuartet(long slot, long stride, long bits, long mask, long least, int width) {
+        long high = bits >>> (2 * width);
+        Memory.putLong(slot, least + (bits & mask));
+        Memory.putLong(slot + stride, least + ((bits >>> width) & mask));
+        Memory.putLong(slot + 2 * stride, least + (high & mask));
+        Memory.putLong(slot + 3 * stride, least + ((high >>> width) & mask));
+    }
+
+    private static long bitsFrom(long at, long bit) {
+        return Memory.getLong(at + (bit >>> 3)) >>> (bit & 7);
+    }
+
     private static long readNumbers(long from, long first, long end, int stride, int count) {
         long least = Packed.unzigzag(Varints.get(from));
         long at = Varints.after(from);
         int width = count == 1 ? 0 : Memory.getByte(at++);
         long mask = width == Long.SIZE ? -1 : (1L << width) - 1;
         long bit = 0;
-        for (long slot = first; slot != end; slot += stride, bit += width)
-            Memory.putLong(slot, least + (Memory.getLong(at + (bit >>> 3)) >>> (bit & 7) & mask));
+        long slot = first;
+        long quartetsEnd = first + (width <= MAX_OCTET_BITS ? count & -4L : 0) * stride;
+        for (; slot != quartetsEnd; slot += 4L * stride, bit += 4L * width)
+            putQuartet(slot, stride, bitsFrom(at, bit), mask, least, width);
+        for (; slot != end; slot += stride, bit += width) Memory.putLong(slot, least + (bitsFrom(at, bit) & mask));
         return at + ((bit + 7) >>> 3);
     }
 
@@ -121,8 +168,8 @@ public final class Columns {
             long whole = rest;
             if (shared > 0) {
                 whole = space.reserve(length);
-                Memory.spill(start, whole, shared);
-                Memory.spill(rest, whole + shared, length - shared);
+                Memory.append(start, whole, shared);
+                Memory.append(rest, whole + shared, length - shared);
                 space.endAt(whole + length);
             }
             Memory.putLong(slot + Slots.ADDRESS, whole);

@@ -50,16 +50,17 @@ final class Decoding {
 
     static long integer(long at, long end, long slots, long slot) {
         if (at >= end) return missing(end, slots + slot);
-        long after = Varints.after(at);
-        Memory.putLong(slots + slot, Packed.unzigzag(Varints.get(at)));
-        return within(after, end);
+        long word = Memory.getLong(at);
+        boolean usual = Varints.endsIn(word);
+        Memory.putLong(slots + slot, Packed.unzigzag(usual ? Varints.valueIn(word) : Varints.get(at)));
+        return within(usual ? at + Varints.bytesIn(word) : Varints.after(at), end);
     }
 
     static long small(long at, long end, long slots, long slot) {
         if (at >= end) return missing(end, slots + slot);
-        long after = Varints.afterSmall(at);
-        Memory.putLong(slots + slot, Varints.getSmall(at));
-        return within(after, end);
+        long first = Memory.getByte(at);
+        Memory.putLong(slots + slot, first >= 0 ? first : Varints.get(at));
+        return first >= 0 ? at + 1 : within(Varints.after(at), end);
     }
 
     static long word(long at, long end, long slots, long slot) {
@@ -70,9 +71,13 @@ final class Decoding {
 
     static long run(long at, long end, long slots, long slot, long unitBytes) {
         if (at >= end) return missing(end, slots + slot);
-        long units = Varints.getSmall(at);
-        if (units >>> 24 != 0) throw cutShort();
-        long from = Varints.afterSmall(at);
+        long units = Memory.getByte(at);
+        long from = at + 1;
+        if (units < 0) {
+            units = Varints.get(at);
+            if (units >>> 24 != 0) throw cutShort();
+            from = Varints.after(at);
+        }
         Memory.putLong(slots + slot, units * unitBytes);
         Memory.putLong(slots + slot + Slots.ADDRESS, from);
         return within(from + units * unitBytes, end);

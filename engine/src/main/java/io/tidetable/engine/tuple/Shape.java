@@ -158,7 +158,8 @@ public final class Shape {
         return decoding;
     }
 
-    FieldLoop checkedDecoding() {
+    /** The loop of {@link Slots#decodeChecked}. */
+    public FieldLoop checkedDecoding() {
         if (checkedDecoding == null) checkedDecoding = Decoding.checked(this);
         return checkedDecoding;
     }

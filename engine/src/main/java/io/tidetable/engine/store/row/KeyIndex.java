@@ -87,12 +87,26 @@ public final class KeyIndex {
 
     /** The reference in the first entry with that hash, or 0. It looks at no row. */
     public int guess(int hash) {
-        long place = placeOf(hash);
+        int reference = guess(placeOf(hash), hash);
+        VarHandle.acquireFence();
+        return reference;
+    }
+
+    /** The same for the writer, which has the place of the hash's segment. */
+    public static int guess(long place, int hash) {
         for (int probe = hash; ; probe++) {
             long entry = Memory.getLong(slot(place, probe));
-            VarHandle.acquireFence();
-            if (entry == 0 || hash(entry) == hash) return (int) entry;
+            if (hash(entry) == hash || entry == 0) return (int) entry;
         }
+    }
+
+    /** The places of all segments, for the writer, until it next adds or removes a key. */
+    public long[] directory() {
+        return directory;
+    }
+
+    public static long placeIn(long[] directory, int hash) {
+        return directory[indexIn(directory.length, Integer.toUnsignedLong(hash))];
     }
 
     /** Adds the entries of all keys with that hash. */
@@ -164,16 +178,14 @@ public final class KeyIndex {
 
     private long placeOf(int hash) {
         long sole = solePlace;
-        if (sole != 0) return sole;
-        long[] places = directory;
-        return places[indexIn(places.length, Integer.toUnsignedLong(hash))];
+        return sole != 0 ? sole : placeIn(directory, hash);
     }
 
     private static int indexIn(int length, long hash) {
         return (int) ((hash * length) >>> 32);
     }
 
-    private static long slot(long place, int probe) {
+    public static long slot(long place, int probe) {
         return (place >>> 16) + (long) (probe & mask(place)) * Long.BYTES;
     }
 

@@ -81,6 +81,15 @@ public final class RowHeap {
 
     /** What {@link #address(long, int)} and {@link #capacityIn} need to know of the reference's page. */
     public long place(int reference) {
+        return placeIn(places, reference);
+    }
+
+    /** The places of all pages, for the writer, until it next allocates. */
+    public long[] places() {
+        return places;
+    }
+
+    public static long placeIn(long[] places, int reference) {
         return places[reference >>> SLOT_BITS];
     }
 
