@@ -26,11 +26,12 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One epoch on one node. In each round every worker takes slices until none is left, combining over all that it takes.
- * Apart from {@link #work}, all of this belongs to the protocol thread.
+ * Apart from {@link #work} and {@link #join}, all of this belongs to the protocol thread.
  */
 final class RunningEpoch implements EpochRun {
     /** What one worker made in a round. */
@@ -111,27 +112,28 @@ final class RunningEpoch implements EpochRun {
         timers.watermarks.hear(inbox);
         Queue<Slices.Slice> waiting = new ConcurrentLinkedQueue<>(slices);
         int count = Math.min(workers.count(), slices.size());
-        List<WorkerOutput> outputs = new ArrayList<>();
+        Queue<WorkerOutput> outputs = new ConcurrentLinkedQueue<>();
+        AtomicInteger working = new AtomicInteger(count);
+        Function<Queue<Slices.Slice>, List<byte[]>> task = share -> {
+            outputs.add(program.inScratch(scratch -> work(scratch, round, inbox, share, budget)));
+            return working.decrementAndGet() > 0 || budget.overflowed() ? List.of() : join(List.copyOf(outputs));
+        };
+        List<byte[]> joined = new ArrayList<>();
         running = count;
-        Consumer<WorkerOutput> collect = output -> {
-            outputs.add(output);
+        Consumer<List<byte[]>> collect = made -> {
+            joined.addAll(made);
             if (--running > 0) return;
             peakBytes = Math.max(peakBytes, budget.peakBytes());
             if (aborted) dropVersions();
             else if (budget.overflowed()) then.accept(List.of());
-            else then.accept(timers.watermarks.addTo(round, join(outputs)));
+            else then.accept(timers.watermarks.addTo(round, joined));
         };
         if (count > 1 && Slices.firstDominates(slices)) {
             Queue<Slices.Slice> longest = new ArrayDeque<>(List.of(waiting.remove()));
-            workers.runLongest(
-                    () -> program.inScratch(scratch -> work(scratch, round, inbox, longest, budget)), collect);
+            workers.runLongest(() -> task.apply(longest), collect);
             count--;
         }
-        for (int i = 0; i < count; i++)
-            workers.run(
-                    Workers.Urgency.BARRIER,
-                    () -> program.inScratch(scratch -> work(scratch, round, inbox, waiting, budget)),
-                    collect);
+        for (int i = 0; i < count; i++) workers.run(Workers.Urgency.BARRIER, () -> task.apply(waiting), collect);
     }
 
     private void dealBudgets() {
@@ -218,7 +220,7 @@ final class RunningEpoch implements EpochRun {
         listener.finished(outcome);
     }
 
-    /** One block for each node, out of every worker's segments. */
+    /** One block for each node, out of every worker's segments. The worker that ends last makes them. */
     private List<byte[]> join(List<WorkerOutput> outputs) {
         for (WorkerOutput output : outputs) output.hotKeys.moveTo(hotKeys);
         List<byte[]> blocks = new ArrayList<>();
