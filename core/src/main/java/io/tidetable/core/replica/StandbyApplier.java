@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class StandbyApplier {
 
     /** A task is not interrupted, so it takes only this part of a chunk: an epoch waits a few milliseconds for it at most. */
-    private static final int TASK_DIVISOR = 4;
+    private static final int TASK_DIVISOR = 8;
 
     private enum Fate {
         OPEN,

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Where the chunks of one kind lie. */
 public final class ChunkIndex {
     private final ChunkId.Kind kind;
+    private final SegmentSlots slots = new SegmentSlots();
     private final List<PartitionIndex> partitions = new ArrayList<>();
 
     ChunkIndex(ChunkId.Kind kind) {
@@ -19,7 +20,7 @@ public final class ChunkIndex {
     }
 
     public PartitionIndex partition(int partition) {
-        while (partitions.size() <= partition) partitions.add(new PartitionIndex(partitions.size(), kind));
+        while (partitions.size() <= partition) partitions.add(new PartitionIndex(partitions.size(), kind, slots));
         return partitions.get(partition);
     }
 

@@ -7,27 +7,28 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where one partition's chunks of one kind lie, in 44 bytes each. The rows are sorted, newest last, so that nearly every
+ * Where one partition's chunks of one kind lie, in 48 bytes each. The rows are sorted, newest last, so that nearly every
  * insertion is an append.
  *
  * <pre>
- * to:64 | from:64 | term:64 | part:32 last:1 bytes:31 | offset in eights:32 length:32
+ * to:64 | from:64 | term:64 | part:32 last:1 bytes:31 | offset in eights:32 length:32 | segment's slot:64
  * </pre>
  *
  * It keeps the segments' live bytes in step.
  */
 public final class PartitionIndex {
-    private static final int WORDS = 5;
+    private static final int WORDS = 6;
     private static final int BYTES_BITS = 31;
     private static final int MIN_ROWS = 4;
 
     private final int partition;
     private final ChunkId.Kind kind;
+    private final SegmentSlots slots;
     private long[] rows = new long[0];
-    private Segment[] segments = new Segment[0];
     private int size;
 
-    PartitionIndex(int partition, ChunkId.Kind kind) {
+    PartitionIndex(int partition, ChunkId.Kind kind, SegmentSlots slots) {
+        this.slots = slots;
         this.partition = partition;
         this.kind = kind;
     }
@@ -37,7 +38,7 @@ public final class PartitionIndex {
     }
 
     Segment segment(int row) {
-        return segments[row];
+        return slots.get(slot(row));
     }
 
     public ChunkId id(int row) {
@@ -52,7 +53,7 @@ public final class PartitionIndex {
 
     Place place(int row) {
         long offset = (rows[row * WORDS + 4] >>> 32) * Frame.ALIGNMENT;
-        return new Place(id(row), segments[row], offset, length(row), bytes(row));
+        return new Place(id(row), segment(row), offset, length(row), bytes(row));
     }
 
     @Nullable
@@ -69,7 +70,7 @@ public final class PartitionIndex {
         } else {
             row = -row - 1;
             // By a half to a whole, or all partitions would copy their rows in the same epoch.
-            if (size == segments.length) resize(Math.max(MIN_ROWS, size + size * (32 + partition % 32) / 64));
+            if (size == capacity()) resize(Math.max(MIN_ROWS, size + size * (32 + partition % 32) / 64));
             move(row, row + 1, size - row);
             size++;
         }
@@ -79,8 +80,7 @@ public final class PartitionIndex {
         rows[at + 2] = id.term();
         rows[at + 3] = partAndLast(id) << BYTES_BITS | place.bytes();
         rows[at + 4] = (place.offset() / Frame.ALIGNMENT) << 32 | place.length();
-        segments[row] = place.segment();
-        place.segment().liveBytes += place.length();
+        rows[at + 5] = slots.add(place.segment(), place.length());
     }
 
     /** Whether any was removed. */
@@ -91,9 +91,10 @@ public final class PartitionIndex {
             else if (kept++ != row) move(row, kept - 1, 1);
         }
         if (kept == size) return false;
-        Arrays.fill(segments, kept, size, null);
+        // Lineage grows back to the size that it had before a checkpoint, so that much room is kept.
+        if (kept == 0) resize(0);
+        else if (size < capacity() / 4) resize(size * 2);
         size = kept;
-        if (size < segments.length / 4) resize(size * 2);
         return true;
     }
 
@@ -101,19 +102,25 @@ public final class PartitionIndex {
         return (int) rows[row * WORDS + 4];
     }
 
+    private int slot(int row) {
+        return (int) rows[row * WORDS + 5];
+    }
+
+    private int capacity() {
+        return rows.length / WORDS;
+    }
+
     private void release(int row) {
-        segments[row].liveBytes -= length(row);
-        segments[row].dropped(id(row));
+        segment(row).dropped(id(row));
+        slots.remove(slot(row), length(row));
     }
 
     private void move(int from, int to, int count) {
         System.arraycopy(rows, from * WORDS, rows, to * WORDS, count * WORDS);
-        System.arraycopy(segments, from, segments, to, count);
     }
 
     private void resize(int capacity) {
         rows = Arrays.copyOf(rows, capacity * WORDS);
-        segments = Arrays.copyOf(segments, capacity);
     }
 
     /** As {@link Arrays#binarySearch}. */

@@ -38,6 +38,9 @@ public final class Segment {
     /** The frames that the index points to. */
     public long liveBytes;
 
+    /** Its number among the {@link SegmentSlots}, while it has live bytes. */
+    int slot;
+
     /** Its live bytes when a file was last sealed, and whether they had changed since the time before. */
     long earlierLiveBytes;
 
