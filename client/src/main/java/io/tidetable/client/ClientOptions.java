@@ -1,5 +1,6 @@
 package io.tidetable.client;
 
+import io.tidetable.wire.jobs.JobDirectory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param gather how long asynchronous calls that overlap within a session may be held, so that they share packets
  * @param network null for a thread of the client's own
  * @param home null unless the client runs inside a node
+ * @param job the one whose client {@link Tidetable#connect} gives
  */
 public record ClientOptions(
         List<String> addresses,
@@ -27,7 +29,7 @@ public record ClientOptions(
         Duration timeout,
         Duration gather,
         @Nullable Network network,
-        @Nullable HomeNode home) {
+        @Nullable HomeNode home, String job) {
 
     /** Event loops that clients share. Each client lives on one of them, and never shuts them down. */
     public record Network(EventLoopGroup loops, Class<? extends SocketChannel> channelType) {}
@@ -39,7 +41,7 @@ public record ClientOptions(
 
     public static ClientOptions of(List<String> addresses) {
         return new ClientOptions(
-                addresses, Credentials.NONE, null, Duration.ofSeconds(10), Duration.ofMillis(5), null, null);
+                addresses, Credentials.NONE, null, Duration.ofSeconds(10), Duration.ofMillis(5), null, null, JobDirectory.MAIN);
     }
 
     public ClientOptions withCredentials(String account, String secret) {
@@ -47,7 +49,7 @@ public record ClientOptions(
     }
 
     public ClientOptions withCredentials(Credentials account) {
-        return new ClientOptions(addresses, account, tls, timeout, gather, network, home);
+        return new ClientOptions(addresses, account, tls, timeout, gather, network, home, job);
     }
 
     /** Uses TLS, and trusts only nodes whose certificate names their address and is signed by this PEM authority. */
@@ -62,19 +64,23 @@ public record ClientOptions(
     }
 
     public ClientOptions withTls(SslContext context) {
-        return new ClientOptions(addresses, credentials, context, timeout, gather, network, home);
+        return new ClientOptions(addresses, credentials, context, timeout, gather, network, home, job);
     }
 
     public ClientOptions withTimeout(Duration limit) {
-        return new ClientOptions(addresses, credentials, tls, limit, gather, network, home);
+        return new ClientOptions(addresses, credentials, tls, limit, gather, network, home, job);
     }
 
     public ClientOptions withGather(Duration window) {
-        return new ClientOptions(addresses, credentials, tls, timeout, window, network, home);
+        return new ClientOptions(addresses, credentials, tls, timeout, window, network, home, job);
     }
 
-    public ClientOptions withHome(HomeNode node) {
-        return new ClientOptions(addresses, credentials, tls, timeout, gather, network, node);
+    public ClientOptions withJob(String name) {
+ return new ClientOptions(addresses, credentials, tls, timeout, gather, network, home, name);
+ }
+
+ public ClientOptions withHome(HomeNode node) {
+        return new ClientOptions(addresses, credentials, tls, timeout, gather, network, node, job);
     }
 
     /** Shares NIO event loops, or a single one. */
@@ -83,6 +89,6 @@ public record ClientOptions(
     }
 
     public ClientOptions withEventLoops(EventLoopGroup loops, Class<? extends SocketChannel> channelType) {
-        return new ClientOptions(addresses, credentials, tls, timeout, gather, new Network(loops, channelType), home);
+        return new ClientOptions(addresses, credentials, tls, timeout, gather, new Network(loops, channelType), home, job);
     }
 }

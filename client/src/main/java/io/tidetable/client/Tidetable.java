@@ -35,7 +35,7 @@ public interface Tidetable extends Operator {
     /** The job that this client's sources, snapshots, epochs and admin calls belong to. */
     JobId jobId();
 
-    /** The client of the job of that name. It is closed together with the client that connected, so do not close it. Blocks. */
+    /** The client of the job of that name. It is closed together with the client that connected. Blocks. */
     default Tidetable job(String name) {
         return Futures.await(jobAsync(name));
     }

@@ -18,7 +18,7 @@ import java.util.stream.StreamSupport;
 /** A node's HTTP and Redis ports. It starts before the cluster serves, and outlives the node's incarnations. */
 public final class Gateway implements AutoCloseable {
 
-    private final Budgets budgets = new Budgets();
+    private final Budgets budgets;
     private final PostedBatches posted = new PostedBatches();
     private final HeavyWork work;
     private final Clients clients;
@@ -27,7 +27,8 @@ public final class Gateway implements AutoCloseable {
     private final InetSocketAddress respAddress;
 
     private Gateway(GatewayConfig config) throws IOException {
-        work = new HeavyWork(
+        budgets = new Budgets(config.node().jobs());
+ work = new HeavyWork(
                 (int) StreamSupport.stream(config.loops().spliterator(), false).count(), budgets);
         // Its threads gather requests themselves, across accounts and sessions.
         ClientOptions plain = ClientOptions.of(List.of(config.node().address()))

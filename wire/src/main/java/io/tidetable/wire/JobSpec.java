@@ -1,5 +1,7 @@
 package io.tidetable.wire;
 
+import java.util.Arrays;
+import java.util.Set;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -23,6 +25,11 @@ public record JobSpec(byte[] jar, List<Parameter> parameters) {
     /** A job that was backed up while paused takes its rows back first. */
     public boolean paused() {
         return parameters.contains(PAUSED) && restoring().isEmpty();
+    }
+
+    /** Whether both have the same jar and parameters, paused or not. */
+    public boolean isLike(JobSpec other) {
+        return Arrays.equals(jar, other.jar) && Set.copyOf(withPaused(false).parameters).equals(Set.copyOf(other.withPaused(false).parameters));
     }
 
     public JobSpec withPaused(boolean paused) {

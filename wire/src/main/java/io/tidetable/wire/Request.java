@@ -546,9 +546,9 @@ public sealed interface Request {
     @Tag(0x38a7)
     record GetJob(long id) implements Admin {}
 
-    /** Switches back to the jar and the parameters that ran before the last deploy. */
+    /** Switches back to the jar and the parameters that ran before the last deploy. It is refused unless version {@code from} is running. */
     @Tag(0x6a10)
-    record RollBack(long id, List<Duty> droppedDuties) implements Admin {}
+    record RollBack(long id, int from, List<Duty> droppedDuties) implements Admin {}
 
     /** Sets or clears {@link JobSpec#PAUSED}. */
     @Tag(0x6a11)

@@ -1,5 +1,6 @@
 package io.tidetable.cli.bench;
 
+import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.bench.Bench;
 import io.tidetable.bench.OutputOptions;
 import io.tidetable.bench.PlanOptions;
@@ -73,7 +74,10 @@ public final class BenchCommand implements Callable<Integer> {
     @Nullable
     Step only;
 
-    @Mixin
+    @Option(names = "--job", paramLabel = "NAME", description = "The job under whose name Tidewater runs. Default: main.")
+ String job = JobDirectory.MAIN;
+
+ @Mixin
     final SideLoads beside = new SideLoads();
 
     @Mixin
@@ -92,7 +96,7 @@ public final class BenchCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--share takes I/N, with I from 0 to N-1, not '" + share + "'");
         int shares = Integer.parseInt(parts.group(2));
         Share own = shares == 1 ? Share.ONLY : new Share(Integer.parseInt(parts.group(1)), collectorAddress());
-        ClientOptions client = cluster.clientOptions();
+        ClientOptions client = cluster.clientOptions().withJob(job);
         Bench bench = new Bench(client, load.plan(client, shares), own, OutputOptions.progress(command))
                 .readingAs(load.readerCredentials(client));
         if (only != Step.RUN) bench.preload();

@@ -82,6 +82,10 @@ public final class Client implements Tidetable {
     private final EpochSpread spread;
     private final Client main;
     private final JobClients jobs;
+
+ /** Whether this is the client that its user connected, with which the others end. */
+ private volatile boolean ownsCluster;
+
     private final Set<Producer> producers = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -92,7 +96,7 @@ public final class Client implements Tidetable {
         readLists = new ReadLists(dispatcher);
         spread = new EpochSpread(dispatcher);
         main = this;
-        jobs = new JobClients(this, dispatcher, route -> new Client(this, route).connected());
+        jobs = new JobClients(this, dispatcher, route -> new Client(this, route).connected(), job -> ((Client) job).disconnect());
     }
 
     /** A named job's client shares main's event loop. That job's rows are in another process than its node. */
@@ -109,16 +113,22 @@ public final class Client implements Tidetable {
     }
 
     public static Operator unconnected(ClientOptions options) {
-        return new Client(options);
+ Client main = new Client(options);
+ main.ownsCluster = true;
+ return main;
     }
 
     public static CompletableFuture<Tidetable> connect(ClientOptions options) {
-        return new Client(options).connected();
+        Client main = new Client(options);
+        return main.connected().thenCompose(connected -> main.jobAsync(options.job())).whenComplete((client, failure) -> {
+            if (failure != null) main.abort();
+            else ((Client) client).ownsCluster = true;
+        });
     }
 
     private CompletableFuture<Tidetable> connected() {
         return firstMap().<Tidetable>thenApply(done -> this).whenComplete((connected, failure) -> {
-            if (failure != null) abort();
+            if (failure != null) disconnect();
         });
     }
 
@@ -351,18 +361,23 @@ public final class Client implements Tidetable {
                 else first.addSuppressed(e);
             }
         }
-        if (jobId().isMain()) abort();
+        if (ownsCluster) abort();
         if (first != null) throw first;
     }
 
     private List<Producer> openProducers() {
-        List<Producer> open = new ArrayList<>(producers);
-        if (jobId().isMain()) jobs.connected().forEach(job -> open.addAll(((Client) job).producers));
+        List<Producer> open = new ArrayList<>(ownsCluster ? main.producers : producers);
+ if (ownsCluster) jobs.connected().forEach(job -> open.addAll(((Client) job).producers));
         return open;
     }
 
     @Override
     public void abort() {
+ if (ownsCluster) main.disconnect();
+ else producers.forEach(Producer::abort);
+ }
+
+ private void disconnect() {
         if (closed.getAndSet(true) || dispatcher.loop().isShuttingDown()) return;
         producers.forEach(Producer::abort);
         dispatcher.close();

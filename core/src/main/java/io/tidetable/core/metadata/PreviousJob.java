@@ -18,7 +18,7 @@ record PreviousJob(boolean exists, JobSpec spec) {
     PreviousJob afterSwitch(JobSpec from, JobSpec to) {
         if (from.restoring().isPresent() || to.restoring().isPresent()) return NONE;
         if (!Arrays.equals(from.jar(), to.jar())) return new PreviousJob(true, from);
-        if (ownParameters(from).equals(ownParameters(to))) return this;
+        if (from.isLike(to)) return this;
         return new PreviousJob(true, new JobSpec(new byte[0], from.parameters()));
     }
 
@@ -29,7 +29,5 @@ record PreviousJob(boolean exists, JobSpec spec) {
         return Optional.of(new JobSpec(jar, spec.parameters()).withPaused(running.paused()));
     }
 
-    private static Set<JobSpec.Parameter> ownParameters(JobSpec job) {
-        return Set.copyOf(job.withPaused(false).parameters());
-    }
+    
 }

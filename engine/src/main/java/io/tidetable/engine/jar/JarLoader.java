@@ -31,7 +31,10 @@ import org.jspecify.annotations.Nullable;
  * version, therefore cannot change the version that is running.
  */
 public final class JarLoader extends ClassLoader {
-    private static final int MAX_UNPACKED_BYTES = 256 << 20;
+    /** Stack traces show it beside each of a job's classes. */
+ public static final String NAME = "job";
+
+ private static final int MAX_UNPACKED_BYTES = 256 << 20;
     private static final int CACHED_JARS = 8;
 
     /** The unpacked files of the jars that were last loaded, by the jar's content. The versions of one jar share them. */
@@ -41,7 +44,7 @@ public final class JarLoader extends ClassLoader {
     private final Map<String, byte[]> files;
 
     private JarLoader(Map<String, byte[]> files) {
-        super("job", Job.class.getClassLoader());
+        super(NAME, Job.class.getClassLoader());
         this.files = files;
     }
 

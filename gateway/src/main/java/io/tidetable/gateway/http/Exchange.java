@@ -1,5 +1,6 @@
 package io.tidetable.gateway.http;
 
+import io.tidetable.wire.jobs.NamedJob;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -217,6 +218,18 @@ final class Exchange implements Call {
                     + header.getKey().length()
                     + header.getValue().length();
         return bytes;
+    }
+
+    @Override
+    public boolean isFor(NamedJob named) {
+        if (job.isPresent()) return named.name().equals(job.get());
+        if (route instanceof Route.SendEvents events) return named.names().sources().contains(events.source());
+        return route != null && route.subject().filter(named.names().tables()::contains).isPresent();
+    }
+
+    @Override
+    public long uploadBytes() {
+        return upload.isLarge() ? upload.size() : 0;
     }
 
     @Override

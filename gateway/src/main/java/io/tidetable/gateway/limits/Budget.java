@@ -31,7 +31,11 @@ public final class Budget {
         used.addAndGet(-amount);
     }
 
-    public long used() {
+    long free() {
+ return limit - used.get();
+ }
+
+ public long used() {
         return used.get();
     }
 }

@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
 public final class HeavyWork {
     private final Budgets budgets;
     private final ExecutorService threads;
-    private final Listings listings = new Listings();
+    private final Listings listings;
 
     public HeavyWork(int threadCount, Budgets budgets) {
         this.budgets = budgets;
+ listings = new Listings(budgets.jobs().directory());
         threads = Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("gateway-work", true));
     }
 

@@ -1,5 +1,7 @@
 package io.tidetable.gateway.limits;
 
+import io.tidetable.wire.jobs.JobDirectory;
+import java.util.function.Supplier;
 import io.tidetable.client.Listing;
 import io.tidetable.client.Query;
 import io.tidetable.client.RefusedException;
@@ -14,7 +16,13 @@ public final class Listings {
     /** Each holds a reply of every owner. */
     private static final int MAX_AT_ONCE = 32;
 
-    private final Semaphore room = new Semaphore(MAX_AT_ONCE);
+    private final Budget room = new Budget(MAX_AT_ONCE);
+    private final JobShares shares = new JobShares(room);
+    private final Supplier<JobDirectory> directory;
+
+    Listings(Supplier<JobDirectory> directory) {
+        this.directory = directory;
+    }
 
     /** @throws Failure naming the argument, unless the text is a whole number from 0 up */
     public static long number(String text, String name) {
@@ -28,9 +36,14 @@ public final class Listings {
     }
 
     public CompletableFuture<Listing> page(Session session, Query query) {
-        if (!room.tryAcquire())
+        if (!room.tryTake(1))
             return CompletableFuture.failedFuture(new RefusedException(
                     Refusal.BUSY, "a node's ports ask at most " + MAX_AT_ONCE + " queries at once; try again shortly"));
+        long job = JobShares.jobAmong(directory.get(), named -> named.names().tables().contains(query.table()));
+        if (!shares.tryTake(job, 1)) {
+            room.giveBack(1);
+            return CompletableFuture.failedFuture(JobRoom.usedUp());
+        }
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {
@@ -39,7 +52,8 @@ public final class Listings {
                         if (e.reason() != Refusal.EPOCH_GONE || query.cursor() == Listing.NO_CURSOR) throw e;
                         throw Failure.Kind.CURSOR_EXPIRED.because(String.valueOf(e.getMessage()));
                     } finally {
-                        room.release();
+                        room.giveBack(1);
+ shares.giveBack(job, 1);
                     }
                 },
                 Thread::startVirtualThread);

@@ -1,5 +1,6 @@
 package io.tidetable.gateway.pipeline;
 
+import io.tidetable.gateway.limits.JobRoom;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
@@ -177,12 +178,20 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
             hold(slot, refuse(slot, Budgets.tooManyInFlight()));
             return;
         }
+        long job = budgets.jobs().jobOf(slot.call);
+        long uploadBytes = slot.call.uploadBytes();
+        if (!budgets.jobs().tryTake(job, weight, uploadBytes)) {
+            budgets.inFlight().giveBack(weight);
+            hold(slot, refuse(slot, JobRoom.usedUp()));
+            return;
+        }
         boolean mayBeWide = slot.call.mayReadWideRows();
         int wideRows = mayBeWide ? wideReads.take(weight, startedWeight) : 0;
         turns.begin();
         var _ = start(slot.call).handle((answer, error) -> {
             budgets.inFlight().giveBack(weight);
-            wideReads.giveBack(wideRows);
+            budgets.jobs().giveBack(job, weight, uploadBytes);
+ wideReads.giveBack(wideRows);
             Runnable finish = () -> {
                 if (mayBeWide && error == null) wideReads.saw(answer, weight);
                 hold(slot, error == null ? admit(slot, answer) : refuse(slot, error));

@@ -1,5 +1,6 @@
 package io.tidetable.gateway.pipeline;
 
+import io.tidetable.wire.jobs.JobDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -33,7 +34,7 @@ class PipelineTest {
             new Budget(5),
             new Budget(0),
             new Budget(0),
-            new Budget(0));
+            new Budget(0), new Budgets(() -> JobDirectory.EMPTY).jobs());
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Intake intake = new Intake(budgets.pipelined());
     private final EmbeddedChannel channel = new EmbeddedChannel(

@@ -83,7 +83,7 @@ final class Child {
         Assignment task = assignment.apply(crashes.hold());
         int exitCode = 1;
         try {
-            Optional<Process> process = start(task.job());
+            Optional<Process> process = start(task);
             if (process.isPresent()) exitCode = attend(process.get(), task);
         } catch (IOException e) {
             lastWords = e.toString();
@@ -97,12 +97,14 @@ final class Child {
         trouble = crashes.hold().isZero() ? Optional.empty() : Optional.of(ending + ". It last logged: " + lastWords);
     }
 
-    private synchronized Optional<Process> start(NamedJob job) throws IOException {
+    private synchronized Optional<Process> start(Assignment task) throws IOException {
         if (unwanted.getCount() == 0) return Optional.empty();
         PrivateFiles.createFolder(folder);
         List<String> arguments = new ArrayList<>(SMALL_WHILE_IDLE);
-        Collections.addAll(arguments, MAIN_CLASS, "job-process", name);
-        Process process = JavaCommand.with(job.resources().memoryBytes() / 2, arguments)
+        // A job that fills its heap would otherwise have the collector take a quarter of the machine.
+ arguments.add("-XX:ConcGCThreads=" + task.workers());
+ Collections.addAll(arguments, MAIN_CLASS, "job-process", name);
+        Process process = JavaCommand.with(task.job().resources().memoryBytes() / 2, arguments)
                 .directory(folder.toFile())
                 .redirectErrorStream(true)
                 .start();

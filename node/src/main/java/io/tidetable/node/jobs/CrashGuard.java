@@ -42,7 +42,11 @@ final class CrashGuard implements LoadGuard {
 
     @Override
     public synchronized void beforeLoading(int version) {
-        if (version > newest) remember(version);
+        if (version > newest) {
+            boolean replaces = newest > 0 && firstAskedNanos.isPresent();
+            remember(version);
+            if (replaces && StrayThreads.areLeft()) Lifeline.exitForRestart("a thread of a replaced version is still running");
+        }
         if (firstAskedNanos.isEmpty()) firstAskedNanos = OptionalLong.of(System.nanoTime());
         if (newest == suspect && System.nanoTime() - firstAskedNanos.getAsLong() < holdNanos)
             throw new IllegalArgumentException(

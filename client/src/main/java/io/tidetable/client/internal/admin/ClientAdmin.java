@@ -1,5 +1,6 @@
 package io.tidetable.client.internal.admin;
 
+import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.Admin;
 import io.tidetable.client.Futures;
 import io.tidetable.client.RefusedException;
@@ -59,7 +60,23 @@ public final class ClientAdmin implements Admin {
 
     @Override
     public void rollBack(Collection<Duty> dropped) {
-        change(id -> new Request.RollBack(id, List.copyOf(dropped)), DEPLOY_TIMEOUT);
+        Reply.CurrentJob from = job(DEPLOY_TIMEOUT);
+        // A job that crashes loses answers. Running the command again would undo the rollback, so the outcome is settled here.
+        for (int tries = 1; ; tries++) {
+            try {
+                change(id -> new Request.RollBack(id, from.version(), List.copyOf(dropped)), DEPLOY_TIMEOUT);
+                return;
+            } catch (RefusedException | OutcomeUnknownException e) {
+                boolean refused = e instanceof RefusedException;
+                if ((tries > 1 || !refused) && !job(DEPLOY_TIMEOUT).job().isLike(from.job())) return;
+                if (refused || tries == MAX_TICKETS) throw e;
+            }
+        }
+    }
+
+    private Reply.CurrentJob job(Duration timeout) {
+        var call = new NodeCall<>(dispatcher, Reply.CurrentJob.class, Request.GetJob::new);
+        return dispatcher.await(() -> dispatcher.submit(call.taking(dispatcher.options().timeout().dividedBy(2)), timeout, false));
     }
 
     @Override
@@ -82,9 +99,7 @@ public final class ClientAdmin implements Admin {
 
     @Override
     public Reply.CurrentJob job() {
-        var call = new NodeCall<>(dispatcher, Reply.CurrentJob.class, Request.GetJob::new);
-        return dispatcher.await(() ->
-                dispatcher.submit(call.taking(dispatcher.options().timeout().dividedBy(2))));
+ return job(dispatcher.options().timeout());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidetable.client.internal.jobs;
 
+import java.util.function.Consumer;
 import io.tidetable.client.HomeNode;
 import io.tidetable.client.JobId;
 import io.tidetable.client.RefusedException;
@@ -31,10 +32,12 @@ public final class JobClients {
     private final Tidetable main;
     private final Dispatcher dispatcher;
     private final Function<JobRoute, CompletableFuture<Tidetable>> connect;
-    private final Map<Long, CompletableFuture<Tidetable>> byNumber = new ConcurrentHashMap<>();
+    private final Consumer<Tidetable> disconnect;
+ private final Map<Long, CompletableFuture<Tidetable>> byNumber = new ConcurrentHashMap<>();
 
     /** @param dispatcher main's */
-    public JobClients(Tidetable main, Dispatcher dispatcher, Function<JobRoute, CompletableFuture<Tidetable>> connect) {
+    public JobClients(Tidetable main, Dispatcher dispatcher, Function<JobRoute, CompletableFuture<Tidetable>> connect, Consumer<Tidetable> disconnect) {
+ this.disconnect = disconnect;
         this.main = main;
         this.dispatcher = dispatcher;
         this.connect = connect;
@@ -232,7 +235,7 @@ public final class JobClients {
     private void drop(long number) {
         CompletableFuture<Tidetable> client = byNumber.remove(number);
         if (client != null) {
-            var unused = client.thenAccept(Tidetable::abort);
+            var unused = client.thenAccept(disconnect);
         }
     }
 }

@@ -114,7 +114,7 @@ public final class AdminService {
         switch (call.request()) {
             case Request.Deploy deploy -> deploys.deploy(call, deploy.deployment());
             case Request.RestoreJob restore -> deploys.restore(call, restore);
-            case Request.RollBack back -> deploys.rollBack(call, back.droppedDuties());
+            case Request.RollBack back -> deploys.rollBack(call, back);
             case Request.Pause pause -> deploys.pause(call, pause.paused());
             case Request.AddJob add -> directory.add(call, add);
             case Request.ChangeJob change -> directory.change(call, change.change());

@@ -77,11 +77,12 @@ public final class Deploys {
     }
 
     /** Going back drops what the last deploy added, so only a duty for which records wait has to be named. */
-    void rollBack(AdminCall call, List<Duty> dropped) {
+    void rollBack(AdminCall call, Request.RollBack asked) {
         JobSpec running = context.state().job().spec();
         JobSpec previous = context.state().previousJob().orElse(null);
-        if (previous == null) {
-            call.refuse("the job has no earlier version to go back to");
+        int version = context.state().job().number();
+        if (previous == null || version != asked.from()) {
+            call.refuse(previous == null ? "the job has no earlier version to go back to" : "job version " + version + " has been deployed meanwhile");
             return;
         }
         var change = new ParameterChange(running.parameters(), previous.parameters(), List.of(ParameterChange.ALL));
@@ -89,7 +90,7 @@ public final class Deploys {
                 call,
                 previous.jar(),
                 change,
-                duties -> duties.naming(dropped).acceptingAllButBacklogs(),
+                duties -> duties.naming(asked.droppedDuties()).acceptingAllButBacklogs(),
                 upgrades.runningCatalog(List.of()));
     }
 

@@ -29,7 +29,7 @@ final class DirectoryChanges {
             call.refuse("a jar takes at most " + Limits.JAR_BYTES + " bytes");
         else if (seeds.size() < ControlLog.VOTERS)
             call.refuse(
-                    Refusal.UNAVAILABLE,
+                    
                     "a new job needs %d nodes that are up and not draining, and there are %d"
                             .formatted(ControlLog.VOTERS, seeds.size()));
         else

@@ -1,0 +1,54 @@
+import io.tidetable.api.Job;
+import io.tidetable.api.JobBuilder;
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Producer;
+import io.tidetable.client.ProducerOptions;
+import io.tidetable.client.Tidetable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** The job that bench/several-jobs runs beside Tidewater. It counts events by key, and goes wrong on the key "poison". */
+public final class Neighbour implements Job {
+    private static final int STREAMS = 5;
+    private static final int BATCH_EVENTS = 10_000;
+    private static final int KEYS = 1_000_000;
+    private static final List<byte[]> HOARD = new ArrayList<>();
+
+    @Override
+    public void define(JobBuilder job) {
+        String trouble = job.parameter("trouble", "");
+        var clicks = job.source("clicks");
+        var key = clicks.key("key");
+        var counts = job.table("click_counts");
+        var count = counts.integer("count");
+        clicks.keyBy(key).fold("count", counts, (click, row, _) -> {
+            while (!trouble.isEmpty() && click.get(key).equals("poison")) {
+                if (trouble.equals("crash")) Runtime.getRuntime().halt(1);
+                if (trouble.equals("memory")) HOARD.add(new byte[1 << 10]);
+            }
+            row.add(count, 1);
+        });
+    }
+
+    /** Sends a backfill. The arguments are a node's address, and the number of events. */
+    public static void main(String[] arguments) {
+        try (Tidetable client = Tidetable.connect(arguments[0])) {
+            long events = Long.parseLong(arguments[1]) / STREAMS;
+            IntStream.range(0, STREAMS).parallel().forEach(seed -> send(client.job("neighbour"), events, seed));
+        }
+    }
+
+    private static void send(Tidetable job, long events, int seed) {
+        var random = new Random(seed);
+        try (Producer producer = job.producer(ProducerOptions.of("clicks").asBulk())) {
+            for (long left = events; left > 0; left -= BATCH_EVENTS) {
+                var batch = new EventBatch(job.source("clicks"));
+                for (int i = 0; i < Math.min(left, BATCH_EVENTS); i++)
+                    batch.setString(0, "key-" + random.nextInt(1 + random.nextInt(KEYS))).endEvent();
+                producer.send(batch);
+            }
+        }
+    }
+}
