@@ -1,0 +1,39 @@
+package io.tidetable.node.feeds;
+
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.Feeds;
+import io.tidetable.wire.FieldType;
+import java.util.List;
+import io.tidetable.client.Row;
+import io.tidetable.client.Schema;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+class RepackerTest {
+    private static final Catalog.Field KEY = field("key", FieldType.STRING);
+    private static final Catalog.Field EXISTS = field(Feeds.EXISTS, FieldType.BOOLEAN);
+    private static final Catalog.Field SCORE = field("score", FieldType.DOUBLE);
+    private static final Schema TABLE = new Schema("t", 1, List.of(field("dropped", FieldType.STRING), field("kind", FieldType.CHOICE, "a", "b"), SCORE));
+    private static final Schema SOURCE = new Schema("s", 1, List.of(KEY, EXISTS, SCORE, field("dropped", FieldType.INTEGER), field("kind", FieldType.CHOICE, "c", "b", "a")));
+
+    private final Repacker repacker = new Repacker(new Feed("t", "copy", List.of("kind", "score"), 1), TABLE.fields(), SOURCE.fields());
+    private final byte[] key = {'k'};
+
+    @Test
+    void fieldsAndChoicesGoByName() {
+        byte[] row = Row.of(TABLE, List.of("text", "a", 1.5)).packed();
+        assertThat(new Row(SOURCE, repacker.ofRow(key, row)).values()).containsExactly("k", true, 1.5, 0L, "a");
+    }
+
+    @Test
+    void aFieldThatTheRowLacksHasTheUpstreamsDefault() {
+        assertThat(new Row(SOURCE, repacker.ofRow(key, new byte[0])).values()).containsExactly("k", true, 0.0, 0L, "a");
+        assertThat(new Row(SOURCE, repacker.ofMissingRow(key)).getBoolean(Feeds.EXISTS)).isFalse();
+    }
+
+    private static Catalog.Field field(String name, FieldType type, String... choices) {
+        return new Catalog.Field(name, type, 8, List.of(choices), Long.MIN_VALUE, false);
+    }
+}
