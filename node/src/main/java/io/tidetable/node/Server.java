@@ -93,7 +93,7 @@ public final class Server {
                 tls,
                 config.clients(),
                 new RequestMeters(registry),
-                parentage.job().map(NamedJob::name).orElse(JobDirectory.MAIN),
+                jobName(),
                 () -> current()
                         .flatMap(Incarnation::outline)
                         .map(outline -> outline.job().catalog()));
@@ -110,7 +110,7 @@ public final class Server {
                 ProcessRole role = role(
                         ownProcess(controlLog, memory, node -> ofJobs.clientOptions(node, tls)), acceptor, policy);
                 ErasureDriver erasures = new ErasureDriver(
-                        eraser.clientOptions(config.advertised(), tls),
+                        eraser.clientOptions(nodeAddress(), tls).withJob(jobName()),
                         () -> current().filter(Incarnation::drivesErasures).isPresent());
                 KafkaSources kafka = new KafkaSources(
                         config.id(), own.clientOptions(config.advertised(), tls).withHome(home()), registry);
@@ -118,11 +118,7 @@ public final class Server {
                         config.id(),
                         own.clientOptions(config.advertised(), tls),
                         own.clientOptions(
-                                config.advertised()
-                                        .plus(-parentage
-                                                .job()
-                                                .map(NamedJob::portOffset)
-                                                .orElse(0)),
+                                nodeAddress(),
                                 tls));
                 KafkaSinks sinks = new KafkaSinks(
                         config.id(),
@@ -195,6 +191,15 @@ public final class Server {
                 () -> current().flatMap(Incarnation::outline),
                 (request, caller) -> current().ifPresent(running -> running.handle(request, caller)),
                 clients);
+    }
+
+    private String jobName() {
+        return parentage.job().map(NamedJob::name).orElse(JobDirectory.MAIN);
+    }
+
+    /** That of the node's own process, through which a client reaches every job. */
+    private Address nodeAddress() {
+        return config.advertised().plus(-parentage.job().map(NamedJob::portOffset).orElse(0));
     }
 
     private ControlConfig.Tls controlTls() {

@@ -84,4 +84,17 @@ public sealed interface KeyHolder {
             return "the request ids of recent updates under idempotency keys, until their key-lifetime has passed";
         }
     }
+
+    /**
+     * The same keys' erasure in a job that this one follows. While that is pending, a feed may bring the keys into this job's history again.
+     *
+     * @param number that erasure's, in its own job
+     */
+    @Tag(0x51a4)
+    record UpstreamErasure(long job, String jobName, long number) implements KeyHolder {
+        @Override
+        public String describe() {
+            return "the feeds from job " + jobName + ", until that job no longer holds the keys";
+        }
+    }
 }

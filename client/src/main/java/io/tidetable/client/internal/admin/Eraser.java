@@ -1,5 +1,6 @@
 package io.tidetable.client.internal.admin;
 
+import java.util.stream.Stream;
 import io.tidetable.client.Erasure;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutcomeUnknownException;
@@ -48,7 +49,8 @@ public final class Eraser {
         deletions = new Deletions(client, dispatcher);
     }
 
-    public Erasure erase(List<RowKey> named) {
+    /** @param upstreams the erasures of the same keys in the jobs that this one follows */
+ public Erasure erase(List<RowKey> named, List<KeyHolder> upstreams) {
         if (named.isEmpty()) throw RefusedException.invalid("an erasure needs at least one key");
         // Without the admin right this fails now, before anything is deleted.
         progress(0);
@@ -63,7 +65,7 @@ public final class Eraser {
         try {
             Deletions.Done done = deletions.erase(
                     rows, keyFields.fields(), snapshot -> recordsWith(rows, 1, snapshot.epoch(), snapshot));
-            List<KeyHolder> holders = done.holders();
+            List<KeyHolder> holders = Stream.concat(done.holders().stream(), upstreams.stream()).toList();
             long number = deletions.touchExpiring();
             if (holders.isEmpty()) purge(number);
             // Another erasure may have taken the number.
@@ -143,7 +145,8 @@ public final class Eraser {
                 rows,
                 ask(Reply.KeyFields.class, Request.GetKeyFields::new).fields(),
                 snapshot -> recordsWith(rows, round, letters.afterEpoch(), snapshot));
-        record(erasure.next(deletions.touchAll(), done.holders()), rows);
+        Stream<KeyHolder> upstreams = erasure.holders().stream().filter(KeyHolder.UpstreamErasure.class::isInstance);
+ record(erasure.next(deletions.touchAll(), Stream.concat(done.holders().stream(), upstreams).toList()), rows);
         return true;
     }
 
@@ -171,6 +174,7 @@ public final class Eraser {
     }
 
     private Optional<KeyHolder> leftOf(KeyHolder holder, long oldestIdStamp) {
+ if (holder instanceof KeyHolder.UpstreamErasure upstream && FedRows.hasEnded(upstream, client)) return Optional.empty();
         if (holder instanceof KeyHolder.RequestIds ids && oldestIdStamp > ids.throughEpoch()) return Optional.empty();
         if (!(holder instanceof KeyHolder.OutputRecords output) || isKept(output)) return Optional.of(holder);
         // A sink's letter commits before the output may drop its record.

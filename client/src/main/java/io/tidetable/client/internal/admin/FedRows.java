@@ -1,5 +1,7 @@
 package io.tidetable.client.internal.admin;
 
+import io.tidetable.wire.jobs.JobDirectory;
+import io.tidetable.wire.erasure.KeyHolder;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.RefusedException;
@@ -59,6 +61,21 @@ final class FedRows {
                             "in job '" + follower.jobId().name() + "', " + feed.describe() + " is paused or behind");
                 LockSupport.parkNanos(POLL.toNanos());
             }
+        }
+    }
+
+    /** Whether nothing in the upstream holds the keys any more, and the follower has all that it has sent. */
+    static boolean hasEnded(KeyHolder.UpstreamErasure erasure, Tidetable follower) {
+        try {
+            Tidetable main = follower.job(JobDirectory.MAIN);
+            Futures.await(main.refresh());
+            if (main.map().jobs().wasRemoved(erasure.job())) return true;
+            Tidetable upstream = follower.job(erasure.jobName());
+            if (!upstream.erasure(erasure.number()).waitsFor().isEmpty()) return false;
+            awaitFed(follower, upstream, upstream.session().sync());
+            return true;
+        } catch (RefusedException downOrBehind) {
+            return false;
         }
     }
 

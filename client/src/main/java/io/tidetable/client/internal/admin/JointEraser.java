@@ -1,5 +1,6 @@
 package io.tidetable.client.internal.admin;
 
+import io.tidetable.wire.erasure.KeyHolder;
 import io.tidetable.client.Erasure;
 import io.tidetable.client.Futures;
 import io.tidetable.client.JobId;
@@ -41,13 +42,18 @@ public final class JointEraser {
     public Erasure erase(List<RowKey> rows) {
         Futures.await(jobs.main().refresh());
         if (jobs.directory().jobs().isEmpty() || rows.isEmpty())
-            return eraser(asker).erase(rows);
+            return eraser(asker).erase(rows, List.of());
         Map<Tidetable, List<RowKey>> byJob = byJob(rows);
         Map<Tidetable, Erasure> begun = new LinkedHashMap<>();
         try {
             byJob.forEach((job, own) -> {
-                begun.forEach((upstream, erasure) -> FedRows.awaitFed(job, upstream, erasure.number()));
-                begun.put(job, eraser(job).erase(own));
+                List<KeyHolder> upstreams = new ArrayList<>();
+                begun.forEach((upstream, erasure) -> {
+                    if (!job.map().catalog().names().follows(upstream.map().catalog().names())) return;
+                    FedRows.awaitFed(job, upstream, erasure.number());
+                    upstreams.add(new KeyHolder.UpstreamErasure(upstream.jobId().number(), upstream.jobId().name(), erasure.number()));
+                });
+                begun.put(job, eraser(job).erase(own, upstreams));
             });
             return joined(number(begun), begun, rows);
         } catch (RefusedException e) {
@@ -81,7 +87,8 @@ public final class JointEraser {
     private Map<Tidetable, List<RowKey>> byJob(List<RowKey> rows) {
         Map<Tidetable, List<RowKey>> unordered =
                 FedRows.withCopies(rows, jobs).stream().collect(Collectors.groupingBy(row -> asker.jobOf(row.table())));
-        Map<Tidetable, List<RowKey>> ordered = new LinkedHashMap<>();
+        unordered.keySet().forEach(job -> Futures.await(job.refresh()));
+ Map<Tidetable, List<RowKey>> ordered = new LinkedHashMap<>();
         for (var job : JobDirectory.upstreamFirst(
                 unordered.entrySet(), each -> each.getKey().map().catalog().names()))
             ordered.put(job.getKey(), job.getValue());
