@@ -1,11 +1,11 @@
 package io.tidetable.client;
 
-import io.tidetable.wire.jobs.JobDirectory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.tidetable.wire.jobs.JobDirectory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -29,7 +29,8 @@ public record ClientOptions(
         Duration timeout,
         Duration gather,
         @Nullable Network network,
-        @Nullable HomeNode home, String job) {
+        @Nullable HomeNode home,
+        String job) {
 
     /** Event loops that clients share. Each client lives on one of them, and never shuts them down. */
     public record Network(EventLoopGroup loops, Class<? extends SocketChannel> channelType) {}
@@ -41,7 +42,14 @@ public record ClientOptions(
 
     public static ClientOptions of(List<String> addresses) {
         return new ClientOptions(
-                addresses, Credentials.NONE, null, Duration.ofSeconds(10), Duration.ofMillis(5), null, null, JobDirectory.MAIN);
+                addresses,
+                Credentials.NONE,
+                null,
+                Duration.ofSeconds(10),
+                Duration.ofMillis(5),
+                null,
+                null,
+                JobDirectory.MAIN);
     }
 
     public ClientOptions withCredentials(String account, String secret) {
@@ -76,10 +84,10 @@ public record ClientOptions(
     }
 
     public ClientOptions withJob(String name) {
- return new ClientOptions(addresses, credentials, tls, timeout, gather, network, home, name);
- }
+        return new ClientOptions(addresses, credentials, tls, timeout, gather, network, home, name);
+    }
 
- public ClientOptions withHome(HomeNode node) {
+    public ClientOptions withHome(HomeNode node) {
         return new ClientOptions(addresses, credentials, tls, timeout, gather, network, node, job);
     }
 
@@ -89,6 +97,7 @@ public record ClientOptions(
     }
 
     public ClientOptions withEventLoops(EventLoopGroup loops, Class<? extends SocketChannel> channelType) {
-        return new ClientOptions(addresses, credentials, tls, timeout, gather, new Network(loops, channelType), home, job);
+        return new ClientOptions(
+                addresses, credentials, tls, timeout, gather, new Network(loops, channelType), home, job);
     }
 }

@@ -28,7 +28,7 @@ public final class Gateway implements AutoCloseable {
 
     private Gateway(GatewayConfig config) throws IOException {
         budgets = new Budgets(config.node().jobs());
- work = new HeavyWork(
+        work = new HeavyWork(
                 (int) StreamSupport.stream(config.loops().spliterator(), false).count(), budgets);
         // Its threads gather requests themselves, across accounts and sessions.
         ClientOptions plain = ClientOptions.of(List.of(config.node().address()))

@@ -117,9 +117,7 @@ public final class Server {
                 FeedSources feeds = new FeedSources(
                         config.id(),
                         own.clientOptions(config.advertised(), tls),
-                        own.clientOptions(
-                                nodeAddress(),
-                                tls));
+                        own.clientOptions(nodeAddress(), tls));
                 KafkaSinks sinks = new KafkaSinks(
                         config.id(),
                         own.clientOptions(config.advertised(), tls),
@@ -199,7 +197,8 @@ public final class Server {
 
     /** That of the node's own process, through which a client reaches every job. */
     private Address nodeAddress() {
-        return config.advertised().plus(-parentage.job().map(NamedJob::portOffset).orElse(0));
+        return config.advertised()
+                .plus(-parentage.job().map(NamedJob::portOffset).orElse(0));
     }
 
     private ControlConfig.Tls controlTls() {

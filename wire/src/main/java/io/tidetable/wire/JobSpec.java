@@ -1,9 +1,9 @@
 package io.tidetable.wire;
 
 import java.util.Arrays;
-import java.util.Set;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A job's jar, which names its job class as a service, and the parameters to run it with. */
@@ -29,7 +29,8 @@ public record JobSpec(byte[] jar, List<Parameter> parameters) {
 
     /** Whether both have the same jar and parameters, paused or not. */
     public boolean isLike(JobSpec other) {
-        return Arrays.equals(jar, other.jar) && Set.copyOf(withPaused(false).parameters).equals(Set.copyOf(other.withPaused(false).parameters));
+        return Arrays.equals(jar, other.jar)
+                && Set.copyOf(withPaused(false).parameters).equals(Set.copyOf(other.withPaused(false).parameters));
     }
 
     public JobSpec withPaused(boolean paused) {

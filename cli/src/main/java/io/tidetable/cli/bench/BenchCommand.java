@@ -1,6 +1,5 @@
 package io.tidetable.cli.bench;
 
-import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.bench.Bench;
 import io.tidetable.bench.OutputOptions;
 import io.tidetable.bench.PlanOptions;
@@ -10,6 +9,7 @@ import io.tidetable.bench.SideLoads;
 import io.tidetable.bench.scenario.Faults;
 import io.tidetable.cli.command.ClusterOptions;
 import io.tidetable.client.ClientOptions;
+import io.tidetable.wire.jobs.JobDirectory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -74,10 +74,13 @@ public final class BenchCommand implements Callable<Integer> {
     @Nullable
     Step only;
 
-    @Option(names = "--job", paramLabel = "NAME", description = "The job under whose name Tidewater runs. Default: main.")
- String job = JobDirectory.MAIN;
+    @Option(
+            names = "--job",
+            paramLabel = "NAME",
+            description = "The job under whose name Tidewater runs. Default: main.")
+    String job = JobDirectory.MAIN;
 
- @Mixin
+    @Mixin
     final SideLoads beside = new SideLoads();
 
     @Mixin

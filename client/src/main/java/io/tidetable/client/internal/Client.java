@@ -83,8 +83,8 @@ public final class Client implements Tidetable {
     private final Client main;
     private final JobClients jobs;
 
- /** Whether this is the client that its user connected, with which the others end. */
- private volatile boolean ownsCluster;
+    /** Whether this is the client that its user connected, with which the others end. */
+    private volatile boolean ownsCluster;
 
     private final Set<Producer> producers = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -96,7 +96,8 @@ public final class Client implements Tidetable {
         readLists = new ReadLists(dispatcher);
         spread = new EpochSpread(dispatcher);
         main = this;
-        jobs = new JobClients(this, dispatcher, route -> new Client(this, route).connected(), job -> ((Client) job).disconnect());
+        jobs = new JobClients(
+                this, dispatcher, route -> new Client(this, route).connected(), job -> ((Client) job).disconnect());
     }
 
     /** A named job's client shares main's event loop. That job's rows are in another process than its node. */
@@ -113,17 +114,19 @@ public final class Client implements Tidetable {
     }
 
     public static Operator unconnected(ClientOptions options) {
- Client main = new Client(options);
- main.ownsCluster = true;
- return main;
+        Client main = new Client(options);
+        main.ownsCluster = true;
+        return main;
     }
 
     public static CompletableFuture<Tidetable> connect(ClientOptions options) {
         Client main = new Client(options);
-        return main.connected().thenCompose(connected -> main.jobAsync(options.job())).whenComplete((client, failure) -> {
-            if (failure != null) main.abort();
-            else ((Client) client).ownsCluster = true;
-        });
+        return main.connected()
+                .thenCompose(connected -> main.jobAsync(options.job()))
+                .whenComplete((client, failure) -> {
+                    if (failure != null) main.abort();
+                    else ((Client) client).ownsCluster = true;
+                });
     }
 
     private CompletableFuture<Tidetable> connected() {
@@ -367,17 +370,17 @@ public final class Client implements Tidetable {
 
     private List<Producer> openProducers() {
         List<Producer> open = new ArrayList<>(ownsCluster ? main.producers : producers);
- if (ownsCluster) jobs.connected().forEach(job -> open.addAll(((Client) job).producers));
+        if (ownsCluster) jobs.connected().forEach(job -> open.addAll(((Client) job).producers));
         return open;
     }
 
     @Override
     public void abort() {
- if (ownsCluster) main.disconnect();
- else producers.forEach(Producer::abort);
- }
+        if (ownsCluster) main.disconnect();
+        else producers.forEach(Producer::abort);
+    }
 
- private void disconnect() {
+    private void disconnect() {
         if (closed.getAndSet(true) || dispatcher.loop().isShuttingDown()) return;
         producers.forEach(Producer::abort);
         dispatcher.close();

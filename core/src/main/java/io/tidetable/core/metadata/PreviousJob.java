@@ -4,7 +4,6 @@ import io.tidetable.wire.JobSpec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * What a rollback goes back to. It outlasts the job versions that lineage needs.
@@ -28,6 +27,4 @@ record PreviousJob(boolean exists, JobSpec spec) {
         byte[] jar = spec.jar().length == 0 ? running.jar() : spec.jar();
         return Optional.of(new JobSpec(jar, spec.parameters()).withPaused(running.paused()));
     }
-
-    
 }

@@ -32,9 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JarLoader extends ClassLoader {
     /** Stack traces show it beside each of a job's classes. */
- public static final String NAME = "job";
+    public static final String NAME = "job";
 
- private static final int MAX_UNPACKED_BYTES = 256 << 20;
+    private static final int MAX_UNPACKED_BYTES = 256 << 20;
     private static final int CACHED_JARS = 8;
 
     /** The unpacked files of the jars that were last loaded, by the jar's content. The versions of one jar share them. */

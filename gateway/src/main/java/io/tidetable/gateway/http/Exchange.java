@@ -1,6 +1,5 @@
 package io.tidetable.gateway.http;
 
-import io.tidetable.wire.jobs.NamedJob;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,6 +22,7 @@ import io.tidetable.gateway.request.Call;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.gateway.request.Footprint;
 import io.tidetable.gateway.request.Operation;
+import io.tidetable.wire.jobs.NamedJob;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -223,8 +223,10 @@ final class Exchange implements Call {
     @Override
     public boolean isFor(NamedJob named) {
         if (job.isPresent()) return named.name().equals(job.get());
-        if (route instanceof Route.SendEvents events) return named.names().sources().contains(events.source());
-        return route != null && route.subject().filter(named.names().tables()::contains).isPresent();
+        if (route instanceof Route.SendEvents events)
+            return named.names().sources().contains(events.source());
+        return route != null
+                && route.subject().filter(named.names().tables()::contains).isPresent();
     }
 
     @Override

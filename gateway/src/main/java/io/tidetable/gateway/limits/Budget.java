@@ -32,10 +32,10 @@ public final class Budget {
     }
 
     long free() {
- return limit - used.get();
- }
+        return limit - used.get();
+    }
 
- public long used() {
+    public long used() {
         return used.get();
     }
 }

@@ -1,8 +1,8 @@
 package io.tidetable.gateway.limits;
 
+import io.tidetable.gateway.request.Failure;
 import io.tidetable.wire.jobs.JobDirectory;
 import java.util.function.Supplier;
-import io.tidetable.gateway.request.Failure;
 
 /** What all of a node's gateway connections share; see {@link GatewayLimits}. */
 public record Budgets(
@@ -13,19 +13,23 @@ public record Budgets(
         Budget waitingReplies,
         Budget readAhead,
         Budget wideReads,
-        Budget pipelined, JobRoom jobs) {
+        Budget pipelined,
+        JobRoom jobs) {
     public Budgets(Supplier<JobDirectory> directory) {
         this(new Budget(GatewayLimits.IN_FLIGHT), new Budget(GatewayLimits.UPLOAD_BYTES), directory);
     }
 
     private Budgets(Budget inFlight, Budget uploads, Supplier<JobDirectory> directory) {
-        this(inFlight, uploads,
+        this(
+                inFlight,
+                uploads,
                 new Budget(GatewayLimits.LARGE_REPLY_BYTES),
                 new Budget(GatewayLimits.UNREAD_BYTES),
                 new Budget(GatewayLimits.WAITING_REPLIES),
                 new Budget(GatewayLimits.READ_AHEAD_BYTES),
                 new Budget(GatewayLimits.WIDE_READS),
-                new Budget(GatewayLimits.PIPELINED_BYTES), new JobRoom(directory, new JobShares(inFlight), new JobShares(uploads)));
+                new Budget(GatewayLimits.PIPELINED_BYTES),
+                new JobRoom(directory, new JobShares(inFlight), new JobShares(uploads)));
     }
 
     public static Failure tooManyInFlight() {

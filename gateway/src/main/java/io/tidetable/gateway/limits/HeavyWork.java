@@ -19,7 +19,7 @@ public final class HeavyWork {
 
     public HeavyWork(int threadCount, Budgets budgets) {
         this.budgets = budgets;
- listings = new Listings(budgets.jobs().directory());
+        listings = new Listings(budgets.jobs().directory());
         threads = Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("gateway-work", true));
     }
 

@@ -4,6 +4,7 @@ import io.tidetable.gateway.request.Call;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.wire.jobs.JobDirectory;
 import java.util.function.Supplier;
+
 /** Each job's part of the requests in flight, and of the memory for large requests. */
 public record JobRoom(Supplier<JobDirectory> directory, JobShares inFlight, JobShares uploads) {
     public static Failure usedUp() {

@@ -1,10 +1,11 @@
 package io.tidetable.gateway.limits;
 
-import java.util.HashMap;
 import io.tidetable.wire.jobs.JobDirectory;
-import java.util.Map;
 import io.tidetable.wire.jobs.NamedJob;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Predicate;
+
 /**
  * Keeps the requests that wait for one job from using up a {@link Budget} which all jobs share. A job gets more only while it holds
  * less than is still free. So one stalled job holds about half, two a third each, and the others always find room. Any thread.
@@ -22,7 +23,9 @@ public final class JobShares {
 
     /** The number of the first named job that passes the test, or else that of main. */
     public static long jobAmong(JobDirectory directory, Predicate<NamedJob> test) {
-        return directory.jobs().isEmpty() ? UNSHARED : directory.find(test).map(NamedJob::number).orElse(JobDirectory.MAIN_NUMBER);
+        return directory.jobs().isEmpty()
+                ? UNSHARED
+                : directory.find(test).map(NamedJob::number).orElse(JobDirectory.MAIN_NUMBER);
     }
 
     /** It only counts. The caller charges the budget itself. */

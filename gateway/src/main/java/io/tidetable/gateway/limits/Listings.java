@@ -1,15 +1,14 @@
 package io.tidetable.gateway.limits;
 
-import io.tidetable.wire.jobs.JobDirectory;
-import java.util.function.Supplier;
 import io.tidetable.client.Listing;
 import io.tidetable.client.Query;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Session;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.wire.Refusal;
+import io.tidetable.wire.jobs.JobDirectory;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 
 /** Asks queries for both protocols, away from the network threads. */
 public final class Listings {
@@ -39,7 +38,8 @@ public final class Listings {
         if (!room.tryTake(1))
             return CompletableFuture.failedFuture(new RefusedException(
                     Refusal.BUSY, "a node's ports ask at most " + MAX_AT_ONCE + " queries at once; try again shortly"));
-        long job = JobShares.jobAmong(directory.get(), named -> named.names().tables().contains(query.table()));
+        long job = JobShares.jobAmong(
+                directory.get(), named -> named.names().tables().contains(query.table()));
         if (!shares.tryTake(job, 1)) {
             room.giveBack(1);
             return CompletableFuture.failedFuture(JobRoom.usedUp());
@@ -53,7 +53,7 @@ public final class Listings {
                         throw Failure.Kind.CURSOR_EXPIRED.because(String.valueOf(e.getMessage()));
                     } finally {
                         room.giveBack(1);
- shares.giveBack(job, 1);
+                        shares.giveBack(job, 1);
                     }
                 },
                 Thread::startVirtualThread);

@@ -1,6 +1,5 @@
 package io.tidetable.gateway.pipeline;
 
-import io.tidetable.gateway.limits.JobRoom;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
@@ -12,6 +11,7 @@ import io.tidetable.client.JobId;
 import io.tidetable.gateway.limits.Budgets;
 import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.gateway.limits.Intake;
+import io.tidetable.gateway.limits.JobRoom;
 import io.tidetable.gateway.limits.WideReads;
 import io.tidetable.gateway.request.Answer;
 import io.tidetable.gateway.request.Call;
@@ -191,7 +191,7 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
         var _ = start(slot.call).handle((answer, error) -> {
             budgets.inFlight().giveBack(weight);
             budgets.jobs().giveBack(job, weight, uploadBytes);
- wideReads.giveBack(wideRows);
+            wideReads.giveBack(wideRows);
             Runnable finish = () -> {
                 if (mayBeWide && error == null) wideReads.saw(answer, weight);
                 hold(slot, error == null ? admit(slot, answer) : refuse(slot, error));

@@ -1,7 +1,7 @@
 package io.tidetable.gateway.request;
 
-import io.tidetable.wire.jobs.NamedJob;
 import io.tidetable.client.ReadSet;
+import io.tidetable.wire.jobs.NamedJob;
 import java.util.concurrent.CompletableFuture;
 
 /** One request, or several that are answered together, in a {@code Pipeline}. All methods are called on the connection's thread. */
@@ -33,7 +33,8 @@ public interface Call {
     /** Whether it names that job, or one of its tables or sources. It decides only whose share of the limits the call uses. */
     default boolean isFor(NamedJob job) {
         ReadSet rows = footprint().rows();
-        return rows.size() > 0 && job.names().tables().contains(rows.selection(0).table());
+        return rows.size() > 0
+                && job.names().tables().contains(rows.selection(0).table());
     }
 
     /** What it holds of the memory for large requests until its answer. */

@@ -1,9 +1,9 @@
 package io.tidetable.gateway.limits;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidetable.wire.jobs.JobDirectory;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class JobSharesTest {
     private final Budget budget = new Budget(1000);

@@ -1,6 +1,5 @@
 package io.tidetable.gateway.pipeline;
 
-import io.tidetable.wire.jobs.JobDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -18,6 +17,7 @@ import io.tidetable.gateway.request.Footprint;
 import io.tidetable.gateway.request.Operation;
 import io.tidetable.gateway.request.RequestMeters;
 import io.tidetable.net.transport.Turns;
+import io.tidetable.wire.jobs.JobDirectory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +34,8 @@ class PipelineTest {
             new Budget(5),
             new Budget(0),
             new Budget(0),
-            new Budget(0), new Budgets(() -> JobDirectory.EMPTY).jobs());
+            new Budget(0),
+            new Budgets(() -> JobDirectory.EMPTY).jobs());
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Intake intake = new Intake(budgets.pipelined());
     private final EmbeddedChannel channel = new EmbeddedChannel(

@@ -1,7 +1,6 @@
 package io.tidetable.node.jobs;
 
 import io.tidetable.node.security.PrivateFiles;
-import io.tidetable.wire.jobs.NamedJob;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -102,8 +101,8 @@ final class Child {
         PrivateFiles.createFolder(folder);
         List<String> arguments = new ArrayList<>(SMALL_WHILE_IDLE);
         // A job that fills its heap would otherwise have the collector take a quarter of the machine.
- arguments.add("-XX:ConcGCThreads=" + task.workers());
- Collections.addAll(arguments, MAIN_CLASS, "job-process", name);
+        arguments.add("-XX:ConcGCThreads=" + task.workers());
+        Collections.addAll(arguments, MAIN_CLASS, "job-process", name);
         Process process = JavaCommand.with(task.job().resources().memoryBytes() / 2, arguments)
                 .directory(folder.toFile())
                 .redirectErrorStream(true)

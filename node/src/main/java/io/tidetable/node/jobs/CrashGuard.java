@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a job that crashes its processes open to a rollback. After repeated crashes a process starts at once, and so votes and
+ * Keeps a job that crashes its processes open to a rollback. After a crash a process starts at once, and so votes and
  * takes commands, but waits before it loads the version that was running. A newer version ends the wait.
  */
 final class CrashGuard implements LoadGuard {
@@ -45,12 +45,13 @@ final class CrashGuard implements LoadGuard {
         if (version > newest) {
             boolean replaces = newest > 0 && firstAskedNanos.isPresent();
             remember(version);
-            if (replaces && StrayThreads.areLeft()) Lifeline.exitForRestart("a thread of a replaced version is still running");
+            if (replaces && StrayThreads.areLeft())
+                Lifeline.exitForRestart("a thread of a replaced version is still running");
         }
         if (firstAskedNanos.isEmpty()) firstAskedNanos = OptionalLong.of(System.nanoTime());
         if (newest == suspect && System.nanoTime() - firstAskedNanos.getAsLong() < holdNanos)
             throw new IllegalArgumentException(
-                    "its process keeps crashing, so it waits %d s before it runs the job again. Roll the job back, or deploy a fix"
+                    "its process has crashed, so it waits %d s before it runs the job again. Roll the job back, or deploy a fix"
                             .formatted(TimeUnit.NANOSECONDS.toSeconds(holdNanos)));
     }
 

@@ -1,12 +1,13 @@
 package io.tidetable.node.jobs;
 
+import io.tidetable.engine.OffHeapEngine;
+import io.tidetable.engine.jar.JarLoader;
 import io.tidetable.engine.plan.Definition;
 import java.time.Duration;
-import io.tidetable.engine.jar.JarLoader;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import io.tidetable.engine.OffHeapEngine;
 import java.util.function.Predicate;
+
 /**
  * Finds the threads of a replaced version that the protocol does not watch: those that the job's code has started, and those that
  * hang while the job defines itself. Only the end of the process frees them, and all that they hold.
@@ -19,7 +20,9 @@ final class StrayThreads {
 
     /** Call before a new version is loaded. It blocks only if there is a suspect. */
     static boolean areLeft() {
-        List<Thread> suspects = Thread.getAllStackTraces().keySet().stream().filter(StrayThreads::isStray).toList();
+        List<Thread> suspects = Thread.getAllStackTraces().keySet().stream()
+                .filter(StrayThreads::isStray)
+                .toList();
         if (suspects.isEmpty()) return false;
         LockSupport.parkNanos(GRACE.toNanos());
         return suspects.stream().anyMatch(StrayThreads::isStray);
@@ -27,7 +30,8 @@ final class StrayThreads {
 
     private static boolean isStray(Thread thread) {
         List<StackTraceElement> frames = List.of(thread.getStackTrace());
-        Predicate<String> within = prefix -> frames.stream().anyMatch(frame -> frame.getClassName().startsWith(prefix));
+        Predicate<String> within =
+                prefix -> frames.stream().anyMatch(frame -> frame.getClassName().startsWith(prefix));
         return frames.stream().anyMatch(frame -> JarLoader.NAME.equals(frame.getClassLoaderName()))
                 && (!within.test(OffHeapEngine.class.getPackageName()) || within.test(Definition.class.getName()));
     }

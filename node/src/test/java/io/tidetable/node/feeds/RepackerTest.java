@@ -1,24 +1,34 @@
 package io.tidetable.node.feeds;
 
-import io.tidetable.wire.Catalog;
-import io.tidetable.wire.jobs.Feed;
-import io.tidetable.wire.jobs.Feeds;
-import io.tidetable.wire.FieldType;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidetable.client.Row;
 import io.tidetable.client.Schema;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.Feeds;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class RepackerTest {
     private static final Catalog.Field KEY = field("key", FieldType.STRING);
     private static final Catalog.Field EXISTS = field(Feeds.EXISTS, FieldType.BOOLEAN);
     private static final Catalog.Field SCORE = field("score", FieldType.DOUBLE);
-    private static final Schema TABLE = new Schema("t", 1, List.of(field("dropped", FieldType.STRING), field("kind", FieldType.CHOICE, "a", "b"), SCORE));
-    private static final Schema SOURCE = new Schema("s", 1, List.of(KEY, EXISTS, SCORE, field("dropped", FieldType.INTEGER), field("kind", FieldType.CHOICE, "c", "b", "a")));
+    private static final Schema TABLE = new Schema(
+            "t", 1, List.of(field("dropped", FieldType.STRING), field("kind", FieldType.CHOICE, "a", "b"), SCORE));
+    private static final Schema SOURCE = new Schema(
+            "s",
+            1,
+            List.of(
+                    KEY,
+                    EXISTS,
+                    SCORE,
+                    field("dropped", FieldType.INTEGER),
+                    field("kind", FieldType.CHOICE, "c", "b", "a")));
 
-    private final Repacker repacker = new Repacker(new Feed("t", "copy", List.of("kind", "score"), 1), TABLE.fields(), SOURCE.fields());
+    private final Repacker repacker =
+            new Repacker(new Feed("t", "copy", List.of("kind", "score"), 1), TABLE.fields(), SOURCE.fields());
     private final byte[] key = {'k'};
 
     @Test
@@ -30,7 +40,8 @@ class RepackerTest {
     @Test
     void aFieldThatTheRowLacksHasTheUpstreamsDefault() {
         assertThat(new Row(SOURCE, repacker.ofRow(key, new byte[0])).values()).containsExactly("k", true, 0.0, 0L, "a");
-        assertThat(new Row(SOURCE, repacker.ofMissingRow(key)).getBoolean(Feeds.EXISTS)).isFalse();
+        assertThat(new Row(SOURCE, repacker.ofMissingRow(key)).getBoolean(Feeds.EXISTS))
+                .isFalse();
     }
 
     private static Catalog.Field field(String name, FieldType type, String... choices) {

@@ -1,20 +1,20 @@
 package io.tidetable.node.feeds;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
-import io.tidetable.wire.Outputs;
-import io.tidetable.wire.Packed;
-import java.util.Random;
 import io.tidetable.client.Row;
 import io.tidetable.client.Schema;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Packed;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class WholeEpochsTest {
     private static final Schema OUTPUT = new Schema("out", 1, List.of());
@@ -28,19 +28,27 @@ class WholeEpochsTest {
             List<OutputRecord> all = new ArrayList<>();
             for (int epoch = 1; epoch <= 20; epoch++)
                 for (int left = random.nextInt(random.nextBoolean() ? 4 : 60); left > 0; left--)
-                    all.add(new OutputRecord(epoch, 0, new Row(OUTPUT, Packed.sized(("k" + all.size()).getBytes(StandardCharsets.UTF_8)))));
+                    all.add(new OutputRecord(
+                            epoch,
+                            0,
+                            new Row(OUTPUT, Packed.sized(("k" + all.size()).getBytes(StandardCharsets.UTF_8)))));
             var epochs = new WholeEpochs(cursorAt(0, all), bytes -> bytes >= FULL_BYTES);
             int sent = 0;
             for (int read = 0; read < all.size(); ) {
                 int end = Math.min(all.size(), read + random.nextInt(40));
-                epochs.add(new OutputPage(all.subList(read, end), Optional.empty(), cursorAt(end, all), 0, false), record -> record);
+                epochs.add(
+                        new OutputPage(all.subList(read, end), Optional.empty(), cursorAt(end, all), 0, false),
+                        record -> record);
                 read = end;
                 for (Optional<WholeEpochs.Cut> next; (next = epochs.next()).isPresent(); ) {
                     WholeEpochs.Cut cut = next.get();
                     long firstEpoch = all.get(sent).epoch();
-                    for (byte[] event : cut.events()) assertThat(event).isEqualTo(all.get(sent++).fields().packed());
+                    for (byte[] event : cut.events())
+                        assertThat(event).isEqualTo(all.get(sent++).fields().packed());
                     assertThat(cut.cursor()).isEqualTo(cursorAt(sent, all));
-                    assertThat(cut.whole()).isEqualTo(sent == all.size() || all.get(sent).epoch() > all.get(sent - 1).epoch());
+                    assertThat(cut.whole())
+                            .isEqualTo(sent == all.size()
+                                    || all.get(sent).epoch() > all.get(sent - 1).epoch());
                     if (!cut.whole()) assertThat(all.get(sent).epoch()).isEqualTo(firstEpoch);
                 }
             }
@@ -51,6 +59,7 @@ class WholeEpochsTest {
     private static OutputCursor cursorAt(int place, List<OutputRecord> all) {
         long[] offsets = new long[Outputs.SHARDS];
         for (OutputRecord record : all.subList(0, place)) offsets[record.shard()]++;
-        return OutputCursor.fromEpoch(1).movedTo(7, 1, place == all.size() ? 20 : all.get(place).epoch() - 1, offsets);
+        return OutputCursor.fromEpoch(1)
+                .movedTo(7, 1, place == all.size() ? 20 : all.get(place).epoch() - 1, offsets);
     }
 }

@@ -1,8 +1,8 @@
 package io.tidetable.client.internal.admin;
 
-import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.Admin;
 import io.tidetable.client.Futures;
+import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Where;
@@ -61,7 +61,8 @@ public final class ClientAdmin implements Admin {
     @Override
     public void rollBack(Collection<Duty> dropped) {
         Reply.CurrentJob from = job(DEPLOY_TIMEOUT);
-        // A job that crashes loses answers. Running the command again would undo the rollback, so the outcome is settled here.
+        // A job that crashes loses answers. Running the command again would undo the rollback, so the outcome is
+        // settled here.
         for (int tries = 1; ; tries++) {
             try {
                 change(id -> new Request.RollBack(id, from.version(), List.copyOf(dropped)), DEPLOY_TIMEOUT);
@@ -76,7 +77,8 @@ public final class ClientAdmin implements Admin {
 
     private Reply.CurrentJob job(Duration timeout) {
         var call = new NodeCall<>(dispatcher, Reply.CurrentJob.class, Request.GetJob::new);
-        return dispatcher.await(() -> dispatcher.submit(call.taking(dispatcher.options().timeout().dividedBy(2)), timeout, false));
+        return dispatcher.await(() ->
+                dispatcher.submit(call.taking(dispatcher.options().timeout().dividedBy(2)), timeout, false));
     }
 
     @Override
@@ -99,7 +101,7 @@ public final class ClientAdmin implements Admin {
 
     @Override
     public Reply.CurrentJob job() {
- return job(dispatcher.options().timeout());
+        return job(dispatcher.options().timeout());
     }
 
     @Override

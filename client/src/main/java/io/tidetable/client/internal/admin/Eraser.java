@@ -1,6 +1,5 @@
 package io.tidetable.client.internal.admin;
 
-import java.util.stream.Stream;
 import io.tidetable.client.Erasure;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutcomeUnknownException;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /**
  * Takes erasures through their steps, each of which may be repeated.
@@ -50,7 +50,7 @@ public final class Eraser {
     }
 
     /** @param upstreams the erasures of the same keys in the jobs that this one follows */
- public Erasure erase(List<RowKey> named, List<KeyHolder> upstreams) {
+    public Erasure erase(List<RowKey> named, List<KeyHolder> upstreams) {
         if (named.isEmpty()) throw RefusedException.invalid("an erasure needs at least one key");
         // Without the admin right this fails now, before anything is deleted.
         progress(0);
@@ -65,7 +65,8 @@ public final class Eraser {
         try {
             Deletions.Done done = deletions.erase(
                     rows, keyFields.fields(), snapshot -> recordsWith(rows, 1, snapshot.epoch(), snapshot));
-            List<KeyHolder> holders = Stream.concat(done.holders().stream(), upstreams.stream()).toList();
+            List<KeyHolder> holders =
+                    Stream.concat(done.holders().stream(), upstreams.stream()).toList();
             long number = deletions.touchExpiring();
             if (holders.isEmpty()) purge(number);
             // Another erasure may have taken the number.
@@ -146,7 +147,11 @@ public final class Eraser {
                 ask(Reply.KeyFields.class, Request.GetKeyFields::new).fields(),
                 snapshot -> recordsWith(rows, round, letters.afterEpoch(), snapshot));
         Stream<KeyHolder> upstreams = erasure.holders().stream().filter(KeyHolder.UpstreamErasure.class::isInstance);
- record(erasure.next(deletions.touchAll(), Stream.concat(done.holders().stream(), upstreams).toList()), rows);
+        record(
+                erasure.next(
+                        deletions.touchAll(),
+                        Stream.concat(done.holders().stream(), upstreams).toList()),
+                rows);
         return true;
     }
 
@@ -174,7 +179,8 @@ public final class Eraser {
     }
 
     private Optional<KeyHolder> leftOf(KeyHolder holder, long oldestIdStamp) {
- if (holder instanceof KeyHolder.UpstreamErasure upstream && FedRows.hasEnded(upstream, client)) return Optional.empty();
+        if (holder instanceof KeyHolder.UpstreamErasure upstream && FedRows.hasEnded(upstream, client))
+            return Optional.empty();
         if (holder instanceof KeyHolder.RequestIds ids && oldestIdStamp > ids.throughEpoch()) return Optional.empty();
         if (!(holder instanceof KeyHolder.OutputRecords output) || isKept(output)) return Optional.of(holder);
         // A sink's letter commits before the output may drop its record.

@@ -1,7 +1,5 @@
 package io.tidetable.client.internal.admin;
 
-import io.tidetable.wire.jobs.JobDirectory;
-import io.tidetable.wire.erasure.KeyHolder;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.RefusedException;
@@ -10,9 +8,11 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.client.internal.jobs.JobClients;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;
+import io.tidetable.wire.erasure.KeyHolder;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.FeedPosition;
 import io.tidetable.wire.jobs.Feeds;
+import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.NamedJob;
 import java.time.Duration;
 import java.util.ArrayDeque;

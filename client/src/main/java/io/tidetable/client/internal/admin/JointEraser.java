@@ -1,6 +1,5 @@
 package io.tidetable.client.internal.admin;
 
-import io.tidetable.wire.erasure.KeyHolder;
 import io.tidetable.client.Erasure;
 import io.tidetable.client.Futures;
 import io.tidetable.client.JobId;
@@ -13,6 +12,7 @@ import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.erasure.KeyHolder;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JobNames;
 import io.tidetable.wire.jobs.JointErasure;
@@ -49,9 +49,13 @@ public final class JointEraser {
             byJob.forEach((job, own) -> {
                 List<KeyHolder> upstreams = new ArrayList<>();
                 begun.forEach((upstream, erasure) -> {
-                    if (!job.map().catalog().names().follows(upstream.map().catalog().names())) return;
+                    if (!job.map()
+                            .catalog()
+                            .names()
+                            .follows(upstream.map().catalog().names())) return;
                     FedRows.awaitFed(job, upstream, erasure.number());
-                    upstreams.add(new KeyHolder.UpstreamErasure(upstream.jobId().number(), upstream.jobId().name(), erasure.number()));
+                    upstreams.add(new KeyHolder.UpstreamErasure(
+                            upstream.jobId().number(), upstream.jobId().name(), erasure.number()));
                 });
                 begun.put(job, eraser(job).erase(own, upstreams));
             });
@@ -88,7 +92,7 @@ public final class JointEraser {
         Map<Tidetable, List<RowKey>> unordered =
                 FedRows.withCopies(rows, jobs).stream().collect(Collectors.groupingBy(row -> asker.jobOf(row.table())));
         unordered.keySet().forEach(job -> Futures.await(job.refresh()));
- Map<Tidetable, List<RowKey>> ordered = new LinkedHashMap<>();
+        Map<Tidetable, List<RowKey>> ordered = new LinkedHashMap<>();
         for (var job : JobDirectory.upstreamFirst(
                 unordered.entrySet(), each -> each.getKey().map().catalog().names()))
             ordered.put(job.getKey(), job.getValue());

@@ -1,6 +1,5 @@
 package io.tidetable.client.internal.jobs;
 
-import java.util.function.Consumer;
 import io.tidetable.client.HomeNode;
 import io.tidetable.client.JobId;
 import io.tidetable.client.RefusedException;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +33,15 @@ public final class JobClients {
     private final Dispatcher dispatcher;
     private final Function<JobRoute, CompletableFuture<Tidetable>> connect;
     private final Consumer<Tidetable> disconnect;
- private final Map<Long, CompletableFuture<Tidetable>> byNumber = new ConcurrentHashMap<>();
+    private final Map<Long, CompletableFuture<Tidetable>> byNumber = new ConcurrentHashMap<>();
 
     /** @param dispatcher main's */
-    public JobClients(Tidetable main, Dispatcher dispatcher, Function<JobRoute, CompletableFuture<Tidetable>> connect, Consumer<Tidetable> disconnect) {
- this.disconnect = disconnect;
+    public JobClients(
+            Tidetable main,
+            Dispatcher dispatcher,
+            Function<JobRoute, CompletableFuture<Tidetable>> connect,
+            Consumer<Tidetable> disconnect) {
+        this.disconnect = disconnect;
         this.main = main;
         this.dispatcher = dispatcher;
         this.connect = connect;

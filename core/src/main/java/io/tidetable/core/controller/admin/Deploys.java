@@ -82,7 +82,10 @@ public final class Deploys {
         JobSpec previous = context.state().previousJob().orElse(null);
         int version = context.state().job().number();
         if (previous == null || version != asked.from()) {
-            call.refuse(previous == null ? "the job has no earlier version to go back to" : "job version " + version + " has been deployed meanwhile");
+            call.refuse(
+                    previous == null
+                            ? "the job has no earlier version to go back to"
+                            : "job version " + version + " has been deployed meanwhile");
             return;
         }
         var change = new ParameterChange(running.parameters(), previous.parameters(), List.of(ParameterChange.ALL));

@@ -28,10 +28,8 @@ final class DirectoryChanges {
         if (add.first().jar().length > Limits.JAR_BYTES)
             call.refuse("a jar takes at most " + Limits.JAR_BYTES + " bytes");
         else if (seeds.size() < ControlLog.VOTERS)
-            call.refuse(
-                    
-                    "a new job needs %d nodes that are up and not draining, and there are %d"
-                            .formatted(ControlLog.VOTERS, seeds.size()));
+            call.refuse("a new job needs %d nodes that are up and not draining, and there are %d"
+                    .formatted(ControlLog.VOTERS, seeds.size()));
         else
             call.propose(
                     new Decision.AddJob(add.job(), seeds, add.first()),
