@@ -104,6 +104,14 @@ groups:
           summary: "{{ $labels.job }} could not process some records."
           description: The dead-letter table holds them, each with its cause.
 
+      - alert: TidetableFailingStage
+        expr: max by (job, job_name, stage) (tidetable_stage_failing) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Every record of stage {{ $labels.stage }} of job {{ $labels.job_name }} fails."
+          description: The dead letters give the cause. Mend the job or its input, and then send the letters again.
+
       - alert: TidetableSlowReads
         expr: >-
           histogram_quantile(0.99, sum by (job, le) (rate(tidetable_gateway_request_duration_seconds_bucket{operation="read"}[5m]))) > 0.01

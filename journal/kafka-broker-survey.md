@@ -3,7 +3,8 @@
 ## The problem
 
 [An earlier change](kafka-positions-and-sinks.md) deleted the survey of the brokers, because it was built on Kafka's internal classes. That broke P6: a leader that is cut off from Kafka's controller
-hid new records for about 30 s, and no read was marked stale. `TwoBrokersTest` shows it with real brokers, and `CutOffBrokersTest` has the deleted survey's cases as clients see them.
+hid new records for about 30 s, and no read was marked stale. `CutOffBrokersTest` has the deleted survey's cases as clients see them, on stub brokers, and five of its six fail without the survey.
+`TwoBrokersTest` now checks the mark with real brokers too, but passed four runs without the survey, probably because Kafka's clients happened to ask the sound broker.
 
 ## Options
 

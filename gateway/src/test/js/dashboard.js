@@ -20,6 +20,14 @@ await withPage(async page => {
   assert.deepEqual(await page.locator('#nodes .pill').allTextContents(), ['up', 'down']);
   assert.equal(await page.locator('#timeline g rect').count(), 3);
 
+  const cells = selector => page.locator(`#jobs ${selector} td`).allTextContents();
+  assert.deepEqual((await cells('.stages tr:first-child')).toSpliced(2, 2), ['by_viewer', 'ok', '100', '1.5 s', '0']);
+  assert.deepEqual((await cells('.stages tr:last-child')).toSpliced(2, 2), [markup, 'failing', '20', '1 ms', '20']);
+  assert.deepEqual(await cells('.tables'), ['viewers', '10', '2 KiB']);
+  assert.deepEqual(await cells('.topics'),
+    ['events', 'clicks', 'backfill 25%, about 15.0 s left', '750', '0 ms', 'events', markup, 'live', '3', '40 ms']);
+  assert.match(await page.textContent('#jobs h2'), /1.2K reads\/s; half within 0.25 ms, and 99% within 2.5 ms/);
+
   await page.selectOption('#table', 'viewers');
   await page.fill('#key', markup);
   await page.click('#lookup button');

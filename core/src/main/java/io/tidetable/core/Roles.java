@@ -6,6 +6,7 @@ import io.tidetable.core.member.Health;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Membership;
 import io.tidetable.core.message.Envelope;
+import io.tidetable.core.message.JobActivity;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.message.ToHotRowCache;
@@ -99,6 +100,10 @@ final class Roles {
                 membership.joining(),
                 membership.retiring(),
                 rows.checkpointer.load(epochs.ingest.backlogBytes()),
+                new JobActivity(
+                        context.ports().engine().takeStageWork(),
+                        context.ports().readTimes().take(),
+                        context.ports().sources().topics()),
                 problems);
     }
 

@@ -2,6 +2,8 @@ package io.tidetable.gateway;
 
 import io.tidetable.wire.Release;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.view.JobView;
+import io.tidetable.wire.view.TopicProgress;
 import java.util.List;
 
 /** Status reports for a fake node. */
@@ -13,7 +15,8 @@ public final class Statuses {
     }
 
     public static Status of(String address, List<String> problems, String hotKey) {
-        Status.NodeLoad load = new Status.NodeLoad(10, 2048, 4096, 0, 1500, 3, 999, 60_000, 0, List.of());
+        Status.NodeLoad load = new Status.NodeLoad(
+                10, 2048, 4096, 0, 1500, 3, 999, 60_000, 0, List.of(new Status.TableSize("viewers", 5, 1024)));
         return new Status(
                 "2a",
                 problems.isEmpty(),
@@ -33,6 +36,15 @@ public final class Statuses {
                 List.of(new Status.EpochTiming(7, System.currentTimeMillis(), 100, 5, 10, 200, 30)),
                 List.of(new Status.HotKey("viewers", hotKey, 30, 0.3)),
                 new Status.Counters(7, 1, 100, 5, 0, 0, 0, 0, 0, 0),
+                new JobView(
+                        List.of(
+                                new JobView.Stage("by_viewer", 100, 1500, 0, false),
+                                new JobView.Stage(hotKey, 20, 1, 20, !problems.isEmpty())),
+                        List.of(
+                                new TopicProgress(
+                                        "events", "clicks", 750, 0, TopicProgress.Backfill.of(2, 250, 750, 50)),
+                                new TopicProgress("events", hotKey, 3, 40, TopicProgress.Backfill.NONE)),
+                        new JobView.Reads(1200, 250, 2500)),
                 Release.CURRENT,
                 List.of(),
                 0,

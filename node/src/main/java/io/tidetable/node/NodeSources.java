@@ -7,6 +7,7 @@ import io.tidetable.node.jobs.ProcessRole;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Problem;
+import io.tidetable.wire.view.TopicProgress;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -44,6 +45,11 @@ record NodeSources(Sources fetched, ProcessRole role, KafkaSinks sinks, Supplier
     @Override
     public List<Behind> behind() {
         return fetched.behind();
+    }
+
+    @Override
+    public List<TopicProgress> topics() {
+        return fetched.topics();
     }
 
     @Override

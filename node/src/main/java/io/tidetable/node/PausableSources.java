@@ -5,6 +5,7 @@ import io.tidetable.engine.plan.Plan;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Problem;
+import io.tidetable.wire.view.TopicProgress;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -52,6 +53,11 @@ final class PausableSources implements Sources {
     @Override
     public List<Behind> behind() {
         return fetched.stream().flatMap(each -> each.behind().stream()).toList();
+    }
+
+    @Override
+    public List<TopicProgress> topics() {
+        return fetched.stream().flatMap(sources -> sources.topics().stream()).toList();
     }
 
     @Override

@@ -383,6 +383,7 @@ class StaleReadsTest extends Script {
                 List.of(),
                 List.of(),
                 usual.load(),
+                usual.job(),
                 List.of());
         Objects.requireNonNull(leader().incarnation())
                 .node()

@@ -47,7 +47,9 @@ public record Problem(Code code, Severity severity, String text) {
         FULL_PORT,
         JOB_PROCESS,
         FEED,
-        SILENT_PRODUCER;
+        SILENT_PRODUCER,
+        FAILING_STAGE,
+        BACKFILL;
 
         public Problem fault(String text) {
             return new Problem(this, Severity.FAULT, text);

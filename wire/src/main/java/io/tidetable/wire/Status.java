@@ -3,6 +3,7 @@ package io.tidetable.wire;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.jobs.JobStatus;
+import io.tidetable.wire.view.JobView;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ public record Status(
         List<EpochTiming> recentEpochs,
         List<HotKey> hotKeys,
         Counters counters,
+        @Since(Format.V6) JobView view,
         @Since(Format.V6) String release,
         @Since(Format.V6) List<Problem.Code> problemCodes,
         @Since(Format.V6) long keysKnownSinceMillis,
@@ -143,6 +145,7 @@ public record Status(
                 recentEpochs,
                 hotKeys,
                 counters,
+                view,
                 release,
                 allCodes,
                 keysKnownSinceMillis,

@@ -28,6 +28,7 @@ public final class StatusText {
         } else {
             text.summary(status);
             text.nodes(status);
+            JobViewText.tables(status.view(), status.tables()).forEach(text::table);
             text.hotKeys(status.hotKeys());
         }
         return text.lines.stream().map(Printable::printable).collect(Collectors.joining("\n"));
@@ -89,6 +90,8 @@ public final class StatusText {
                 .ifPresent(last -> add(
                         "Last epoch  %,d events, %,d updates; gather %d ms, run %d ms, commit %d ms",
                         last.events(), last.updates(), last.gatherMillis(), last.runMillis(), last.commitMillis()));
+        if (!status.controller().isEmpty())
+            add("Reads       %s", JobViewText.reads(status.view().reads()));
         Status.Counters totals = status.counters();
         add(
                 "Totals      %,d events, %,d updates, %,d dead letters, %,d aborted epochs (under this controller)",
@@ -168,7 +171,7 @@ public final class StatusText {
         lines.add(String.format(Locale.ROOT, format, values));
     }
 
-    private static String mebibytes(long bytes) {
+    static String mebibytes(long bytes) {
         return String.format(Locale.ROOT, "%.1f MiB", bytes / (double) FileUtils.ONE_MB);
     }
 }

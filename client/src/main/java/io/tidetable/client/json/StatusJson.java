@@ -8,6 +8,7 @@ import java.util.Map;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The cluster's status and catalog as JSON, with names in snake case. */
 public final class StatusJson {
@@ -19,7 +20,8 @@ public final class StatusJson {
     private StatusJson() {}
 
     public static String toText(Status status) {
-        return MAPPER.writeValueAsString(status);
+        ObjectNode json = MAPPER.valueToTree(status);
+        return MAPPER.writeValueAsString(json.set("tables", MAPPER.valueToTree(status.tables())));
     }
 
     public static String toText(Catalog catalog) {

@@ -15,6 +15,8 @@ final class Words {
     /** Bytes past the array's end read as zero. */
     static long at(byte[] text, int from) {
         if (text.length - from >= Long.BYTES) return (long) LONGS.get(text, from);
+        int last = text.length - Long.BYTES;
+        if (last >= 0 && from < text.length) return (long) LONGS.get(text, last) >>> (Byte.SIZE * (from - last));
         long word = 0;
         for (int at = text.length - 1; at >= from; at--) word = (word << Byte.SIZE) | (text[at] & 0xff);
         return word;

@@ -191,6 +191,7 @@ final class Controller {
     /** Returns whether the heartbeat calls for a decision at once. */
     private boolean heard(Peer from, ToController.Heartbeat heartbeat) {
         tracker.heard(from, heartbeat);
+        statusReporter.heard(heartbeat);
         admissions.retire(heartbeat.retiring());
         if (heartbeat.vitals().diskFull()) admissions.review();
         return heartbeat.vitals().diskFull();

@@ -53,6 +53,7 @@ public sealed interface ToController extends Message {
             List<String> joining,
             List<String> retiring,
             Status.NodeLoad load,
+            JobActivity job,
             List<Problem> problems)
             implements ToController {}
 

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  * number of series does not grow with the square of the nodes.
  */
 final class ClusterMetrics {
-    private static final String PREFIX = "tidetable_";
+    static final String PREFIX = "tidetable_";
     private static final List<String> NODE_STATES = List.of("up", "slow", "draining", "drained", "down", "retired");
     private static final Map<String, ToIntFunction<Status.EpochTiming>> PHASES = Map.of(
             "gather", Status.EpochTiming::gatherMillis,
@@ -94,6 +94,7 @@ final class ClusterMetrics {
                 status.partitions().recoveryMillis());
         addPhases(status);
         addCounters(status.counters());
+        metrics.addAll(JobMetrics.of(status));
         status.nodes().stream()
                 .filter(node ->
                         node.address().equals(nodeAddress) && !node.state().equals("retired"))

@@ -8,8 +8,10 @@ const NEW_OWNER_MILLIS = 15_000;
 const byId = id => document.getElementById(id);
 const whole = new Intl.NumberFormat('en', { maximumFractionDigits: 0 }).format;
 const compact = new Intl.NumberFormat('en', { notation: 'compact', maximumSignificantDigits: 3 }).format;
-const duration = millis => millis < 1000 ? `${whole(millis)} ms` : `${(millis / 1000).toFixed(1)} s`;
-const size = bytes => bytes < 2 ** 30 ? `${whole(bytes / 2 ** 20)} MiB` : `${(bytes / 2 ** 30).toFixed(1)} GiB`;
+const duration = millis => millis < 1000 ? `${whole(millis)} ms`
+  : millis < 120_000 ? `${(millis / 1000).toFixed(1)} s` : `${whole(millis / 60_000)} min`;
+const size = bytes => bytes < 2 ** 20 ? `${whole(bytes / 2 ** 10)} KiB`
+  : bytes < 2 ** 30 ? `${whole(bytes / 2 ** 20)} MiB` : `${(bytes / 2 ** 30).toFixed(1)} GiB`;
 const isUp = node => node !== undefined && node.state !== 'down' && node.state !== 'retired';
 /** Only the controller knows these figures. A node that reaches none reports zeros. */
 const ifKnown = (status, text) => status.controller ? text : '–';
@@ -102,6 +104,7 @@ function showFigures(status, now) {
     ['Nodes up', `${up} of ${expected}`, up < expected],
     ['Recovering', whole(recovering), recovering > 0],
     ['Short of copies', whole(short), short > 0],
+    ['Dead letters', ifKnown(status, compact(status.counters.dead_letters)), status.view.stages.some(stage => stage.failing)],
     ['Time to replay', ifKnown(status, duration(recovery))],
   ].map(([name, value, alarm]) =>
     element('div', alarm ? 'alarm' : '', element('dt', '', name), element('dd', '', value))));
@@ -185,6 +188,58 @@ function showHotKeys(status) {
   byId('hot-keys').replaceChildren(...rows.length ? rows : [tableRow([ifKnown(status, 'None'), ''], ['', ''])]);
 }
 
+/** A table whose first columns are texts, and whose others are numbers. */
+function dataTable(className, texts, numbers, rows) {
+  const heading = element('tr', '', ...texts.map(text => element('th', '', text)), ...numbers.map(n => element('th', 'n', n)));
+  return element('div', `scroll ${className}`, element('table', '', element('thead', '', heading), element('tbody', '', ...rows)));
+}
+
+/** For each job, its stages' totals of the last seconds, from which their rates follow. */
+const stageSamples = new Map();
+
+function stageRows(name, stages, now) {
+  const samples = [...(stageSamples.get(name) ?? []).filter(({ at }) => at > now - RATE_MILLIS), { at: now, stages }];
+  stageSamples.set(name, samples);
+  return stages.map(stage => {
+    const before = samples[0].stages.find(each => each.name === stage.name);
+    // Totals start again under a new controller.
+    const known = samples.length > 1 && before?.records <= stage.records;
+    const perMilli = total => (stage[total] - before[total]) / (now - samples[0].at);
+    return tableRow(
+      [stage.name, element('span', `pill ${stage.failing ? 'bad' : 'good'}`, stage.failing ? 'failing' : 'ok')],
+      [known ? compact(1000 * perMilli('records')) : '–', known ? perMilli('busy_millis').toFixed(2) : '–',
+        whole(stage.records), duration(stage.busy_millis), whole(stage.dead_letters)]);
+  });
+}
+
+function topicState({ live, backfill }) {
+  const total = backfill.read_offsets + backfill.left_offsets;
+  if (backfill.partitions === 0) return live ? 'live' : 'waiting';
+  if (total === 0) return 'backfill starting';
+  const bar = Object.assign(element('progress', ''), { max: total, value: backfill.read_offsets });
+  const left = backfill.left_millis < 0 ? 'no estimate yet' : `about ${duration(backfill.left_millis)} left`;
+  return element('span', '', bar, `backfill ${Math.floor(100 * backfill.read_offsets / total)}%, ${left}`);
+}
+
+function jobSection(name, { stages, topics, reads }, tables, now) {
+  const readNote = reads.per_second === 0 ? 'no reads in the last seconds'
+    : `${compact(reads.per_second)} reads/s; half within ${reads.p50_micros / 1000} ms, and 99% within ${reads.p99_micros / 1000} ms`;
+  const topicRows = topics.map(topic => tableRow(
+    [topic.source, topic.topic, topicState(topic)], [topic.lag_offsets < 0 ? '–' : whole(topic.lag_offsets), duration(topic.lag_millis)]));
+  return element('section', 'wide job',
+    element('h2', '', `Job ${name} `, element('span', 'quiet', readNote)),
+    dataTable('stages', ['Stage', 'State'], ['Records/s', 'Cores', 'Records', 'Time', 'Dead letters'], stageRows(name, stages, now)),
+    dataTable('tables', ['Table'], ['Rows', 'Size'], tables.map(table => tableRow([table.name], [whole(table.rows), size(table.bytes)]))),
+    ...topics.length ? [dataTable('topics', ['Source', 'Kafka topic', 'State'], ['Offsets behind', 'Lag'], topicRows)] : []);
+}
+
+function showJobs(status, now) {
+  const boxes = () => [...byId('jobs').querySelectorAll('.scroll')];
+  const scrolled = boxes().map(box => [box.scrollLeft, box.scrollTop]);
+  byId('jobs').replaceChildren(...status.controller ? [jobSection(status.jobs[0]?.name ?? 'main', status.view, status.tables, now)] : []);
+  boxes().forEach((box, index) => box.scrollTo(...scrolled[index] ?? [0, 0]));
+}
+
 let tablesOfJob;
 
 async function showTables(status) {
@@ -208,7 +263,7 @@ async function refresh() {
     else showHealth(status.serving ? 'Degraded' : 'Not fully serving', status.serving ? 'warn' : 'bad', problems);
     byId('identity').textContent =
       `cluster ${status.cluster} · controller ${status.controller || 'unknown'} · job version ${status.job_version} · Tidetable ${status.release}`;
-    for (const show of [showFigures, showTimeline, showNodes, showPartitions, showHotKeys]) show(status, now);
+    for (const show of [showFigures, showTimeline, showJobs, showNodes, showPartitions, showHotKeys]) show(status, now);
     await showTables(status);
     document.body.className = '';
   } catch (error) {

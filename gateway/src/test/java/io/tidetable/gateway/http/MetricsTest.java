@@ -25,6 +25,9 @@ class MetricsTest {
                 .contains(
                         "tidetable_committed_epoch 7.0",
                         "tidetable_lag_seconds 0.25",
+                        "tidetable_table_rows{job_name=\"main\",table=\"viewers\"} 10.0",
+                        "tidetable_stage_busy_seconds_total{job_name=\"main\",stage=\"by_viewer\"} 1.5",
+                        "tidetable_backfill_left_seconds{job_name=\"main\",source=\"events\",topic=\"clicks\"} 15.0",
                         "tidetable_batch_phase_seconds{phase=\"run\"} 0.2",
                         "tidetable_replay_debt_seconds 1.5",
                         "tidetable_partitions_short_of_copies 1.0",

@@ -3,11 +3,13 @@ package io.tidetable.kafka.common;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.catalog.DroppedFields;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -34,18 +36,30 @@ public record SourceSettings(
         boolean ownStart,
         Start start,
         @Nullable String startFor,
+        Backfills backfill,
         boolean skipExpired,
         int readers,
         Set<String> missing,
         Map<String, String> passedOn) {
+    /** Which readings of the topic take the records that Kafka holds at their start as bulk input. */
+    public enum Backfills {
+        /** Only the first. After a rewind or a move to a mirror, readers count on the records that wait. */
+        FIRST,
+        ALWAYS,
+        NEVER
+    }
+
     private static final String PREFIX = "kafka.";
     private static final String START = "start";
     public static final String MISSING = "missing";
     private static final List<String> OWN =
-            List.of("topic", START, "expired", "readers", MISSING, RecordFormat.ENVELOPE);
+            List.of("topic", START, "backfill", "expired", "readers", MISSING, RecordFormat.ENVELOPE);
 
     /** Each has connections and threads of its own on every node. */
     private static final int MAX_TOPICS = 32;
+
+    /** A broker gathers this much for a fetch, unless its wait is over first. A fetch and a batch cost as much as hundreds of records. */
+    private static final int GATHERED_BYTES = 512 << 10;
 
     static final Pattern TOPIC = Pattern.compile("[A-Za-z0-9._-]{1,249}");
 
@@ -64,7 +78,7 @@ public record SourceSettings(
             ConsumerConfig.ENABLE_METRICS_PUSH_CONFIG, "false",
             ConsumerConfig.METRIC_REPORTER_CLASSES_CONFIG, "",
             ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "4000",
-            ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "100",
+            ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "50",
             ConsumerConfig.RECEIVE_BUFFER_CONFIG, "-1");
 
     /** @throws IllegalArgumentException naming the source and the cause, and no secret */
@@ -106,6 +120,8 @@ public record SourceSettings(
         require(passedOn.containsKey(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG), "bootstrap.servers is missing");
         String expired = values.getOrDefault("expired", "stop");
         require(expired.equals("stop") || expired.equals("skip"), "expired is stop or skip, not '" + expired + "'");
+        String backfill = values.getOrDefault("backfill", "first");
+        require(backfill.matches("first|always|never"), "backfill is first, always or never, not '" + backfill + "'");
         String readers = values.getOrDefault(
                 "readers", Integer.toString(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8)));
         require(readers.matches("[1-9][0-9]?"), "readers is a number from 1 to 99, not '" + readers + "'");
@@ -127,6 +143,7 @@ public record SourceSettings(
                     own != null || topics.size() > 1,
                     start,
                     words.length > 1 ? words[1] : null,
+                    Backfills.valueOf(backfill.toUpperCase(Locale.ROOT)),
                     expired.equals("skip"),
                     Math.ceilDiv(Integer.parseInt(readers), topics.size()),
                     missing(values, format.source()),
@@ -164,6 +181,12 @@ public record SourceSettings(
         if (!condition) throw new IllegalArgumentException(otherwise);
     }
 
+    /** @param first whether the source has never read a topic of this name */
+    public boolean backfills(boolean first) {
+        return !(start instanceof Start.Latest)
+                && (backfill == Backfills.ALWAYS || (backfill == Backfills.FIRST && first));
+    }
+
     /** Whether both ask the same of the same brokers. */
     public boolean readsAs(SourceSettings other) {
         return topic.equals(other.topic)
@@ -192,7 +215,16 @@ public record SourceSettings(
     /** For clients that may start from any broker that is known. */
     public SourceSettings through(KnownBrokers brokers) {
         return new SourceSettings(
-                format, topic, ownStart, start, startFor, skipExpired, readers, missing, brokers.addTo(passedOn));
+                format,
+                topic,
+                ownStart,
+                start,
+                startFor,
+                backfill,
+                skipExpired,
+                readers,
+                missing,
+                brokers.addTo(passedOn));
     }
 
     /** @throws IllegalArgumentException naming the source and the cause, if Kafka's clients turn a setting down */
@@ -236,7 +268,18 @@ public record SourceSettings(
     public Map<String, Object> consumerConfig(int fetchBytes) {
         Map<String, Object> config = kafkaConfig();
         config.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, Integer.toString(fetchBytes));
+        if (!passedOn.containsKey(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG))
+            config.putIfAbsent(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, Integer.toString(GATHERED_BYTES));
         return config;
+    }
+
+    /** For how long a broker may hold records back to fill a fetch. */
+    public Duration gathering() {
+        var config = new ConsumerConfig(consumerConfig(GATHERED_BYTES));
+        return Duration.ofMillis(
+                config.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG) > 1
+                        ? config.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG)
+                        : 0);
     }
 
     public IsolationLevel isolation() {

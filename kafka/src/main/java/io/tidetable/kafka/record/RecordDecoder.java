@@ -20,6 +20,7 @@ public final class RecordDecoder {
 
     private final RecordFormat format;
     private final int rawField;
+    private final boolean ignoresValue;
     private final EventBatch batch;
     private final FieldCensus fields;
     private final JsonValue json;
@@ -34,6 +35,7 @@ public final class RecordDecoder {
         this.format = format;
         this.fields = fields;
         rawField = format.rawField();
+        ignoresValue = format.ignoresValue();
         batch = EventBatch.ofKafkaRecords(format.schema(), kafkaFormat);
         json = new JsonValue(format, fields, batch);
     }
@@ -88,7 +90,7 @@ public final class RecordDecoder {
     private void decode(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         ByteBuffer value = record.value();
         if (value == null) requireTombstones("the record has no value");
-        if (value != null && !format.ignoresValue()) {
+        if (value != null && !ignoresValue) {
             int from = value.arrayOffset() + value.position();
             if (rawField < 0) {
                 json.add(value.array(), from, from + value.remaining(), (event, deleted) -> {

@@ -65,8 +65,11 @@ final class Assignment implements AutoCloseable {
         return task.position(topic.stream(partition)).thenCompose(stream -> {
             if (stream.nextOffset() == Request.Produce.CLOSED)
                 return CompletableFuture.completedFuture(Optional.empty());
-            if (!stream.state().isEmpty())
-                return CompletableFuture.completedFuture(Optional.of(PartitionState.resume(stream, withAborted)));
+            if (!stream.state().isEmpty()) {
+                PartitionState state = PartitionState.resume(stream, withAborted);
+                boolean live = task.settings().backfill() == SourceSettings.Backfills.NEVER;
+                return CompletableFuture.completedFuture(Optional.of(live ? state.with(Backfill.History.NONE) : state));
+            }
             return ReleasedMarks.load(topic.startStream(), partition, task::position)
                     .thenApply(marks -> Optional.of(
                             PartitionState.begin(topic.id(), Position.of(stream.nextOffset()), withAborted, marks)));

@@ -12,6 +12,7 @@ import io.tidetable.kafka.record.FieldCensus;
 import io.tidetable.kafka.survey.Verdict;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.view.TopicProgress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -86,6 +88,9 @@ final class Feed implements AutoCloseable {
     /** A reading that a reader has found it cannot follow. */
     private volatile @Nullable Topic lost;
 
+    /** Whether a backfill is being set up. The source has never read the topic, so no reader misses its records yet. */
+    private volatile boolean starting;
+
     /** Why the last survey did not confirm the topic. */
     private volatile @Nullable String doubt;
 
@@ -104,6 +109,8 @@ final class Feed implements AutoCloseable {
                 .name("kafka-" + settings.source().name())
                 .daemon()
                 .unstarted(this::run);
+        var _ = task.streams(new Topic(settings.topic(), "", 0).namePrefix())
+                .thenAccept(streams -> starting = streams.isEmpty() && settings.backfills(true));
         thread.start();
     }
 
@@ -111,13 +118,44 @@ final class Feed implements AutoCloseable {
         return task;
     }
 
+    /** The age of the oldest live record that may not have been read. */
     long backlogNanos() {
         long now = System.nanoTime();
         Map<TopicPartition, Progress> known = partitions;
         if (known == null) return unknownAgeNanos(now);
+        boolean sound = isSound();
         return known.values().stream()
+                .filter(progress -> !(sound && progress.isBackfilling()))
                 .mapToLong(progress -> progress.backlogNanos(now))
                 .reduce(undescribedNanos(now), Math::max);
+    }
+
+    /** A backfill is no lag only while nothing keeps it from its end. */
+    private boolean isSound() {
+        Assignment reading = assignment;
+        return trouble == null
+                && (reading == null || reading.problems().findAny().isEmpty());
+    }
+
+    private boolean isStarting() {
+        return starting && trouble == null && doubt == null;
+    }
+
+    /** This node's share. */
+    TopicProgress progress() {
+        long now = System.nanoTime();
+        Map<TopicPartition, Progress> known = partitions;
+        double lagOffsets = knownLagOffsets();
+        return new TopicProgress(
+                settings.source().name(),
+                settings.topic(),
+                Double.isNaN(lagOffsets) ? TopicProgress.UNKNOWN : (long) lagOffsets,
+                TimeUnit.NANOSECONDS.toMillis(backlogNanos()),
+                known == null
+                        ? TopicProgress.Backfill.of(starting ? 1 : 0, 0, 0, 0)
+                        : known.values().stream()
+                                .map(progress -> progress.backfill(now))
+                                .reduce(TopicProgress.Backfill.NONE, TopicProgress.Backfill::plus));
     }
 
     /** Adds what is uncommitted to the list, and returns the age of the oldest record that may not have been read. */
@@ -125,7 +163,9 @@ final class Feed implements AutoCloseable {
         long now = System.nanoTime();
         if (topic == null || partitions == null) return unknownAgeNanos(now);
         long unsentNanos = undescribedNanos(now);
+        boolean sound = isSound();
         for (Map.Entry<TopicPartition, Progress> own : partitions.entrySet()) {
+            if (sound && own.getValue().isBackfilling()) continue;
             List<Sources.Step> steps = new ArrayList<>();
             unsentNanos = Math.max(unsentNanos, own.getValue().lag(now, steps));
             if (!steps.isEmpty())
@@ -151,11 +191,11 @@ final class Feed implements AutoCloseable {
     /** While Kafka is silent, the topic may have gained a partition that falls to this node, though its share is empty so far. */
     private long undescribedNanos(long now) {
         long ageNanos = now - describedNanos;
-        return ageNanos < Progress.SILENCE_NANOS ? 0 : ageNanos;
+        return ageNanos < Progress.SILENCE_NANOS || isStarting() ? 0 : ageNanos;
     }
 
     private long unknownAgeNanos(long now) {
-        return now - createdNanos + task.patienceNanos();
+        return isStarting() ? 0 : now - createdNanos + task.patienceNanos();
     }
 
     /** NaN while Kafka's ends are unknown, where 0 would say that all has been read. */
@@ -250,11 +290,13 @@ final class Feed implements AutoCloseable {
                         : clients.topic().describe(topic));
         doubt = verdict.doubt().orElse(null);
         if (doubt != null) return;
-        describedNanos = askedNanos;
+        // Starting a reading takes two epochs, and the topic has no live partition until then.
+        describedNanos = starting ? System.nanoTime() : askedNanos;
         Map<TopicPartition, Progress> own = Objects.requireNonNull(partitions);
         if (ends == null || !ends.isOf(clients.ends(), own))
             ends = new EndsProbe(clients.ends(), own, task.inEventTime());
         ends.await();
+        if (assignment != null) starting = false;
     }
 
     private void follow(Tidetable cluster, Brokers admin, Topic described)
@@ -271,7 +313,12 @@ final class Feed implements AutoCloseable {
             stopReading();
             Map<TopicPartition, Progress> own = new LinkedHashMap<>();
             for (TopicPartition partition : now.share(task.nodes(), task.self())) {
-                own.put(partition, new Progress(System.nanoTime(), task.patienceNanos()));
+                own.put(
+                        partition,
+                        new Progress(
+                                System.nanoTime(),
+                                task.patienceNanos(),
+                                starting ? Backfill.Phase.STARTING : Backfill.Phase.UNKNOWN));
             }
             synchronized (this) {
                 partitions = own;

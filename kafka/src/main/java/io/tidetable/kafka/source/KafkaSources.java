@@ -9,6 +9,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Problem;
 import io.tidetable.wire.catalog.KafkaFormat;
+import io.tidetable.wire.view.TopicProgress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -122,6 +123,11 @@ public final class KafkaSources implements Sources, AutoCloseable {
     @Override
     public List<Behind> behind() {
         return feeds.values().stream().flatMap(feed -> feed.behind().stream()).toList();
+    }
+
+    @Override
+    public List<TopicProgress> topics() {
+        return feeds.values().stream().map(Feed::progress).toList();
     }
 
     @Override

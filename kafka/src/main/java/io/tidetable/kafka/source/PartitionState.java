@@ -14,8 +14,15 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * partition's stream, so it commits with the records that it tells of.
  *
  * @param withAborted whether the records of aborted transactions were read too
+ * @param backfill the offsets that are read as bulk input
  */
-record PartitionState(String topicId, Position next, boolean withAborted, ReadTail tail, EpochHistory history) {
+record PartitionState(
+        String topicId,
+        Position next,
+        boolean withAborted,
+        ReadTail tail,
+        EpochHistory history,
+        Backfill.History backfill) {
     private static final StoredCodec<PartitionState> CODEC = StoredCodec.of(PartitionState.class);
 
     /** For a stream that has a state, and a reader that goes on from it with that isolation. */
@@ -24,7 +31,12 @@ record PartitionState(String topicId, Position next, boolean withAborted, ReadTa
         Position at = Position.of(stream.nextOffset());
         boolean continues = stored.next.equals(at) && stored.withAborted == withAborted;
         return new PartitionState(
-                stored.topicId, at, withAborted, continues ? stored.tail : stored.tail.onlyLast(), stored.history);
+                stored.topicId,
+                at,
+                withAborted,
+                continues ? stored.tail : stored.tail.onlyLast(),
+                stored.history,
+                stored.backfill);
     }
 
     /** For a stream that has no state, because nothing has been read yet, or nothing since release 0.6.0. */
@@ -37,26 +49,41 @@ record PartitionState(String topicId, Position next, boolean withAborted, ReadTa
                         false))
                 .orElse(ReadTail.NONE);
         return new PartitionState(
-                topicId, at, withAborted, tail, new EpochHistory(at.leaderEpoch(), Position.of(marks.epochEnd())));
+                topicId,
+                at,
+                withAborted,
+                tail,
+                new EpochHistory(at.leaderEpoch(), Position.of(marks.epochEnd())),
+                Backfill.History.NONE);
     }
 
     /** @param records all between this state's position and that one */
     PartitionState after(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, Position reached) {
         EpochHistory epochs = history;
         for (var record : records) epochs = epochs.with(record.leaderEpoch().orElse(-1), record.offset());
-        return new PartitionState(topicId, reached, withAborted, tail.with(records), epochs);
+        return new PartitionState(topicId, reached, withAborted, tail.with(records), epochs, backfill);
     }
 
     /** Past offsets that have expired. */
     PartitionState skippingTo(long offset) {
-        return new PartitionState(topicId, next.advance(offset, Optional.empty()), withAborted, ReadTail.NONE, history);
+        return new PartitionState(
+                topicId, next.advance(offset, Optional.empty()), withAborted, ReadTail.NONE, history, backfill);
     }
 
     /** Back where the leader says that its log parts from what was read, unless {@link EpochHistory#partingAt that is in doubt}. */
     Optional<PartitionState> partingAt(Position end) {
         return history.partingAt(end)
-                .map(epochs ->
-                        new PartitionState(topicId, next.divergeAt(end.offset()), withAborted, ReadTail.NONE, epochs));
+                .map(epochs -> new PartitionState(
+                        topicId,
+                        next.divergeAt(end.offset()),
+                        withAborted,
+                        ReadTail.NONE,
+                        epochs,
+                        Backfill.History.NONE));
+    }
+
+    PartitionState with(Backfill.History offsets) {
+        return new PartitionState(topicId, next, withAborted, tail, history, offsets);
     }
 
     StreamState toStreamState() {

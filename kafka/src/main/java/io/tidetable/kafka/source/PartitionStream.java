@@ -28,6 +28,10 @@ import org.slf4j.LoggerFactory;
 final class PartitionStream {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionStream.class);
     private static final int BATCH_BYTES = 256 << 10;
+
+    /** A backfill is fetched while its producer has this much room, or half of its window, so that a poll's records seldom lack room. */
+    private static final int POLL_ROOM_BYTES = 1 << 20;
+
     private static final Duration RETRY = Duration.ofMillis(100);
     private static final Duration RETRY_CLOSED = Duration.ofMinutes(1);
 
@@ -49,8 +53,18 @@ final class PartitionStream {
 
     private @Nullable CompletableFuture<Optional<PartitionState>> position;
     private @Nullable Producer producer;
+
+    /** Whether the producer sends bulk input. */
+    private boolean bulk;
+
     /** As of the last batch that the producer was given. Null while the partition is not being read. */
     private @Nullable PartitionState handed;
+
+    /** What the producer has been given. */
+    private long sentBytes;
+
+    /** The room that a backfill waits for after a batch did not fit, so that the batch is not fetched over and over. */
+    private int lackedBytes;
 
     private long resumeNanos = System.nanoTime();
     private AtomicBoolean broken = new AtomicBoolean();
@@ -79,7 +93,11 @@ final class PartitionStream {
     boolean prepare(Consumer<Position> seek, RecordDecoder events) {
 
         if (producer != null && broken.get()) rewindAfter(RETRY);
-        if (producer != null) return finishJump(events) && !(inEventTime && progress.stalled(System.nanoTime()));
+        if (producer != null && progress.isHandingOver()) {
+            if (progress.hasUncommitted()) return false;
+            rewindAfter(Duration.ZERO);
+        }
+        if (producer != null) return finishJump(events) && !isHeldUp(producer);
         if (System.nanoTime() - resumeNanos < 0) return false;
         if (position == null) position = committed.get();
         if (!position.isDone()) return false;
@@ -91,13 +109,24 @@ final class PartitionStream {
             return false;
         }
         long offset = stored.next().streamOffset();
+        sentBytes = 0;
         broken = new AtomicBoolean();
-        producer = cluster.producer(options.withStream(options.stream(), offset));
-        progress.onRewound(offset, System.nanoTime());
+        bulk = progress.resume(offset, stored.backfill(), System.nanoTime());
+        producer = cluster.producer((bulk ? options.asBulk() : options).withStream(options.stream(), offset));
         handed = stored;
         check.startFrom(stored.tail());
         seek.accept(stored.next());
         return true;
+    }
+
+    private boolean isHeldUp(Producer sender) {
+        if (!bulk) return inEventTime && progress.stalled(System.nanoTime());
+        long pending = sender.counters().pendingBytes();
+        // The cluster sizes its first bulk epochs for a few streams. So a partition has no more under way than it has
+        // had committed.
+        return pending > Math.max(0, sentBytes - pending)
+                || options.pendingBytes() - pending
+                        < Math.max(lackedBytes, Math.min(POLL_ROOM_BYTES, options.pendingBytes() / 2));
     }
 
     /** Null while the partition is not being read. */
@@ -140,7 +169,12 @@ final class PartitionStream {
             RecordDecoder events, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, Position next)
             throws InterruptedException {
         Producer sender = Objects.requireNonNull(producer);
-        if (inEventTime && !progress.awaitCommits(() -> sender.hasRoomFor(events.batch()))) {
+        // The thread never waits for a backfill, since it may have live partitions to read too.
+        boolean fits = bulk
+                ? sender.hasRoomFor(events.batch())
+                : !inEventTime || progress.awaitCommits(() -> sender.hasRoomFor(events.batch()));
+        lackedBytes = fits ? 0 : Math.min(2 * events.batch().sizeBytes(), options.pendingBytes());
+        if (!fits) {
             events.clear();
             return false;
         }
@@ -162,7 +196,7 @@ final class PartitionStream {
     private boolean finishJump(RecordDecoder events) {
         if (jump == null) return true;
         events.addGap(jump.why);
-        if (inEventTime && producer != null && !producer.hasRoomFor(events.batch())) {
+        if ((inEventTime || bulk) && producer != null && !producer.hasRoomFor(events.batch())) {
             events.clear();
             return false;
         }
@@ -175,8 +209,10 @@ final class PartitionStream {
         long to = after.next().streamOffset();
         if (producer != null && to > producer.nextOffset()) {
             AtomicBoolean flag = broken;
-            CompletableFuture<Long> sent = producer.send(events.batch(), to, after.toStreamState());
+            CompletableFuture<Long> sent = producer.send(
+                    events.batch(), to, after.with(progress.history()).toStreamState());
             handed = after;
+            sentBytes += events.batch().sizeBytes();
             progress.onHanded(to, System.nanoTime());
             var _ = sent.whenComplete((epoch, failure) -> {
                 if (failure == null) progress.onCommitted(to, System.nanoTime());
@@ -193,7 +229,7 @@ final class PartitionStream {
      * those, so it does not wait: the reader meets the cause again, and stops the partition then.
      */
     void stopAlone(String why, Duration retry) {
-        if (inEventTime && producer != null && progress.hasUncommitted()) report(why);
+        if ((inEventTime || bulk) && producer != null && progress.hasUncommitted()) report(why);
         else stop(why, retry);
     }
 
@@ -213,9 +249,10 @@ final class PartitionStream {
         rewindAfter(retry);
     }
 
-    void onCaughtUp() {
+    /** @param age of the consumer's knowledge of the end */
+    void onCaughtUp(Duration age) {
         problem = null;
-        progress.onCaughtUp(System.nanoTime());
+        progress.onCaughtUp(System.nanoTime() - age.toNanos());
     }
 
     void rewindAfter(Duration pause) {

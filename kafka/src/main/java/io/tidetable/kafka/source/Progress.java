@@ -1,6 +1,7 @@
 package io.tidetable.kafka.source;
 
 import io.tidetable.core.spi.input.Sources;
+import io.tidetable.wire.view.TopicProgress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -30,6 +31,7 @@ final class Progress {
     private final long patienceNanos;
     private final Deque<Sample> ends = new ArrayDeque<>();
     private final Deque<Batch> uncommitted = new ArrayDeque<>();
+    private final Backfill backfill;
     private long closedTimestampNanos;
 
     /** When the last question that the broker has answered was asked, and when the answer came. */
@@ -56,6 +58,11 @@ final class Progress {
 
     /** @param patienceNanos the age from which input makes reads stale; nothing is known yet, so it starts at that */
     Progress(long now, long patienceNanos) {
+        this(now, patienceNanos, Backfill.Phase.UNKNOWN);
+    }
+
+    Progress(long now, long patienceNanos, Backfill.Phase phase) {
+        backfill = new Backfill(phase);
         this.patienceNanos = patienceNanos;
         closedTimestampNanos = now - patienceNanos;
         answeredNanos = now - SILENCE_NANOS;
@@ -65,6 +72,7 @@ final class Progress {
     /** Kafka's answer to a question sent at that moment. */
     synchronized void onEnd(long offset, long askedNanos) {
         end = offset;
+        backfill.onEnd(offset);
         answeredNanos = askedNanos;
         if (ends.isEmpty()) unreadSinceNanos = askedNanos;
         // An end goes back if Kafka loses records, and reading would then not reach the higher ones.
@@ -92,7 +100,10 @@ final class Progress {
 
     /** Whether old records may be still to come. Those behind an open transaction are no lag, but the watermark must wait for them. */
     synchronized boolean behind(long now) {
-        return written > end || backlogNanos(now) > patienceNanos;
+        return written > end
+                || backfill.excusesLag()
+                || backfill.leftOffsets() > 0
+                || backlogNanos(now) > patienceNanos;
     }
 
     /** Reading starts, or starts again, from the stream's committed offset. */
@@ -106,6 +117,32 @@ final class Progress {
         advance();
     }
 
+    /** As {@link #onRewound}, with the history that committed with the offset. Returns whether what follows is bulk input. */
+    synchronized boolean resume(long offset, Backfill.History history, long now) {
+        boolean excused = backfill.excusesLag();
+        backfill.resume(history, Position.offsetIn(offset), end, now);
+        onRewound(offset, now);
+        // What Kafka held at its last answer is the end of the history, and live input begins after that.
+        if (excused && !backfill.excusesLag()) closedTimestampNanos = Math.max(closedTimestampNanos, answeredNanos);
+        return backfill.excusesLag();
+    }
+
+    synchronized boolean isBackfilling() {
+        return backfill.excusesLag();
+    }
+
+    synchronized boolean isHandingOver() {
+        return backfill.phase() == Backfill.Phase.HANDOVER;
+    }
+
+    synchronized Backfill.History history() {
+        return backfill.history();
+    }
+
+    synchronized TopicProgress.Backfill backfill(long now) {
+        return backfill.progress(now);
+    }
+
     synchronized void onHanded(long offset, long now) {
         movedNanos = now;
         handed = offset;
@@ -116,6 +153,7 @@ final class Progress {
 
     synchronized void onCommitted(long offset) {
         committed = Math.max(committed, offset);
+        backfill.onCommitted(Position.offsetIn(committed));
         while (!uncommitted.isEmpty() && uncommitted.getFirst().to() <= offset) uncommitted.remove();
     }
 
@@ -152,7 +190,8 @@ final class Progress {
 
     /** The consumer has handed over all that it knows of. */
     synchronized void onCaughtUp(long now) {
-        if (now - answeredNanos < SILENCE_NANOS && ends.isEmpty()) closedTimestampNanos = now;
+        if (now - answeredNanos < SILENCE_NANOS && ends.isEmpty())
+            closedTimestampNanos = Math.max(closedTimestampNanos, now);
     }
 
     /** For operators: the age of the oldest record that may not have been read, or of one that is late in committing. */

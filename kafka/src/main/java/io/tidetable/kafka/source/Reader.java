@@ -31,9 +31,6 @@ final class Reader implements Runnable {
     private static final Duration RETRY = Duration.ofSeconds(1);
     private static final Duration RETRY_MISSING = Duration.ofSeconds(5);
 
-    /** The wait after catching up, so that fetches and batches are not made for a handful of records each. */
-    private static final Duration LINGER = Duration.ofMillis(20);
-
     /** A consumer that sees no records for this long, though the partition's leader is known to have some, is made anew. */
     private static final Duration STUCK = Duration.ofSeconds(5);
 
@@ -44,6 +41,7 @@ final class Reader implements Runnable {
     private final Runnable endReading;
     private final Topic topic;
     private final int fetchBytes;
+    private final Duration gathering;
     private long polledNanos = System.nanoTime();
     private long pollingSinceNanos = polledNanos;
     private volatile boolean stopped;
@@ -59,6 +57,7 @@ final class Reader implements Runnable {
             int fetchBytes,
             Runnable endReading) {
         this.fetchBytes = fetchBytes;
+        gathering = settings.gathering();
         this.settings = settings;
         this.brokers = brokers;
         this.topic = topic;
@@ -106,7 +105,7 @@ final class Reader implements Runnable {
             // Polling needs a position for each, though none is fetched until the cluster has given the real one.
             for (TopicPartition partition : streams.keySet()) consumer.seek(partition, 0);
             while (!stopped) {
-                if (readOnce(consumer, watch)) Thread.sleep(LINGER);
+                readOnce(consumer, watch);
             }
         } finally {
             events.clear();
@@ -116,8 +115,7 @@ final class Reader implements Runnable {
         }
     }
 
-    /** Whether it read records, and with them caught up everywhere. */
-    private boolean readOnce(KafkaConsumer<ByteBuffer, ByteBuffer> consumer, TopicIdCheck watch)
+    private void readOnce(KafkaConsumer<ByteBuffer, ByteBuffer> consumer, TopicIdCheck watch)
             throws InterruptedException {
         List<PartitionStream> ready = new ArrayList<>();
         for (PartitionStream stream : streams.values()) {
@@ -138,7 +136,7 @@ final class Reader implements Runnable {
             watch.requireSameTopic();
             e.offsetOutOfRangePartitions()
                     .forEach((partition, offset) -> onMissing(consumer, stream(partition), offset, e));
-            return false;
+            return;
         }
         if (!records.nextOffsets().isEmpty()) watch.requireSameTopic();
         for (Map.Entry<TopicPartition, OffsetAndMetadata> next :
@@ -146,7 +144,7 @@ final class Reader implements Runnable {
             PartitionStream stream = stream(next.getKey());
             Position at = stream.handed();
             if (at == null) continue;
-            var fetched = records.records(stream.partition);
+            var fetched = new ArrayList<>(records.records(stream.partition));
             if (stream.check.state() == LogCheck.State.DIFFERENT) onLostTrack(stream, at.offset());
             else {
                 LogCheck.Verdict verdict =
@@ -161,12 +159,12 @@ final class Reader implements Runnable {
         boolean allCaughtUp = true;
         for (PartitionStream stream : ready) {
             boolean caughtUp = consumer.currentLag(stream.partition).orElse(-1) == 0;
-            if (caughtUp) stream.onCaughtUp();
+            if (caughtUp)
+                stream.onCaughtUp(records.partitions().contains(stream.partition) ? Duration.ZERO : gathering);
             if (caughtUp || !records.isEmpty()) problem = null;
             allCaughtUp &= caughtUp;
         }
         requireProgress(allCaughtUp ? ready : List.of());
-        return allCaughtUp && !records.isEmpty();
     }
 
     /** A leader that is cut off from Kafka's controller goes on saying that it has no new records, and a consumer stays with it. */

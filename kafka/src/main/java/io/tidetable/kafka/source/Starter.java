@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -67,7 +68,12 @@ record Starter(Feed.Task task, Tidetable cluster) {
         // Going back to an earlier topic would apply again what this one has brought meanwhile.
         for (Reply.StreamOffset reading : earlier) end(topic, reading);
         if (topic.attempt() > 1) fence(topic.attempt(topic.attempt() - 1));
-        commit(topic, starts);
+        commit(
+                topic,
+                starts,
+                task.settings().backfills(earlier.isEmpty())
+                        ? brokers.offsets(topic.all(), OffsetSpec.latest())
+                        : Map.of());
         return true;
     }
 
@@ -78,7 +84,8 @@ record Starter(Feed.Task task, Tidetable cluster) {
             long offset = position.nextOffset();
             if (offset == Request.Produce.CLOSED) return;
             Position at = Position.of(offset);
-            moves.add(move(ended, stream, offset, new Position(at.leaderEpoch() + 1, at.offset())));
+            moves.add(move(
+                    ended, stream, offset, new Position(at.leaderEpoch() + 1, at.offset()), Backfill.History.NONE));
         });
         // If such a batch comes first, this fails, and the start is tried again.
         for (CompletableFuture<?> move : moves) move.get();
@@ -127,11 +134,21 @@ record Starter(Feed.Task task, Tidetable cluster) {
         return offsets.isEmpty() ? "" : ". The last reading stands at " + offsets;
     }
 
-    /** Done once for a reading, so that a restart never skips to a later "latest", and a later partition is read whole. */
-    private void commit(Topic topic, Map<TopicPartition, Position> starts)
+    /**
+     * Done once for a reading, so that a restart never skips to a later "latest", and a later partition is read whole.
+     *
+     * @param ends where the history ends, in the partitions that are backfilled
+     */
+    private void commit(Topic topic, Map<TopicPartition, Position> starts, Map<TopicPartition, Position> ends)
             throws ExecutionException, InterruptedException {
         List<CompletableFuture<?>> sends = new ArrayList<>();
-        starts.forEach((partition, at) -> sends.add(move(topic, topic.stream(partition.partition()), 0, at)));
+        starts.forEach((partition, at) -> sends.add(move(
+                topic,
+                topic.stream(partition.partition()),
+                0,
+                at,
+                new Backfill.History(
+                        at.offset(), ends.getOrDefault(partition, at).offset()))));
         for (CompletableFuture<?> send : sends) {
             try {
                 send.get();
@@ -168,10 +185,11 @@ record Starter(Feed.Task task, Tidetable cluster) {
     }
 
     /** Puts a partition's stream at that place, with nothing read yet. */
-    private CompletableFuture<?> move(Topic topic, String stream, long from, Position to) {
+    private CompletableFuture<?> move(Topic topic, String stream, long from, Position to, Backfill.History history) {
         if (to.streamOffset() == from) return CompletableFuture.completedFuture(from);
-        StreamState state =
-                PartitionState.begin(topic.id(), to, false, ReleasedMarks.NONE).toStreamState();
+        StreamState state = PartitionState.begin(topic.id(), to, false, ReleasedMarks.NONE)
+                .with(history)
+                .toStreamState();
         return cluster.send(
                 stream,
                 from,

@@ -85,7 +85,7 @@ abstract class KafkaFixture {
     }
 
     static void stopReading() {
-        client.admin().deploy(new JobSpec(jar, List.of()), Set.of("kafka.events.*"));
+        client.admin().deploy(new JobSpec(jar, List.of()), Set.of("*"));
     }
 
     static List<String> metrics() throws Exception {
@@ -93,8 +93,12 @@ abstract class KafkaFixture {
     }
 
     ProducerRecord<String, String> event(int partition, long number) {
-        return new ProducerRecord<>(topic, partition, null, """
-                {"viewer": "%s-%d", "video": "v", "type": "view", "watch_ms": %d, "ts": %3$d, "extra": [1]}""".formatted(topic, partition, number));
+        return new ProducerRecord<>(
+                topic,
+                partition,
+                null,
+                "{\"viewer\": \"" + topic + "-" + partition + "\", \"video\": \"v\", \"type\": \"view\", \"watch_ms\": "
+                        + number + ", \"ts\": " + number + ", \"extra\": [1]}");
     }
 
     void send(int partition, long first, long last) throws Exception {

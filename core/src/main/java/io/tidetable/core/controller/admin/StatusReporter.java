@@ -6,6 +6,7 @@ import io.tidetable.core.controller.context.Tally;
 import io.tidetable.core.controller.health.HeartbeatTracker;
 import io.tidetable.core.controller.input.Freshness;
 import io.tidetable.core.controller.placement.Planner;
+import io.tidetable.core.controller.view.JobMonitor;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.ReplicaSet;
@@ -19,6 +20,7 @@ import io.tidetable.wire.Release;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JobStatus;
+import io.tidetable.wire.view.JobView;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -38,6 +40,7 @@ public final class StatusReporter {
     private final LeaderContext context;
     private final HeartbeatTracker tracker;
     private final Freshness freshness;
+    private final JobMonitor job;
 
     /** Kept, since many ask during a recovery, when the controller has no time for passes over the partitions. */
     private @Nullable PartitionCounts counts;
@@ -46,6 +49,11 @@ public final class StatusReporter {
         this.context = context;
         this.tracker = tracker;
         this.freshness = freshness;
+        job = new JobMonitor(context.now());
+    }
+
+    public void heard(ToController.Heartbeat heartbeat) {
+        job.heard(heartbeat.job(), context.now());
     }
 
     public Status status(List<String> barrier, Set<String> awaited, List<Problem> otherProblems) {
@@ -72,6 +80,12 @@ public final class StatusReporter {
         if (!fresh)
             all.add(Problem.Code.STALE.fault("input is more than two intervals behind, so reads are marked stale"));
         all.addAll(otherProblems);
+        JobView view = job.view(
+                heartbeats.values().stream().map(ToController.Heartbeat::job),
+                state.job().number(),
+                state.intervalNanos(),
+                context.now());
+        all.addAll(JobMonitor.problems(view));
         heartbeats.forEach(
                 (peer, heartbeat) -> heartbeat.problems().forEach(problem -> all.add(problem.reportedBy(peer.name()))));
         for (String link :
@@ -101,6 +115,7 @@ public final class StatusReporter {
                 List.copyOf(tally.timings),
                 tally.hotKeys,
                 tally.counters(),
+                view,
                 Release.CURRENT,
                 problems.stream().map(Problem::code).toList(),
                 nodes.stream()
@@ -164,6 +179,7 @@ public final class StatusReporter {
                 List.of(),
                 List.of(),
                 new Tally().counters(),
+                JobView.UNKNOWN,
                 Release.CURRENT,
                 problems.stream().map(Problem::code).toList(),
                 0,

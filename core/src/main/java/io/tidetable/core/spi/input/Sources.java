@@ -5,6 +5,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Problem;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.view.TopicProgress;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -80,6 +81,11 @@ public interface Sources {
     }
 
     default List<Behind> behind() {
+        return List.of();
+    }
+
+    /** This node's share of each Kafka topic. */
+    default List<TopicProgress> topics() {
         return List.of();
     }
 

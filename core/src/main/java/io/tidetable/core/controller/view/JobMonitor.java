@@ -1,0 +1,57 @@
+package io.tidetable.core.controller.view;
+
+import io.tidetable.core.message.JobActivity;
+import io.tidetable.core.spi.engine.StageWork;
+import io.tidetable.wire.Problem;
+import io.tidetable.wire.view.JobView;
+import io.tidetable.wire.view.TopicProgress;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Makes the {@link JobView} out of the heartbeats that one controller has had. */
+public final class JobMonitor {
+    private static final Comparator<TopicProgress> BY_NAME =
+            Comparator.comparing(TopicProgress::source).thenComparing(TopicProgress::topic);
+
+    private final Map<String, StageHealth> stages = new TreeMap<>();
+    private final RecentReads reads;
+
+    public JobMonitor(long now) {
+        reads = new RecentReads(now);
+    }
+
+    /** Call once for each heartbeat. */
+    public void heard(JobActivity activity, long now) {
+        for (StageWork work : activity.stages())
+            stages.computeIfAbsent(work.stage(), StageHealth::new).add(work, now);
+        reads.add(activity.reads(), now);
+    }
+
+    /** @param latest of each member */
+    public JobView view(Stream<JobActivity> latest, int jobVersion, long intervalNanos, long now) {
+        Map<TopicProgress, TopicProgress> topics = new TreeMap<>(BY_NAME);
+        latest.flatMap(activity -> activity.topics().stream())
+                .forEach(share -> topics.merge(share, share, TopicProgress::plus));
+        return new JobView(
+                stages.values().stream()
+                        .map(stage -> stage.view(stage.isFailing(jobVersion, intervalNanos, now)))
+                        .toList(),
+                List.copyOf(topics.values()),
+                reads.view(now));
+    }
+
+    public static List<Problem> problems(JobView view) {
+        Stream<Problem> failing = view.stages().stream()
+                .filter(JobView.Stage::failing)
+                .map(stage -> Problem.Code.FAILING_STAGE.fault("every record of stage '" + stage.name()
+                        + "' fails, and becomes a dead letter; `dead-letters list` shows why"));
+        Stream<Problem> backfills = view.topics().stream()
+                .filter(topic -> topic.backfill().partitions() > 0)
+                .map(topic -> Problem.Code.BACKFILL.note("Kafka source '" + topic.source() + "' is backfilling topic "
+                        + topic.topic() + ", so reads may lack its records without being stale"));
+        return Stream.concat(failing, backfills).toList();
+    }
+}
