@@ -3,148 +3,234 @@ package io.tidetable.system.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidetable.client.EventBatch;
 import io.tidetable.client.MultiReadResult;
+import io.tidetable.client.Producer;
+import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.RowKey;
-import io.tidetable.client.Session;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.json.EventJson;
 import io.tidetable.tools.cluster.LocalCluster;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.view.TopicProgress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** The benchmark of docs/kafka.md. It runs only when named, as {@code bench/data-rates kafka} does. */
-class KafkaRate {
-    private static final int PARTITIONS = 20;
-    private static final int WRITERS = 4;
+/** The benchmark of docs/kafka.md, which {@code bench/data-rates kafka} runs. */
+final class KafkaRate {
 
-    private static final int VIDEOS = 100_000;
-    private static final int WARM_UP_SECONDS = 40;
-    private static final String TOPIC = "events";
     private static final int BEACON_MILLIS = 10;
     private static final int BEACONS_PER_READ = 100;
 
-    /**
-     * @param countsBeacons whether beacons, which are in no catalog, are part of the table's sum
-     */
-    private record Shape(
-            String source,
-            String keyPrefix,
-            String firstTable,
-            String sumTable,
-            String sumField,
-            boolean countsBeacons,
-            Event event) {}
+    private final long rate = Long.getLong("rate");
+    private final long history = Long.getLong("history");
+    private final int seconds = Integer.getInteger("seconds");
+    private final int warmUpMillis = history > 0 ? 0 : 1000 * Integer.getInteger("warmup");
+    private final boolean trending = System.getProperty("job").equals("trending");
+    private final String beaconTable = trending ? "trends" : "viewers";
+    private final long seed = System.nanoTime();
+    private final List<RateLoad> loads = IntStream.range(0, RateLoad.WRITERS)
+            .mapToObj(writer -> new RateLoad(seed, writer, Integer.getInteger("keys")))
+            .toList();
 
-    private interface Event {
-        String json(String key, SplittableRandom random, long millis);
+    private final LocalCluster cluster;
+    private final Broker broker;
+    private final Tidetable client;
+
+    private String topic = "events";
+
+    /** When the writers stop, counted from their start. */
+    private volatile int endMillis = Integer.MAX_VALUE;
+
+    private KafkaRate(LocalCluster cluster, Broker broker, Tidetable client) {
+        this.cluster = cluster;
+        this.broker = broker;
+        this.client = client;
     }
 
-    private static final Map<String, Shape> SHAPES = Map.of(
-            "tidewater",
-            new Shape(
-                    "events",
-                    "viewer-",
-                    "viewers",
-                    "videos",
-                    "watches",
-                    true,
-                    (key, random, millis) -> "{\"viewer\":\"" + key + "\",\"video\":\"video-" + random.nextInt(VIDEOS)
-                            + "\",\"type\":\"watch\",\"watch_ms\":" + random.nextInt(60_000) + ",\"ts\":" + millis
-                            + "}"),
-            "trending",
-            new Shape(
-                    "plays",
-                    "video-",
-                    "trends",
-                    "creators",
-                    "plays",
-                    false,
-                    (key, random, _) ->
-                            "{\"video\":\"" + key + "\",\"viewer\":\"viewer-" + random.nextInt(10_000_000) + "\"}"));
-
-    private final long rate = Long.getLong("rate", 1_000_000);
-    private final int seconds = Integer.getInteger("seconds", 30);
-    private final Shape shape = SHAPES.get(System.getProperty("job", "tidewater"));
-    private final int keys = Integer.getInteger("keys", 1_000_000);
-    private final LongAdder sent = new LongAdder();
-
-    @Test
-    void measure(@TempDir Path folder) throws Exception {
+    static void main() throws Exception {
         LocalCluster cluster = LocalCluster.open(Path.of(System.getProperty("dir")));
-        try (var broker = new Broker(folder);
-                Tidetable client = cluster.connect();
-                var threads = Executors.newCachedThreadPool()) {
-            broker.createTopic(TOPIC, PARTITIONS);
-            var job = new JobSpec(
-                    client.admin().job().job().jar(),
-                    List.of(
-                            new JobSpec.Parameter("kafka." + shape.source + ".topic", TOPIC),
-                            new JobSpec.Parameter("kafka." + shape.source + ".bootstrap.servers", broker.address())));
-            boolean backlog = Boolean.getBoolean("backlog");
-            if (!backlog) client.admin().deploy(job);
-            long start = System.currentTimeMillis();
-            List<Future<?>> writers = IntStream.range(0, WRITERS)
-                    .<Future<?>>mapToObj(i -> threads.submit(() -> write(broker, i, start, backlog)))
-                    .toList();
-            if (!backlog) watch(client.session(), cluster, start);
-            for (Future<?> writer : writers) writer.get();
-            if (backlog) drain(client, job, cluster);
-            await().atMost(Duration.ofMinutes(1))
-                    .untilAsserted(() -> assertThat(countEvents(client)).isEqualTo(sent.sum()));
+        try (var broker = new Broker(Path.of(System.getProperty("broker")));
+                Tidetable client = cluster.connect()) {
+
+            new KafkaRate(cluster, broker, client).measure();
         }
     }
 
-    /** The first writer adds beacons, each under a key of its own. The rate climbs through the warm-up. */
-    private void write(Broker broker, int writer, long start, boolean backlog) {
-        var random = new SplittableRandom(writer);
-        try (var producer = broker.producer(Map.of("compression.type", "lz4", "batch.size", 256 << 10))) {
-            for (int millis = 0;
-                    millis < (backlog ? seconds : WARM_UP_SECONDS + seconds) * 1000;
-                    millis += BEACON_MILLIS) {
-                if (!backlog) LockSupport.parkUntil(start + millis);
-                double share = backlog ? 1 : Math.min(1, millis / (WARM_UP_SECONDS * 800.0));
-                long count = (long) (rate * share * BEACON_MILLIS / 1000 / WRITERS);
-                for (long i = 0; i < count; i++) {
-                    int key = random.nextInt(keys);
-                    boolean beacon = writer == 0 && i == 0 && !backlog;
-                    String json = shape.event.json(
-                            beacon ? "beacon-" + millis : shape.keyPrefix + key, random, start + millis);
-                    int partition = key % (PARTITIONS / WRITERS) * WRITERS + writer;
-                    var _ = producer.send(new ProducerRecord<>(TOPIC, partition, null, json));
-                    if (!beacon || shape.countsBeacons) sent.increment();
+    private void measure() throws Exception {
+        if (history == 0) measureLive();
+        else {
+            measureBackfill("a new job", 0);
+            measureBackfill("a new source", 0);
+            measureBackfill("a new source beside live input", rate);
+        }
+        awaitAllRead();
+        try (Snapshot snapshot = client.snapshot()) {
+            if (trending) RateLoad.checkTrending(loads, snapshot);
+            else RateLoad.checkTidewater(loads, snapshot);
+        }
+    }
+
+    private void measureLive() throws Exception {
+        broker.createTopic(topic, RateLoad.PARTITIONS);
+        deploy();
+        await().atMost(Duration.ofMinutes(1)).until(this::isLive);
+        long start = System.currentTimeMillis();
+        List<Future<?>> writers = startWriters(writer -> writeLive(writer, start));
+        try {
+            watchLive(start);
+        } finally {
+            endMillis = 0;
+        }
+        awaitAll(writers);
+    }
+
+    /** @param otherRate the events a second of a Java producer */
+    private void measureBackfill(String name, long otherRate) throws Exception {
+        topic = name.replace(' ', '-');
+        broker.createTopic(topic, RateLoad.PARTITIONS);
+        endMillis = Integer.MAX_VALUE;
+        List<Future<?>> writers = new ArrayList<>();
+        try {
+            if (otherRate > 0) writers.addAll(startWriters(_ -> produce(otherRate / RateLoad.WRITERS)));
+            awaitAll(startWriters(this::writeHistory));
+            deploy();
+            long start = System.currentTimeMillis();
+            writers.addAll(startWriters(writer -> writeLive(writer, start)));
+            System.out.print(name + ": ");
+            watchBackfill();
+        } finally {
+            endMillis = 0;
+        }
+        awaitAll(writers);
+        awaitAllRead();
+    }
+
+    /** By P6, a read that is not stale has every record that is two intervals old. */
+    private void awaitAllRead() {
+        await().pollDelay(Duration.ofSeconds(2)).atMost(Duration.ofMinutes(2)).until(() -> !isStale());
+    }
+
+    /** Its events are beacons, which the check leaves out. */
+    private void produce(long perSecond) {
+        EventJson json = EventJson.strict();
+        try (Producer producer = client.producer(ProducerOptions.of(source()))) {
+            EventBatch batch = producer.newBatch();
+            for (long due = System.currentTimeMillis(); endMillis > 0; due += BEACON_MILLIS) {
+                sleepUntil(due);
+                batch.clear();
+                for (int i = 0; i < perSecond * BEACON_MILLIS / 1000; i++) {
+                    byte[] event = beacon(i).getBytes(StandardCharsets.UTF_8);
+                    json.add(event, 0, event.length, batch);
                 }
+                var _ = producer.send(batch);
             }
         }
     }
 
-    /** Times each beacon from when it was due until a read first finds it. */
-    private void watch(Session session, LocalCluster cluster, long start) throws InterruptedException {
-        Thread.sleep(Duration.ofSeconds(WARM_UP_SECONDS));
+    private static void sleepUntil(long millis) {
+        while (System.currentTimeMillis() < millis) LockSupport.parkUntil(millis);
+    }
+
+    private String source() {
+        return trending ? "plays" : "events";
+    }
+
+    private void deploy() {
+        String prefix = "kafka." + source() + ".";
+        client.admin()
+                .deploy(new JobSpec(
+                        client.admin().job().job().jar(),
+                        List.of(
+                                new JobSpec.Parameter(prefix + "topic", topic),
+                                new JobSpec.Parameter(prefix + "bootstrap.servers", broker.address()))));
+    }
+
+    private static List<Future<?>> startWriters(IntConsumer writer) {
+        var threads = Executors.newCachedThreadPool();
+        List<Future<?>> writers = IntStream.range(0, RateLoad.WRITERS)
+                .<Future<?>>mapToObj(i -> threads.submit(() -> writer.accept(i)))
+                .toList();
+        threads.shutdown();
+        return writers;
+    }
+
+    private static void awaitAll(List<Future<?>> writers) throws ExecutionException, InterruptedException {
+        for (Future<?> writer : writers) writer.get();
+    }
+
+    private void writeHistory(int writer) {
+        try (var producer = producer()) {
+            send(producer, loads.get(writer), history / RateLoad.WRITERS, System.currentTimeMillis());
+        }
+    }
+
+    /** The first writer adds beacons, each under a key of its own, to all partitions in turn. The rate climbs through the warm-up. */
+    private void writeLive(int writer, long start) {
+        try (var producer = producer()) {
+            for (int millis = 0; millis < endMillis; millis += BEACON_MILLIS) {
+                sleepUntil(start + millis);
+                if (writer == 0) {
+                    var _ = producer.send(new ProducerRecord<>(
+                            topic, millis / BEACON_MILLIS % RateLoad.PARTITIONS, null, beacon(millis)));
+                }
+                double share = Math.min(1, (millis + 1) / (0.8 * warmUpMillis));
+                send(
+                        producer,
+                        loads.get(writer),
+                        (long) (rate * share * BEACON_MILLIS / 1000 / RateLoad.WRITERS),
+                        start + millis);
+            }
+        }
+    }
+
+    private String beacon(int millis) {
+        return "{\"viewer\":\"%s\",\"video\":\"%<s\"%s}"
+                .formatted(RateLoad.BEACON + millis, trending ? "" : ",\"type\":\"view\",\"ts\":0");
+    }
+
+    private KafkaProducer<String, String> producer() {
+        return broker.producer(Map.of("compression.type", "lz4", "batch.size", 256 << 10));
+    }
+
+    private void send(KafkaProducer<String, String> producer, RateLoad load, long count, long millis) {
+        for (long i = 0; i < count; i++) {
+            load.next();
+            var _ = producer.send(new ProducerRecord<>(
+                    topic, load.partition(), null, trending ? load.trendingJson() : load.tidewaterJson(millis)));
+        }
+    }
+
+    /** Times each beacon from when it was due until a read first finds it, so writers that fall behind count against the result. */
+    private void watchLive(long start) throws InterruptedException {
+        int end = warmUpMillis + seconds * 1000;
+        endMillis = end;
+        Thread.sleep(warmUpMillis);
         var ages = new Histogram(3);
         int reads = 0;
         int stale = 0;
-        Duration before = processorTime(cluster);
-        int end = (WARM_UP_SECONDS + seconds) * 1000;
+        Duration before = processorTime();
         // An epoch brings many beacons at once, and reading them one by one would add to their age.
-        for (int millis = WARM_UP_SECONDS * 1000, wanted = 1; millis < end; reads++) {
-            MultiReadResult read =
-                    session.getAll(IntStream.iterate(millis, due -> due < end, due -> due + BEACON_MILLIS)
+        for (int millis = warmUpMillis, wanted = 1; millis < end; reads++) {
+            MultiReadResult read = client.session()
+                    .getAll(IntStream.iterate(millis, due -> due < end, due -> due + BEACON_MILLIS)
                             .limit(wanted)
-                            .mapToObj(due -> RowKey.of(shape.firstTable, "beacon-" + due))
+                            .mapToObj(due -> RowKey.of(beaconTable, RateLoad.BEACON + due))
                             .toList());
             long now = System.currentTimeMillis() - start;
             assertThat(now - millis).as("the age of the next beacon").isLessThan(60_000);
@@ -154,10 +240,13 @@ class KafkaRate {
             wanted = found == 0 ? 1 : BEACONS_PER_READ;
             if (found == 0) Thread.sleep(BEACON_MILLIS);
         }
+        boolean held = stale == 0
+                && ages.getValueAtPercentile(99) <= 2L * client.status().join().intervalMillis();
         System.out.printf(
-                "%,d events/s on %.1f cores; due to readable: p50 %d, p99 %d, p99.9 %d, most %d ms; %d of %d reads stale%n",
+                "%,d events/s %s on %.1f cores; due to readable: p50 %d, p99 %d, p99.9 %d, most %d ms; %d of %d reads stale%n",
                 rate,
-                processorTime(cluster).minus(before).toMillis() / 1e3 / seconds,
+                held ? "held" : "MISSED",
+                (double) processorTime().minus(before).toMillis() / (System.currentTimeMillis() - start - warmUpMillis),
                 ages.getValueAtPercentile(50),
                 ages.getValueAtPercentile(99),
                 ages.getValueAtPercentile(99.9),
@@ -166,38 +255,53 @@ class KafkaRate {
                 reads);
     }
 
-    /** The first half includes the compiler's warm-up. */
-    private void drain(Tidetable client, JobSpec job, LocalCluster cluster) {
-        client.admin().deploy(job);
-        long counted = 0;
-        for (long goal : List.of(sent.sum() / 2, sent.sum())) {
-            Duration before = processorTime(cluster);
-            long start = System.nanoTime();
-            long reached = await().atMost(Duration.ofMinutes(3))
-                    .until(() -> client.status().join().counters().events(), events -> events >= goal);
-            double taken = (System.nanoTime() - start) / 1e9;
+    /** Reads from the deploy until the source has been live for five seconds. The time includes the compiler's warm-up. */
+    private void watchBackfill() throws InterruptedException {
+        Duration before = processorTime();
+        long start = System.nanoTime();
+        List<Boolean> stale = new ArrayList<>();
+        while (!isLive()) read(10, stale);
+        double taken = (System.nanoTime() - start) / 1e9;
+        double cores = processorTime().minus(before).toMillis() / 1e3 / taken;
+        long events =
+                client.status().join().view().topics().getFirst().backfill().readOffsets();
+        read(500, stale);
+        System.out.printf(
+                "%,d events of history beside %,d events/s: live after %.1f s, at %,.0f events/s on %.1f cores; %d of %d reads stale%n",
+                history,
+                rate,
+                taken,
+                events / taken,
+                cores,
+                stale.stream().filter(marked -> marked).count(),
+                stale.size());
+        if (stale.contains(true))
             System.out.printf(
-                    "backlog: %,d events in %.1f s, %,.0f events/s on %.1f cores%n",
-                    reached - counted,
-                    taken,
-                    (reached - counted) / taken,
-                    processorTime(cluster).minus(before).toMillis() / 1e3 / taken);
-            counted = reached;
+                    "the stale reads were between numbers %d and %d%n", stale.indexOf(true), stale.lastIndexOf(true));
+    }
+
+    private void read(int times, List<Boolean> stale) throws InterruptedException {
+        for (int i = 0; i < times; i++) {
+            stale.add(isStale());
+            Thread.sleep(BEACON_MILLIS);
         }
     }
 
-    private static Duration processorTime(LocalCluster cluster) {
+    private boolean isStale() {
+        return client.session().get(beaconTable, RateLoad.BEACON).stale();
+    }
+
+    private boolean isLive() {
+        List<TopicProgress> topics = client.status().join().view().topics();
+        return topics.size() == 1
+                && topics.getFirst().topic().equals(topic)
+                && topics.getFirst().isLive();
+    }
+
+    private Duration processorTime() {
         return cluster.nodes().stream()
                 .map(node ->
                         node.process().orElseThrow().info().totalCpuDuration().orElseThrow())
                 .reduce(Duration.ZERO, Duration::plus);
-    }
-
-    private long countEvents(Tidetable client) {
-        var sum = new LongAdder();
-        try (Snapshot snapshot = client.snapshot()) {
-            snapshot.scan(shape.sumTable, 4, page -> page.forEach((_, row) -> sum.add(row.getLong(shape.sumField))));
-        }
-        return sum.sum();
     }
 }
