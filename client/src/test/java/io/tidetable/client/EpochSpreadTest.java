@@ -1,23 +1,17 @@
 package io.tidetable.client;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.tidetable.wire.Refusal;
-import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
-import java.io.IOException;
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.io.IOException;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
 import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
 
-/** Nodes 0 and 1 are the owners. The interval is so long that no owner is given up for being late. */
+/** Any node can say which epoch has spread. The interval is so long that no wait ends for being late. */
 class EpochSpreadTest {
-
     private static final Duration SOON = Duration.ofSeconds(30);
 
     private final FakeCluster cluster = new FakeCluster();
@@ -35,70 +29,45 @@ class EpochSpreadTest {
     }
 
     @Test
-    void aSilentOwnerIsWaitedForUntilItIsReplaced() {
-        cluster.script = got -> {
-            if (got.node() != 0 && epochOf(got) == 10) answer(got);
-        };
+    void anEpochIsWaitedForUntilANodeSaysThatItHasSpreadAndTheNextIsAskedForEarly() throws InterruptedException {
         CompletableFuture<Void> spread = client.whenEverywhere(10);
-        client.refresh().join();
+        answer(cluster.next(), 9);
+        FakeCluster.Got again = cluster.next();
+        assertThat(epochOf(again)).isEqualTo(10);
         assertThat(spread).isNotDone();
 
-        cluster.move(2, 1);
-
+        answer(again, 10);
         assertThat(spread).succeedsWithin(SOON);
+        assertThat(epochOf(cluster.next())).isEqualTo(11);
+        assertThat(client.whenEverywhere(10)).isDone();
+        assertThat(client.whenEverywhere(11)).isNotDone();
     }
 
     @Test
-    void anOwnerThatCannotBeReachedIsWaitedForToo() throws InterruptedException {
-        CountDownLatch tries = new CountDownLatch(2);
+    void aNodeThatIsSilentOrCannotBeReachedExcusesNothingAndAnotherIsAsked() {
+        CompletableFuture<Void> lastAsked = new CompletableFuture<>();
         cluster.script = got -> {
-            if (epochOf(got) != 10) return;
-            if (got.node() != 0) answer(got);
-            else {
-                tries.countDown();
-                got.hangUp();
-            }
+            if (got.node() == 1) got.hangUp();
+            if (got.node() == 2) lastAsked.complete(null);
         };
-
         CompletableFuture<Void> spread = client.whenEverywhere(10);
-
-        assertThat(tries.await(SOON.toSeconds(), TimeUnit.SECONDS)).isTrue();
+        assertThat(lastAsked).succeedsWithin(SOON);
         assertThat(spread).isNotDone();
-    }
 
-    @Test
-    void aNodeThatHasBecomeAnOwnerSinceTheMapIsWaitedFor() {
-        List<Reply.Endpoint> nodes = client.map().nodes();
-        long owners = Request.AwaitEpoch.digest(
-                List.of(nodes.get(1).address(), nodes.get(2).address()));
-        CompletableFuture<FakeCluster.Got> newOwnerAsked = new CompletableFuture<>();
-        cluster.move(2, 1);
         cluster.script = got -> {
-            if (((Request.AwaitEpoch) got.request()).owners() != owners) got.refuse(Refusal.NOT_OWNER);
-            else if (epochOf(got) == 10 && got.node() == 2) newOwnerAsked.complete(got);
-            else if (epochOf(got) == 10) answer(got);
+            if (got.node() == 2 && epochOf(got) <= 10) answer(got, 10);
         };
-
-        CompletableFuture<Void> spread = client.whenEverywhere(10);
-
-        assertThat(newOwnerAsked).succeedsWithin(SOON);
-        assertThat(spread).isNotDone();
-        answer(newOwnerAsked.join());
         assertThat(spread).succeedsWithin(SOON);
     }
 
     @Test
     void anOwnerThatFallsSilentBetweenTwoRareReadsHoldsUpNeither() {
-        CompletableFuture<Void> followed = new CompletableFuture<>();
         cluster.script = got -> {
-            if (epochOf(got) <= 13) answer(got);
-            else followed.complete(null);
+            if (epochOf(got) <= 13) answer(got, epochOf(got));
         };
         assertThat(client.whenEverywhere(10)).succeedsWithin(SOON);
-        assertThat(followed).succeedsWithin(SOON);
 
         cluster.paused.add(0);
-
         assertThat(client.whenEverywhere(13)).succeedsWithin(SOON);
         assertThat(client.whenEverywhere(14)).isNotDone();
     }
@@ -107,7 +76,7 @@ class EpochSpreadTest {
         return ((Request.AwaitEpoch) got.request()).epoch();
     }
 
-    private static void answer(FakeCluster.Got got) {
-        got.reply(id -> new Reply.AtEpoch(id, epochOf(got)));
+    private static void answer(FakeCluster.Got got, long epoch) {
+        got.reply(id -> new Reply.AtEpoch(id, epoch));
     }
 }

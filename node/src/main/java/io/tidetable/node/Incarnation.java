@@ -6,7 +6,6 @@ import io.tidetable.client.HomeNode;
 import io.tidetable.core.Node;
 import io.tidetable.core.metadata.ClusterOutline;
 import io.tidetable.core.replica.Replicas;
-import io.tidetable.core.spi.AtOnce;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.Ports;
 import io.tidetable.core.spi.Stopwatch;

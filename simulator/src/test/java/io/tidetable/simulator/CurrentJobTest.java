@@ -104,26 +104,6 @@ class CurrentJobTest extends Script {
     }
 
     @Test
-    void anEpochIsConfirmedOnlyToAClientThatKnowsAllOwners() {
-        List<String> owners = world.servers.stream().map(server -> server.name).toList();
-        var wait = new Request.AwaitEpoch(0, state.committed(), 1000);
-
-        assertThat(answer(
-                        leader(),
-                        new Request.AwaitEpoch(0, wait.epoch(), wait.waitMillis(), Request.AwaitEpoch.digest(owners))))
-                .isInstanceOf(Reply.AtEpoch.class);
-        assertRefused(
-                answer(
-                        leader(),
-                        new Request.AwaitEpoch(
-                                0,
-                                wait.epoch(),
-                                wait.waitMillis(),
-                                Request.AwaitEpoch.digest(owners.subList(1, owners.size())))),
-                Refusal.NOT_OWNER);
-    }
-
-    @Test
     void everyRequestOfAnotherClustersClientIsRefused() {
         List<Reply> replies = new ArrayList<>();
         Caller outliving = new Caller() {

@@ -8,11 +8,7 @@ import io.tidetable.wire.erasure.ErasureState;
 import io.tidetable.wire.jobs.JobChange;
 import io.tidetable.wire.jobs.JointErasure;
 import io.tidetable.wire.jobs.NewJob;
-import java.nio.charset.StandardCharsets;
-import java.util.Collection;
 import java.util.List;
-import java.util.TreeSet;
-import java.util.zip.CRC32C;
 
 /**
  * What a client sends to a node. A connection starts with the four bytes of {@link #MAGIC}. Then each message, either
@@ -287,34 +283,11 @@ public sealed interface Request {
     }
 
     /**
-     * Answered by {@link Reply.AtEpoch} with this node's newest epoch, once that is at least the given one, and no former
-     * owner that it knows of can still give an earlier one as current.
-     *
-     * @param owners the {@link #digest} of the owners that the asker knows, or {@link #ANY_OWNERS}. A node that knows of other owners refuses.
+     * Answered by {@link Reply.AtEpoch} with the newest epoch that has spread, once that is at least the given one. No node can
+     * then give an earlier epoch as current.
      */
     @Tag(0xb4f3)
-    record AwaitEpoch(
-            long id,
-            long epoch,
-            int waitMillis,
-            @Since(Format.V6) long owners) implements Request {
-        public static final long ANY_OWNERS = 0;
-
-        public AwaitEpoch(long id, long epoch, int waitMillis) {
-            this(id, epoch, waitMillis, ANY_OWNERS);
-        }
-
-        public static long digest(Collection<String> addresses) {
-            CRC32C sum = new CRC32C();
-            sum.update(String.join(",", new TreeSet<>(addresses)).getBytes(StandardCharsets.UTF_8));
-            return digestOfCrc(sum.getValue());
-        }
-
-        /** Never {@link #ANY_OWNERS}. */
-        public static long digestOfCrc(long crc32c) {
-            return crc32c + 1;
-        }
-    }
+    record AwaitEpoch(long id, long epoch, int waitMillis) implements Request {}
 
     /**
      * Keeps a recent committed epoch readable on this node for a scan, or renews that lease, which each page does too.

@@ -4,7 +4,6 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 
 import io.netty.buffer.Unpooled;
-import io.tidetable.core.spi.AtOnce;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.simulator.check.Invariant;
@@ -170,7 +169,9 @@ final class Connections {
         /** As the client port does with each read. */
         private boolean answerInBatch(Incarnation node) {
             if (!(request instanceof Request.Read read)) return false;
-            if (read.id() % 2 == 0) return answerInList(node, read);
+            if (read.id() % 2 == 0) {
+ askInList(node, read);
+ return true; }
             byte[] frame = Request.CODEC.encode(request);
             Lookups batch = clients.lookups;
             batch.clear();
@@ -184,7 +185,7 @@ final class Connections {
         }
 
         /** As a client does with the reads of several keys, and a gateway with all. */
-        private boolean answerInList(Incarnation node, Request.Read read) {
+        private void askInList(Incarnation node, Request.Read read) {
             byte[] head = new byte[ReadList.MAX_HEAD_BYTES];
             int headEnd = ReadList.putHead(head, 0, 0, read.epoch(), read.exact(), read.key().length);
             var listed = new Request.ReadRows(
@@ -193,19 +194,26 @@ final class Connections {
                     read.options(),
                     List.of(new Request.ReadTarget(read.table(), read.fields())),
                     Packed.concat(Arrays.copyOf(head, headEnd), read.key()));
-            var caller = new AtOnce();
-            node.node().handle(listed, caller);
-            if (!(caller.answer() instanceof Reply.Rows rows) || rows.rows().length == 0) return false;
+            node.node().handle(listed, this);
+        }
+
+        private void answerFromList(Reply.Rows rows) {
+            if (rows.answered() == 0) {
+                Objects.requireNonNull(taker).node().handle(request, this);
+                return;
+            }
             var in = new PackedReader(rows.rows(), 0, rows.rows().length);
             boolean found = in.varint() >= RowList.FOUND;
             byte[] row = Arrays.copyOfRange(rows.rows(), in.position(), in.end());
             world.trace.count("reads answered in a list", 1);
-            reply(new Reply.Row(read.id(), rows.epoch(), rows.stale(), rows.catalogVersion(), found, row));
-            return true;
+            reply(new Reply.Row(rows.id(), rows.epoch(), rows.stale(), rows.catalogVersion(), found, row));
         }
 
         @Override
         public void reply(Reply reply) {
+ if (reply instanceof Reply.Rows rows) {
+ answerFromList(rows);
+ return; }
             if (taker == null || !taker.alive()) return;
             if (answered || reply.id() != request.id())
                 throw new Violation("Wire", "a second or stray answer to " + Show.of(request) + ": " + Show.of(reply));

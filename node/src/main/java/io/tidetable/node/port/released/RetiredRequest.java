@@ -49,13 +49,12 @@ sealed interface RetiredRequest {
         }
     }
 
-    /** @param owners the bare CRC32C of the owners' addresses */
+    /** @param owners a digest of the owners that the client asks. It is not needed, since any node's answer speaks for all. */
     @Tag(0x2649)
     record AwaitSpread(Request.AwaitEpoch await, long owners) implements RetiredRequest {
         @Override
         public Request current() {
-            return new Request.AwaitEpoch(
-                    await.id(), await.epoch(), await.waitMillis(), Request.AwaitEpoch.digestOfCrc(owners));
+            return await;
         }
     }
 

@@ -1,10 +1,11 @@
-package io.tidetable.core.spi;
+package io.tidetable.node;
 
+import io.tidetable.core.spi.Caller;
 import io.tidetable.wire.Reply;
 import org.jspecify.annotations.Nullable;
 
 /** A caller in the node's own process, which keeps a reply that is given before its call returns. A later reply goes unheard. */
-public final class AtOnce implements Caller {
+final class AtOnce implements Caller {
     private final Thread asker = Thread.currentThread();
     private volatile @Nullable Reply answer;
 
