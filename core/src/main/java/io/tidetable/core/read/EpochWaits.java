@@ -1,9 +1,10 @@
 package io.tidetable.core.read;
 
-import io.tidetable.core.spi.Caller;
 import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.spi.Caller;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+
 /** P4: tells a client when an epoch has spread, so that its callers are not shown one that another node still lacks. */
 public final class EpochWaits {
     private final ClusterState state;
@@ -15,8 +16,13 @@ public final class EpochWaits {
     }
 
     public void await(Request.AwaitEpoch request, Caller caller) {
-        reads.await(request, caller, request.waitMillis(), () -> reached(request.epoch()),
-                () -> caller.reply(new Reply.AtEpoch(request.id(), reads.spread().epoch())));
+        reads.await(
+                request,
+                caller,
+                request.waitMillis(),
+                () -> reached(request.epoch()),
+                () -> caller.reply(
+                        new Reply.AtEpoch(request.id(), reads.spread().epoch())));
     }
 
     private boolean reached(long epoch) {

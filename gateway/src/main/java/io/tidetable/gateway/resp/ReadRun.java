@@ -21,7 +21,6 @@ import io.tidetable.net.auth.Right;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Commands whose rows are read together, at one epoch, and whose replies are written as one. That is one command, or
@@ -151,8 +150,7 @@ final class ReadRun implements Call {
         if (requests() == 1 && !takesStale && rows.anyStale(0, rows.size()))
             throw tooOld(rows).wrapped();
         boolean showsRows = false;
-        for (int place = 0; !showsRows && place < rows.size(); place++)
-            showsRows = refusal(rows, place, takesStale) == null;
+        for (int place = 0; !showsRows && place < rows.size(); place++) showsRows = isShown(rows, place, takesStale);
         if (!showsRows) return CompletableFuture.completedFuture(write(rows, takesStale, out));
         // The caller's next read may come through another node, which knows nothing of this one.
         return Stages.then(
@@ -166,11 +164,13 @@ final class ReadRun implements Call {
     private RespWriter write(RowSet rows, boolean takesStale, RespWriter out) {
         out.reserve(3 * (int) rows.sizeBytes() / 2 + 8 * rows.size());
         if (isTransaction) out.array(commands);
+        Failure stale = takesStale || !rows.anyStale(0, rows.size()) ? null : tooOld(rows);
         for (int command = 0, from = 0; command < commands; from = ends[command++]) {
-            Failure refusal = refusal(rows, from, takesStale);
+            RefusedException refusal = rows.failure(from);
             try {
-                if (refusal == null) queries[command].write(rows, from, ends[command], out);
-                else out.failPart(refusal);
+                if (refusal != null) out.failPart(Failure.of(refusal, Operation.READ));
+                else if (stale != null && rows.stale(from)) out.failPart(stale);
+                else queries[command].write(rows, from, ends[command], out);
             } catch (Failure failure) {
                 if (isTransaction) throw failure;
                 out.failPart(failure);
@@ -179,10 +179,8 @@ final class ReadRun implements Call {
         return out;
     }
 
-    private static @Nullable Failure refusal(RowSet rows, int place, boolean takesStale) {
-        RefusedException failure = rows.failure(place);
-        if (failure != null) return Failure.of(failure, Operation.READ);
-        return rows.stale(place) && !takesStale ? tooOld(rows) : null;
+    private static boolean isShown(RowSet rows, int place, boolean takesStale) {
+        return rows.failure(place) == null && (takesStale || !rows.stale(place));
     }
 
     private static Failure tooOld(RowSet rows) {

@@ -13,7 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.NumberOutput;
 
 /** Builds replies, in RESP2 or RESP3. */
@@ -26,11 +26,12 @@ final class RespWriter implements Answer {
     private static final int MAX_HEAD_BYTES = 13;
     private static final byte[] TRUE = new RespWriter(false).bulk("true").toBytes();
     private static final byte[] FALSE = new RespWriter(false).bulk("false").toBytes();
-    private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
 
     private final boolean resp3;
     private byte[] bytes = new byte[32];
     private int size;
+    private @Nullable Failure lastFailure;
+    private byte[] lastError = bytes;
     private List<Failure.Kind> failedParts = List.of();
 
     RespWriter(boolean resp3) {
@@ -52,7 +53,9 @@ final class RespWriter implements Answer {
     /** Errors repeat users' text, which must not end the line and pose as a further reply. */
     RespWriter error(String prefix, String message) {
         String clipped = message.length() > LINE_CHARACTERS ? message.substring(0, LINE_CHARACTERS) + "..." : message;
-        return line('-', prefix + " " + CONTROL.matcher(clipped).replaceAll(" "));
+        char[] text = clipped.toCharArray();
+        for (int i = 0; i < text.length; i++) if (Character.isISOControl(text[i])) text[i] = ' ';
+        return line('-', prefix + " " + new String(text));
     }
 
     RespWriter integer(long value) {
@@ -117,7 +120,11 @@ final class RespWriter implements Answer {
     void failPart(Failure failure) {
         if (failedParts.isEmpty()) failedParts = new ArrayList<>();
         failedParts.add(failure.kind());
-        error(failure);
+        // All reads of a stale epoch get the same error, at a time when the node has little time to spare.
+        if (!failure.equals(lastFailure))
+            lastError = new RespWriter(resp3).error(failure).toBytes();
+        lastFailure = failure;
+        append(lastError);
     }
 
     @Override

@@ -170,8 +170,9 @@ final class Connections {
         private boolean answerInBatch(Incarnation node) {
             if (!(request instanceof Request.Read read)) return false;
             if (read.id() % 2 == 0) {
- askInList(node, read);
- return true; }
+                askInList(node, read);
+                return true;
+            }
             byte[] frame = Request.CODEC.encode(request);
             Lookups batch = clients.lookups;
             batch.clear();
@@ -211,9 +212,10 @@ final class Connections {
 
         @Override
         public void reply(Reply reply) {
- if (reply instanceof Reply.Rows rows) {
- answerFromList(rows);
- return; }
+            if (reply instanceof Reply.Rows rows) {
+                answerFromList(rows);
+                return;
+            }
             if (taker == null || !taker.alive()) return;
             if (answered || reply.id() != request.id())
                 throw new Violation("Wire", "a second or stray answer to " + Show.of(request) + ": " + Show.of(reply));

@@ -1,18 +1,19 @@
 package io.tidetable.client.internal.read;
 
 import io.tidetable.client.internal.net.Call;
-import java.util.concurrent.CompletableFuture;
 import io.tidetable.client.internal.net.Dispatcher;
-import java.time.Duration;
-import io.tidetable.wire.Limits;
-import java.util.List;
-import java.util.NavigableMap;
 import io.tidetable.client.internal.net.NodeCall;
-import org.jspecify.annotations.Nullable;
+import io.tidetable.wire.Limits;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds out when an epoch has reached every owner. Nodes hear of a commit a few milliseconds apart, so a reader that is
  * shown the epoch sooner, and keeps no token, can get an older one from its next read. The controller tells every node which
@@ -45,7 +46,8 @@ public final class EpochSpread {
         wanted = Math.max(wanted, epoch);
         CompletableFuture<Void> everywhere = awaited.computeIfAbsent(epoch, first -> {
             var waiting = new CompletableFuture<Void>();
-            var unused = dispatcher.loop().schedule(() -> reach(epoch), patience().toNanos(), TimeUnit.NANOSECONDS);
+            var unused =
+                    dispatcher.loop().schedule(() -> reach(epoch), patience().toNanos(), TimeUnit.NANOSECONDS);
             return waiting;
         });
         ask();
@@ -57,7 +59,10 @@ public final class EpochSpread {
         if (asking || spread > wanted) return;
         asking = true;
         var unused = dispatcher
-                .submit(new Question(awaited.isEmpty() ? spread + 1 : awaited.firstKey()), patience().plusNanos(Call.GRACE_NANOS), false)
+                .submit(
+                        new Question(awaited.isEmpty() ? spread + 1 : awaited.firstKey()),
+                        patience().plusNanos(Call.GRACE_NANOS),
+                        false)
                 .whenComplete((answer, failure) -> onAnswer(answer));
     }
 
@@ -97,7 +102,10 @@ public final class EpochSpread {
         private long idleNanos;
 
         Question(long epoch) {
-            super(EpochSpread.this.dispatcher, Reply.AtEpoch.class, id -> new Request.AwaitEpoch(id, epoch, (int) patience().toMillis()));
+            super(
+                    EpochSpread.this.dispatcher,
+                    Reply.AtEpoch.class,
+                    id -> new Request.AwaitEpoch(id, epoch, (int) patience().toMillis()));
             this.epoch = epoch;
         }
 
