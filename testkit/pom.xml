@@ -7,7 +7,7 @@
     <version>0.7.0-SNAPSHOT</version>
   </parent>
   <artifactId>tidetable-testkit</artifactId>
-  <description>Runs a job inside a unit test, with forced replay</description>
+  <description>Runs a job inside a unit test, with forced replay or behind real ports</description>
   <dependencies>
     <dependency>
       <groupId>io.tidetable</groupId>
@@ -16,6 +16,10 @@
     <dependency>
       <groupId>io.tidetable</groupId>
       <artifactId>tidetable-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tidetable</groupId>
+      <artifactId>tidetable-tools</artifactId>
     </dependency>
   </dependencies>
   <build>

@@ -1,5 +1,6 @@
 package io.tidetable.cli;
 
+import io.tidetable.cli.node.DevCommand;
 import io.tidetable.cli.admin.AcceptClockCommand;
 import io.tidetable.cli.admin.AcceptReplayCommand;
 import io.tidetable.cli.admin.DrainCommand;
@@ -55,6 +56,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 public final class Main {
     private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
+            DevCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
             JobProcessCommand.class,

@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 public record DataFolder(Path root, boolean mayBeInMemory) {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+    private static final String DEV_MARK = "one-copy";
     private static final Set<String> MEMORY_FILE_SYSTEMS = Set.of("tmpfs", "ramfs", "devtmpfs");
 
     /** What to tell a user about a folder that lies in memory; empty if it is on a disk. */
@@ -33,6 +34,22 @@ public record DataFolder(Path root, boolean mayBeInMemory) {
     /** Whether a node has run on it before. */
     public boolean isUsed() {
         return Files.isDirectory(store());
+    }
+
+    /** Whether it is a development server's. */
+    public boolean isForDev() {
+        return Files.exists(root.resolve(DEV_MARK));
+    }
+
+    public void markForDev() throws IOException {
+        if (isForDev()) return;
+        PrivateFiles.createFolder(root);
+        PrivateFiles.write(root.resolve(DEV_MARK), "This folder holds the only copy of a development server's data. It cannot join a cluster.\n");
+    }
+
+    /** A real cluster would take a development server's one copy for enough. */
+    public void refuseIfForDev() throws IOException {
+        if (isForDev()) throw new IOException(root + " belongs to 'tidetable dev', and cannot be part of a real cluster");
     }
 
     Path store() {

@@ -72,7 +72,7 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     /** A process that has lost a thread to an error of the JVM would keep its ports and serve nobody. */
-    private static void die(Thread thread, Throwable cause) {
+    static void die(Thread thread, Throwable cause) {
         try {
             LOG.error("thread {} failed", thread.getName(), cause);
         } finally {

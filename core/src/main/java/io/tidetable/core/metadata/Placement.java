@@ -19,7 +19,7 @@ public record Placement(ReplicaSet assigned, ReplicaSet active, List<String> inS
     }
 
     public boolean fullyCopied() {
-        return inSync.size() == ReplicaSet.SIZE;
+        return assigned.term() > 0 && inSync.size() == assigned.peers().size();
     }
 
     /** Whether the assigned replica set holds both the update log and the whole history, so that no other node's copy is needed. */
@@ -39,7 +39,7 @@ public record Placement(ReplicaSet assigned, ReplicaSet active, List<String> inS
     }
 
     public boolean hasStandby(Peer node) {
-        return assigned.term() > 0 && standby().incarnation() == node.incarnation();
+        return assigned.peers().size() > 1 && standby().incarnation() == node.incarnation();
     }
 
     public boolean hasTransferTarget() {

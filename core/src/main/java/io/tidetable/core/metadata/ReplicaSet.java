@@ -3,7 +3,7 @@ package io.tidetable.core.metadata;
 import io.tidetable.core.spi.cluster.Peer;
 import java.util.List;
 
-/** The three incarnations that keep a partition during one term: its owner, then its followers. Term 0 has none. */
+/** The three incarnations that keep a partition during one term: its owner, then its followers. Term 0 has none, and a development server has only the owner. */
 public record ReplicaSet(long term, List<Peer> peers) {
     public static final int SIZE = 3;
     static final ReplicaSet NONE = new ReplicaSet(0, List.of());

@@ -29,7 +29,7 @@ public final class StandbyMap {
         Map<String, Integer> places = new LinkedHashMap<>();
         List<Integer> standbys = new ArrayList<>();
         for (int partition = 0; context.tuning().standbys() && partition < state.partitions(); partition++) {
-            Peer follower = state.placement(partition).assigned().term() == 0
+            Peer follower = state.placement(partition).assigned().peers().size() < 2
                     ? null
                     : state.placement(partition).standby();
             standbys.add(

@@ -37,6 +37,7 @@ final class EpochUpdates {
     final long stamp;
     final EntryBlocks entries = new EntryBlocks();
 
+    private final int copiesNeeded;
     private final Acknowledgements acknowledgements;
     private final FlatEntry entry = new FlatEntry();
     private final IdIndex index = new IdIndex();
@@ -59,8 +60,9 @@ final class EpochUpdates {
     private int count;
     private long weight;
 
-    EpochUpdates(long stamp, int likelyCount, Acknowledgements acknowledgements) {
+    EpochUpdates(long stamp, int likelyCount, int copiesNeeded, Acknowledgements acknowledgements) {
         this.stamp = stamp;
+this.copiesNeeded = copiesNeeded;
         this.acknowledgements = acknowledgements;
         resize(Integer.highestOneBit(Math.max(likelyCount, MIN_ROOM / 2)) * 2);
     }
@@ -167,7 +169,7 @@ final class EpochUpdates {
 
     /** Call when one more member of its replica set has synced the update. */
     void copied(int number) {
-        if (++copies[number] == ReplicaSet.SIZE) save(number);
+        if (++copies[number] == copiesNeeded) save(number);
     }
 
     /** An update that its epoch's lineage holds is on three disks, whatever became of its append. */

@@ -16,11 +16,13 @@ final class PendingUpdates {
     private final List<EpochUpdates> stamps = new ArrayList<>();
 
     private final int partitions;
+    private final int copies;
     private final Acknowledgements acknowledgements;
     private int lastCount;
 
-    PendingUpdates(int partitions, Acknowledgements acknowledgements) {
+    PendingUpdates(int partitions, int copies, Acknowledgements acknowledgements) {
         this.partitions = partitions;
+this.copies = copies;
         this.acknowledgements = acknowledgements;
     }
 
@@ -29,7 +31,7 @@ final class PendingUpdates {
         int place = stamps.size();
         while (place > 0 && stamps.get(place - 1).stamp > stamp) place--;
         if (place == 0 || stamps.get(place - 1).stamp < stamp)
-            stamps.add(place++, new EpochUpdates(stamp, lastCount, acknowledgements));
+            stamps.add(place++, new EpochUpdates(stamp, lastCount, copies, acknowledgements));
         return stamps.get(place - 1);
     }
 

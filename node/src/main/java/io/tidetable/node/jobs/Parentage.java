@@ -10,6 +10,9 @@ public sealed interface Parentage {
     /** @param settings the node's, by name, with absolute paths */
     record Node(Map<String, List<String>> settings) implements Parentage {}
 
+    /** The only process of a development server. */
+    record Dev() implements Parentage {}
+
     record OfJob(Assignment assignment, Lifeline lifeline) implements Parentage {}
 
     /** Empty for the job main. */

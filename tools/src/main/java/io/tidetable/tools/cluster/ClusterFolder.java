@@ -1,5 +1,6 @@
 package io.tidetable.tools.cluster;
 
+import java.security.GeneralSecurityException;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.ClusterFile;
 import io.tidetable.client.ClusterFile.Member;
@@ -40,6 +41,15 @@ public record ClusterFolder(Path dir) {
 
     public SecretsFolder secrets() {
         return new SecretsFolder(dir.resolve("secrets"));
+    }
+
+    /** Unless it has them. */
+    void createSecrets() throws IOException {
+        try {
+            if (!secrets().exists()) secrets().create(List.of());
+        } catch (GeneralSecurityException e) {
+            throw new IOException("cannot make the cluster's certificates: " + e.getMessage(), e);
+        }
     }
 
     public boolean isUsed() {

@@ -47,11 +47,7 @@ final class ClusterPlan {
             throw new IOException(folder.job() + " is another jar, and would be overwritten: name another folder");
         int base = options.basePort().isPresent() ? options.basePort().getAsInt() : PortBlocks.findFree(count);
         List<LocalNode> nodes = extend(folder, List.of(), base, count);
-        try {
-            if (!folder.secrets().exists()) folder.secrets().create(List.of());
-        } catch (GeneralSecurityException e) {
-            throw new IOException("cannot make the cluster's certificates: " + e.getMessage(), e);
-        }
+        folder.createSecrets();
         Settings settings = options.settings()
                 .with(
                         "seeds",

@@ -53,6 +53,7 @@ public final class LocalCluster implements AutoCloseable {
     private List<String> whyStale = List.of();
 
     private LocalCluster(Path dir, List<String> launcher) throws IOException {
+        new DataFolder(dir, true).refuseIfForDev();
         this.launcher = launcher;
         folder = new ClusterFolder(dir.toRealPath());
     }

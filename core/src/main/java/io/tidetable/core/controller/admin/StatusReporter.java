@@ -133,7 +133,7 @@ public final class StatusReporter {
         if (!awaited.isEmpty())
             problems.add(Problem.Code.AWAITED_NODES.fault("waiting for " + awaited
                     + ", without which some update logs cannot be recovered; retire a machine that is gone for good"));
-        if (state.members().size() < Planner.MIN_NODES)
+        if (state.members().size() < Planner.MIN_NODES && !controlLog.hasOneNode())
             problems.add(Problem.Code.TOO_FEW_NODES.fault("only %d nodes are up, and the promises need %d"
                     .formatted(state.members().size(), Planner.MIN_NODES)));
         Drains.stuck(state, controlLog.voters())

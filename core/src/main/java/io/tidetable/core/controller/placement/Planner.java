@@ -26,11 +26,22 @@ public final class Planner {
     private final int spread;
     private final boolean standbys;
     private final int founders;
+    private final int copies;
     private final Set<String> awaited = new TreeSet<>();
     private @Nullable Grounds plannedOn;
 
     /** @param founders how many members a new cluster waits for */
     public Planner(int spread, boolean standbys, int founders) {
+        this(spread, standbys, founders, ReplicaSet.SIZE);
+    }
+
+    /** For a development server. */
+    public static Planner ofOneNode() {
+        return new Planner(1, false, 1, 1);
+    }
+
+    private Planner(int spread, boolean standbys, int founders, int copies) {
+        this.copies = copies;
         this.spread = spread;
         this.standbys = standbys;
         this.founders = founders;
@@ -48,14 +59,14 @@ public final class Planner {
         if (grounds.equals(plannedOn)) return List.of();
         plannedOn = grounds;
         awaited.clear();
-        boolean enough = state.members().size() >= (state.layout().owners().isEmpty() ? founders : ReplicaSet.SIZE);
+        boolean enough = state.members().size() >= (state.layout().owners().isEmpty() ? founders : copies);
         var succession = new Succession(state, spread, standbys, stalledLinks);
         List<Decision.Assign> terms = new ArrayList<>();
         for (int partition = 0; partition < state.partitions(); partition++) {
             List<String> absent = absent(state, state.placement(partition));
             awaited.addAll(absent);
             if (absent.isEmpty() && enough && succession.due(partition))
-                terms.add(new Decision.Assign(partition, succession.replicaSet(partition)));
+                terms.add(new Decision.Assign(partition, succession.replicaSet(partition, copies)));
         }
         return terms;
     }

@@ -55,6 +55,10 @@ final class Succession {
     }
 
     List<String> replicaSet(int partition) {
+return replicaSet(partition, ReplicaSet.SIZE);
+}
+
+List<String> replicaSet(int partition, int copies) {
         if (placer == null) placer = new Placer(state, spread);
         Placement placement = state.placement(partition);
         placer.count(placement.assigned().names(), -1);
@@ -62,7 +66,7 @@ final class Succession {
         String owner = owner(placement, replicaSet, placer);
         replicaSet.remove(owner);
         replicaSet.addFirst(owner);
-        while (replicaSet.size() < ReplicaSet.SIZE) replicaSet.add(placer.follower(replicaSet));
+        while (replicaSet.size() < copies) replicaSet.add(placer.follower(replicaSet));
         placer.count(replicaSet, 1);
         return replicaSet;
     }
@@ -98,6 +102,7 @@ final class Succession {
         for (Peer peer : placement.assigned().peers())
             if (survives(peer) && placement.inSync().contains(peer.name())) inSync.add(peer.name());
         if (inSync.contains(placement.transferTarget())) return placement.transferTarget();
+        if (placement.assigned().peers().size() == 1) return kept.getFirst();
         Peer standby = placement.standby();
         if (standbys && survives(standby) && kept.contains(standby.name())) return standby.name();
         if (!inSync.isEmpty()) return placer.owner(inSync);

@@ -32,6 +32,16 @@ public interface ControlLog {
         void following();
     }
 
+    /** Whether this is a development server's log. Its cluster has one node, and so keeps one copy of each partition. */
+    default boolean hasOneNode() {
+        return false;
+    }
+
+    /** How many nodes keep each partition. */
+    default int copies() {
+        return hasOneNode() ? 1 : 3;
+    }
+
     /** Replaces the listener, whose calls go through the executor. If this node leads, it is told so. */
     void listen(Listener listener, Executor executor);
 
