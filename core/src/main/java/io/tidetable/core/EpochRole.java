@@ -23,7 +23,7 @@ final class EpochRole implements Role {
                 context,
                 lease,
                 rows.programs,
-                () -> log.updates.anyPending() || !log.logs.allOpen(),
+                () -> log.updates.anyPending() || !log.logs.allOpen() || rows.checkpointer.awaitsSweep(),
                 log.updates::outOfRoom,
                 log.updates::leavesRoomForSlowStreams);
         sources = new SourcePlanner(context);

@@ -25,6 +25,9 @@ import java.util.concurrent.TimeUnit;
 public final class Checkpointer {
     private static final int MAX_WRITING = 4;
 
+    /** Enough for the sweeper to end its pass, make another, and pack the rows that are left. */
+    private static final int SWEEP_EPOCHS = 320;
+
     private static final class Job {
         final Replica replica;
         final Decision.Checkpoint checkpoint;
@@ -57,6 +60,7 @@ public final class Checkpointer {
     private final Pacer pacer;
     private final Survey<CheckpointQueue> queue;
     private long toldTakeover;
+    private long sweptByEpoch;
     private long written;
     private long writtenBytes;
 
@@ -132,11 +136,21 @@ public final class Checkpointer {
         return jobs.containsKey(replica.partition());
     }
 
-    /** Whether a new base is worth writing for the memory that it would spare a load. A head has only one base in a term. */
+    /** Whether a new base is worth writing for the memory that it would free, or spare a load. A head has only one base in a term. */
     private boolean hasShrunk(Replica replica) {
-        return replica.peak.excessBytes() > context.tuning().chunkBytes()
-                && replica.head > state.checkpoints(replica.partition()).base()
+        if (!replica.inEpoch) replica.peak.countRows();
+        boolean sparesLoad = replica.peak.excessBytes() > context.tuning().chunkBytes()
                 && (replica.peak.hasHalved() || pace.shortOfMemory());
+        return (sparesLoad || hasLostRows(replica)) && replica.head > state.checkpoints(replica.partition()).base();
+    }
+
+    private boolean hasLostRows(Replica replica) {
+        return replica.peak.hasLostOneIn(4) || (replica.peak.hasLostOneIn(32) && pace.shortOfMemory());
+    }
+
+    /** Whether many deleted rows have yet to be swept out of memory. Only epochs sweep, so they must run even without input. */
+    public boolean awaitsSweep() {
+        return state.committed() < sweptByEpoch;
     }
 
     private boolean accepted(Replica replica) {
@@ -162,6 +176,7 @@ public final class Checkpointer {
         boolean partial = replica.head > state.wholeEpoch();
         // Read at a partial epoch, it would lack rows that readers of the last whole one still see.
         replica.pinned = partial || replica.diverged ? state.committed() : state.wholeEpoch();
+        if (hasLostRows(replica)) sweptByEpoch = state.committed() + SWEEP_EPOCHS;
         if (base) {
             replicas.leaveExpiredOutOfBase(replica);
             replica.peak.baseBegun();

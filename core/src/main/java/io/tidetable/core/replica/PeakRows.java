@@ -7,7 +7,15 @@ import io.tidetable.core.spi.engine.Rows;
  * base on, so it needs that much again, however few rows are left at the end.
  */
 final class PeakRows {
+    /** A partition that has lost fewer rows is not worth a base, whatever share of its rows that is. */
+    private static final int FEW_ROWS = 16;
+
     private final Rows rows;
+
+    /** How many rows it had at the last commit, and the most at any commit since its last base began. */
+    private long count;
+
+    private long mostCount;
 
     /** The peak before the base that is being written, which counts until the control log has that base. */
     private long beforeBaseBytes;
@@ -26,7 +34,22 @@ final class PeakRows {
         return excessBytes() > rows.bytes();
     }
 
+    /** Call between epochs. */
+    void countRows() {
+        count = rows.rowCount();
+        mostCount = Math.max(mostCount, count);
+    }
+
+    /**
+     * Whether one in so many rows has gone. Each leaves a tombstone until a checkpoint covers it, and a narrow row's tombstone is as
+     * large as the row, so the bytes do not show the loss.
+     */
+    boolean hasLostOneIn(int rowsPerLoss) {
+        return mostCount - count >= Math.max(FEW_ROWS, mostCount / rowsPerLoss);
+    }
+
     void baseBegun() {
+        mostCount = count;
         beforeBaseBytes = Math.max(beforeBaseBytes, rows.peakBytes());
         rows.resetPeak();
     }

@@ -1,5 +1,12 @@
 package io.tidetable.system.data;
 
+import io.tidetable.client.EventBatch;
+import io.tidetable.wire.Status;
+import io.tidetable.tools.settings.Settings;
+import io.tidetable.tools.cluster.DevServer;
+import io.tidetable.tools.cluster.PortBlocks;
+import java.time.Duration;
+import java.util.concurrent.Callable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -53,6 +60,23 @@ class DevServerTest {
             assertThat(row.has("visits")).isTrue();
         }
         assertThatThrownBy(() -> LocalCluster.start(dir, LocalCluster.Options.DEFAULTS)).hasMessageContaining("cannot be part of a real cluster");
+    }
+
+    @Test
+    void deletedNarrowRowsLeaveMemoryThoughNothingElseIsWritten() throws IOException {
+        Path dir = folder.resolve("dev");
+        var settings = Settings.NONE.with("interval", "50ms").with("job", LedgerJob.writeJar(folder.resolve("job.jar")));
+        try (var dev = DevServer.start(dir, PortBlocks.findFree(1), settings);
+                Tidetable client = dev.connect()) {
+            var batch = new EventBatch(client.source("payments"));
+            for (int i = 0; i < 100_000; i++) batch.setString(0, "u" + i).setLong(1, i).endEvent();
+            client.send("payments", 0, batch).join();
+            Callable<Long> bytes = () -> client.status().join().tables().stream().mapToLong(Status.TableSize::bytes).sum();
+            long full = await().until(bytes, now -> now > 3_000_000);
+
+            Run.in(dir, "table", "delete", "totals", "--where", "sum>=1000").json();
+            await().atMost(Duration.ofMinutes(1)).until(bytes, now -> now < full / 5);
+        }
     }
 
     @Test
