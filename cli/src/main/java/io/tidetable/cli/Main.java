@@ -1,6 +1,5 @@
 package io.tidetable.cli;
 
-import io.tidetable.cli.node.DevCommand;
 import io.tidetable.cli.admin.AcceptClockCommand;
 import io.tidetable.cli.admin.AcceptReplayCommand;
 import io.tidetable.cli.admin.DrainCommand;
@@ -26,6 +25,7 @@ import io.tidetable.cli.data.RestoreCommand;
 import io.tidetable.cli.data.TableCommand;
 import io.tidetable.cli.data.UpdateCommand;
 import io.tidetable.cli.node.ClusterCommand;
+import io.tidetable.cli.node.DevCommand;
 import io.tidetable.cli.node.FoundCommand;
 import io.tidetable.cli.node.JobProcessCommand;
 import io.tidetable.cli.node.NodeCommand;

@@ -44,12 +44,15 @@ public record DataFolder(Path root, boolean mayBeInMemory) {
     public void markForDev() throws IOException {
         if (isForDev()) return;
         PrivateFiles.createFolder(root);
-        PrivateFiles.write(root.resolve(DEV_MARK), "This folder holds the only copy of a development server's data. It cannot join a cluster.\n");
+        PrivateFiles.write(
+                root.resolve(DEV_MARK),
+                "This folder holds the only copy of a development server's data. It cannot join a cluster.\n");
     }
 
     /** A real cluster would take a development server's one copy for enough. */
     public void refuseIfForDev() throws IOException {
-        if (isForDev()) throw new IOException(root + " belongs to 'tidetable dev', and cannot be part of a real cluster");
+        if (isForDev())
+            throw new IOException(root + " belongs to 'tidetable dev', and cannot be part of a real cluster");
     }
 
     Path store() {

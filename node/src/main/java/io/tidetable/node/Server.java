@@ -19,6 +19,7 @@ import io.tidetable.net.auth.Accounts;
 import io.tidetable.net.transport.Address;
 import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.Transport;
+import io.tidetable.node.dev.SoleControlLog;
 import io.tidetable.node.feeds.FeedSources;
 import io.tidetable.node.jobs.Assignment;
 import io.tidetable.node.jobs.ChildRole;
@@ -44,6 +45,7 @@ import io.tidetable.wire.jobs.NamedJob;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,13 +79,13 @@ public final class Server {
     /** Serves until {@link #stop}, or throws the reason why it cannot. */
     @SuppressWarnings("try") // the lock and the watcher only need to be open
     public void run() throws IOException {
+        if (!isForDev()) config.folder().refuseIfForDev();
         config.threads().workerPriority().applyToCompiler();
         SecretsFolder secrets = config.secrets().checked();
         Optional<Tls> tls = config.isSecured() ? Optional.of(Tls.load(secrets)) : Optional.empty();
         if (tls.isPresent()) secrets.checkCertifies(config.advertised().host());
         ClusterSecret secret = secrets.clusterSecret();
-        PeerTrust trust = new PeerTrust(
-                parentage.job().map(job -> secret.ofJob(job.number())).orElse(secret), tls);
+        PeerTrust trust = new PeerTrust(peerSecret(secret), tls);
         var ofJobs = new NodeAccount(Account.JOBS, secret);
         var own = new NodeAccount(Account.SOURCES, secret);
         var eraser = new NodeAccount(Account.ERASURES, secret);
@@ -106,7 +108,7 @@ public final class Server {
                         config.bound(config.advertised()),
                         trust,
                         config.threads().network());
-                RatisControlLog controlLog = RatisControlLog.start(controlConfig(), Node::newMachine);
+                ControlLog.Owned controlLog = startControlLog();
                 ProcessRole role = role(
                         ownProcess(controlLog, memory, node -> ofJobs.clientOptions(node, tls)), acceptor, policy);
                 ErasureDriver erasures = new ErasureDriver(
@@ -158,11 +160,33 @@ public final class Server {
         stopped.complete(null);
     }
 
+    /** As the probe {@code /readyz}. */
+    public boolean ready() {
+        return current().filter(Incarnation::ready).isPresent();
+    }
+
+    private boolean isForDev() {
+        return parentage instanceof Parentage.Dev;
+    }
+
+    /** No other process knows a development server's, so none can join it. */
+    private ClusterSecret peerSecret(ClusterSecret ofCluster) {
+        if (isForDev()) return ofCluster.ofJob(new SecureRandom().nextLong());
+        return parentage.job().map(job -> ofCluster.ofJob(job.number())).orElse(ofCluster);
+    }
+
+    private ControlLog.Owned startControlLog() throws IOException {
+        return isForDev()
+                ? new SoleControlLog(
+                        config.id(), config.folder().control(), Node.newMachine(), stopped::completeExceptionally)
+                : RatisControlLog.start(controlConfig(), Node::newMachine);
+    }
+
     private ProcessRole role(OwnProcess process, Acceptor acceptor, ClientPolicy policy) throws IOException {
         return switch (parentage) {
-            case Parentage.Node(Map<String, List<String>> settings) -> {
+            case Parentage.Node _, Parentage.Dev _ -> {
                 var share = new NodeShare(
-                        settings,
+                        parentage instanceof Parentage.Node node ? node.settings() : Map.of(),
                         config.protocol().seeds(),
                         config.protocol().memory().processBytes(),
                         config.threads().workers());
@@ -261,7 +285,7 @@ public final class Server {
                                 .flatMap(Incarnation::outline)
                                 .map(known -> known.namedJobs().directory())
                                 .orElse(JobDirectory.EMPTY)),
-                () -> current().filter(Incarnation::ready).isPresent(),
+                this::ready,
                 registry,
                 policy.tls().map(tls -> new GatewayConfig.Tls(tls.server(), tls.client())),
                 policy.accounts(),

@@ -32,7 +32,8 @@ public final class DevCluster implements AutoCloseable {
      *
      * @param job a public class on the test's class path, with a public constructor that takes nothing
      */
-    public static DevCluster start(Path dir, Class<? extends Job> job, Map<String, String> parameters) throws IOException {
+    public static DevCluster start(Path dir, Class<? extends Job> job, Map<String, String> parameters)
+            throws IOException {
         Path jar = Files.createTempFile("job", ".jar");
         try {
             try (var out = new JarOutputStream(Files.newOutputStream(jar))) {
@@ -40,7 +41,8 @@ public final class DevCluster implements AutoCloseable {
                 out.write(job.getName().getBytes(UTF_8));
             }
             Settings settings = Settings.NONE.with("job", jar);
-            for (var parameter : parameters.entrySet()) settings = settings.with("param", parameter.getKey() + "=" + parameter.getValue());
+            for (var parameter : parameters.entrySet())
+                settings = settings.with("param", parameter.getKey() + "=" + parameter.getValue());
             return new DevCluster(DevServer.start(dir, PortBlocks.findFree(1), settings));
         } finally {
             Files.delete(jar);

@@ -1,6 +1,5 @@
 package io.tidetable.cli.node;
 
-import java.util.ArrayList;
 import io.tidetable.tools.cluster.ClusterFolder;
 import io.tidetable.tools.cluster.DevServer;
 import io.tidetable.tools.cluster.LocalNode;
@@ -9,6 +8,7 @@ import io.tidetable.tools.settings.Settings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -23,12 +23,19 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "dev",
         sortOptions = false,
-        description = "Runs one process in the foreground, with all three ports on loopback and one copy of the data, for laptops and tests.")
+        description =
+                "Runs one process in the foreground, with all three ports on loopback and one copy of the data, for laptops and tests.")
 public final class DevCommand implements Callable<Integer> {
-    @Option(names = "--dir", paramLabel = "DIR", description = "The folder for its data, which it keeps. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = "The folder for its data, which it keeps. Default: ${DEFAULT-VALUE}.")
     Path dir = Path.of("tidetable-dev");
 
-    @Option(names = "--base-port", paramLabel = "PORT", description = "The first port. Default: 7400, or another if that is in use.")
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "The first port. Default: 7400, or another if that is in use.")
     Optional<Integer> basePort = Optional.empty();
 
     @Option(names = "--json", description = "Print the addresses as in cluster.json.")
@@ -43,13 +50,19 @@ public final class DevCommand implements Callable<Integer> {
 
     /** The flags that are passed on as settings, and read there. */
     static final class Passed {
-        @Option(names = "--job", paramLabel = "JAR", description = "The job to run. A used folder gets it as a deploy. Default: Tidewater.")
+        @Option(
+                names = "--job",
+                paramLabel = "JAR",
+                description = "The job to run. A used folder gets it as a deploy. Default: Tidewater.")
         String job = "";
 
         @Option(names = "--param", paramLabel = "NAME=VALUE", description = "A parameter of the job.")
         List<String> parameters = new ArrayList<>();
 
-        @Option(names = "--interval", paramLabel = "TIME", description = "The batch interval of a new folder. Default: 500ms.")
+        @Option(
+                names = "--interval",
+                paramLabel = "TIME",
+                description = "The batch interval of a new folder. Default: 500ms.")
         String interval = "";
     }
 
@@ -57,7 +70,8 @@ public final class DevCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Thread.setDefaultUncaughtExceptionHandler(NodeCommand::die);
         DevServer server = DevServer.start(dir, port(), Settings.ofFlags(command, "passed"));
-        // All that was acknowledged is on the disk. A stop that was asked for is a success, though Java would exit with the signal's number.
+        // All that was acknowledged is on the disk. A stop that was asked for is a success, though Java would exit with
+        // the signal's number.
         Thread stop = new Thread(() -> Runtime.getRuntime().halt(0));
         Runtime.getRuntime().addShutdownHook(stop);
         try (server) {
@@ -76,13 +90,19 @@ public final class DevCommand implements Callable<Integer> {
     }
 
     private void describe(LocalNode node) {
-        command.commandLine().getErr().println("tidetable: this development server keeps only one copy of its data. Do not use it in production.");
+        command.commandLine()
+                .getErr()
+                .println(
+                        "tidetable: this development server keeps only one copy of its data. Do not use it in production.");
         PrintWriter out = command.commandLine().getOut();
         if (json) out.print(ClusterFolder.json(List.of(node)));
         else
             out.printf(
                     "Serving. Ctrl-C stops it.%n  commands   --dir %s%n  Java       %s%n  HTTP       http://%s%n  Redis      %s%n",
-                    node.dir(), node.address(), node.address().http(), node.address().resp());
+                    node.dir(),
+                    node.address(),
+                    node.address().http(),
+                    node.address().resp());
         out.flush();
     }
 }

@@ -94,10 +94,12 @@ final class Controller {
         var costs = new PartitionCosts(state);
         coordinator = new EpochCoordinator(context, freshness, leases, tasks, costs, this::step);
         balancer = new Balancer(context, tracker, tasks, costs);
-        planner = new Planner(
-                context.tuning().followerSpread(),
-                context.tuning().standbys(),
-                Math.max(Planner.MIN_NODES, context.config().seeds().size()));
+        planner = context.ports().controlLog().hasOneNode()
+                ? Planner.ofOneNode()
+                : new Planner(
+                        context.tuning().followerSpread(),
+                        context.tuning().standbys(),
+                        Math.max(Planner.MIN_NODES, context.config().seeds().size()));
         admin = new AdminService(context, leases, coordinator, this::step);
         damaged = new DamagedCopies(state);
         unloaded = new UnloadedPartitions(context, tracker);

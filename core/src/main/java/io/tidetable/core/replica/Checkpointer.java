@@ -141,7 +141,8 @@ public final class Checkpointer {
         if (!replica.inEpoch) replica.peak.countRows();
         boolean sparesLoad = replica.peak.excessBytes() > context.tuning().chunkBytes()
                 && (replica.peak.hasHalved() || pace.shortOfMemory());
-        return (sparesLoad || hasLostRows(replica)) && replica.head > state.checkpoints(replica.partition()).base();
+        return (sparesLoad || hasLostRows(replica))
+                && replica.head > state.checkpoints(replica.partition()).base();
     }
 
     private boolean hasLostRows(Replica replica) {

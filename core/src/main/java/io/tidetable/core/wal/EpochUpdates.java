@@ -2,7 +2,6 @@ package io.tidetable.core.wal;
 
 import io.tidetable.core.message.FlatEntries;
 import io.tidetable.core.message.FlatEntry;
-import io.tidetable.core.metadata.ReplicaSet;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.RowUpdateReader;
@@ -62,7 +61,7 @@ final class EpochUpdates {
 
     EpochUpdates(long stamp, int likelyCount, int copiesNeeded, Acknowledgements acknowledgements) {
         this.stamp = stamp;
-this.copiesNeeded = copiesNeeded;
+        this.copiesNeeded = copiesNeeded;
         this.acknowledgements = acknowledgements;
         resize(Integer.highestOneBit(Math.max(likelyCount, MIN_ROOM / 2)) * 2);
     }

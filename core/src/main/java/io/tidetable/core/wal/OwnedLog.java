@@ -118,7 +118,7 @@ final class OwnedLog {
     /** Returns whether that was the last of the three. */
     boolean started(Peer member, boolean holdsWhole) {
         if (holdsWhole) whole.add(member.name());
-        if (++started == ReplicaSet.SIZE) phase = Phase.ACTIVATING;
+        if (++started == replicaSet.peers().size()) phase = Phase.ACTIVATING;
         return phase == Phase.ACTIVATING;
     }
 

@@ -46,7 +46,8 @@ public final class OwnedLogs {
         this.replicas = replicas;
         logs = new OwnedLog[state.partitions()];
         acknowledgements = new Acknowledgements(context, spread);
-        pending = new PendingUpdates(state.partitions(), acknowledgements);
+        pending = new PendingUpdates(
+                state.partitions(), context.ports().controlLog().copies(), acknowledgements);
         rows = new PendingRows(state.partitions());
         sums = new SumRisks(state, context.ports().engine());
         toldTakeover = state.takeovers();

@@ -22,7 +22,7 @@ final class PendingUpdates {
 
     PendingUpdates(int partitions, int copies, Acknowledgements acknowledgements) {
         this.partitions = partitions;
-this.copies = copies;
+        this.copies = copies;
         this.acknowledgements = acknowledgements;
     }
 

@@ -44,7 +44,8 @@ final class RecordFile {
         ByteBuffer all = ByteBuffer.wrap(Files.readAllBytes(path));
         List<byte[]> records = new ArrayList<>();
         int at = 0;
-        for (int end; (end = endOfRecord(all, at)) > 0; at = end) records.add(Arrays.copyOfRange(all.array(), at + HEADER_BYTES, end));
+        for (int end; (end = endOfRecord(all, at)) > 0; at = end)
+            records.add(Arrays.copyOfRange(all.array(), at + HEADER_BYTES, end));
         if (records.isEmpty() || IntStream.range(at, all.limit()).anyMatch(later -> endOfRecord(all, later) > 0))
             throw new IOException(path + " is damaged at byte " + at + ", or was written by a newer release");
         return records;
@@ -55,7 +56,9 @@ final class RecordFile {
         int from = at + HEADER_BYTES;
         if (from > all.limit() || all.getInt(at) != FORMAT) return 0;
         int length = all.getInt(at + Integer.BYTES);
-        boolean whole = length >= 0 && length <= all.limit() - from && all.getInt(from - Integer.BYTES) == checksum(all.array(), from, length);
+        boolean whole = length >= 0
+                && length <= all.limit() - from
+                && all.getInt(from - Integer.BYTES) == checksum(all.array(), from, length);
         return whole ? from + length : 0;
     }
 
@@ -77,7 +80,12 @@ final class RecordFile {
     }
 
     private static byte[] framed(byte[] record) {
-        return ByteBuffer.allocate(HEADER_BYTES + record.length).putInt(FORMAT).putInt(record.length).putInt(checksum(record, 0, record.length)).put(record).array();
+        return ByteBuffer.allocate(HEADER_BYTES + record.length)
+                .putInt(FORMAT)
+                .putInt(record.length)
+                .putInt(checksum(record, 0, record.length))
+                .put(record)
+                .array();
     }
 
     private static int checksum(byte[] bytes, int from, int length) {

@@ -13,14 +13,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The control log of a development server. Its one node always leads, and a record is committed once it is on that node's disk. */
-public final class SoleControlLog implements ControlLog, AutoCloseable {
+public final class SoleControlLog implements ControlLog.Owned {
     private record Audience(Listener listener, Executor executor) {}
 
     private final String node;
     private final Consumer<Throwable> failed;
 
     /** Only this thread uses the fields below. */
-    private final ExecutorService writer = Executors.newSingleThreadExecutor(Thread.ofPlatform().name("control-log").daemon().factory());
+    private final ExecutorService writer = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("control-log").daemon().factory());
 
     private final Machine machine;
     private final RecordFile file;

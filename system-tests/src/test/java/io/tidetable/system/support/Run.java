@@ -1,12 +1,12 @@
 package io.tidetable.system.support;
 
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.cli.Main;
 import io.tidetable.tools.cluster.LocalCluster;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -15,14 +15,13 @@ import tools.jackson.databind.json.JsonMapper;
 /** One run of a command with {@code --json}, in this process. */
 public record Run(int exitCode, String out, String err) {
     public static Run on(LocalCluster target, Object... arguments) {
-return in(target.dir(), arguments);
-}
+        return in(target.dir(), arguments);
+    }
 
-public static Run in(Path dir, Object... arguments) {
+    public static Run in(Path dir, Object... arguments) {
         var out = new StringWriter();
         var err = new StringWriter();
-        String[] all = Stream.concat(
-                        Arrays.stream(arguments), Stream.of("--dir", dir, "--json", "--timeout", 60))
+        String[] all = Stream.concat(Arrays.stream(arguments), Stream.of("--dir", dir, "--json", "--timeout", 60))
                 .map(String::valueOf)
                 .toArray(String[]::new);
         int exitCode = Main.commandLine()

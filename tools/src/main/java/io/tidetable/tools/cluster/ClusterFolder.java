@@ -1,6 +1,5 @@
 package io.tidetable.tools.cluster;
 
-import java.security.GeneralSecurityException;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.ClusterFile;
 import io.tidetable.client.ClusterFile.Member;
@@ -14,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

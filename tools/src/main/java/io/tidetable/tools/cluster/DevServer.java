@@ -1,25 +1,26 @@
 package io.tidetable.tools.cluster;
 
-import io.tidetable.node.Server;
-import io.tidetable.node.ServerConfig;
-import io.tidetable.node.DataFolder;
-import io.tidetable.node.jobs.Parentage;
-import io.tidetable.core.config.NodeConfig;
-import io.tidetable.tools.settings.SharedSettings;
-import io.tidetable.tools.settings.FoundingSettings;
-import io.tidetable.tools.settings.Settings;
-import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.Deployment;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Tidetable;
+import io.tidetable.core.config.NodeConfig;
 import io.tidetable.net.transport.Address;
+import io.tidetable.node.DataFolder;
+import io.tidetable.node.Server;
+import io.tidetable.node.ServerConfig;
+import io.tidetable.node.jobs.Parentage;
+import io.tidetable.tools.settings.FoundingSettings;
+import io.tidetable.tools.settings.Settings;
+import io.tidetable.tools.settings.SharedSettings;
+import io.tidetable.wire.Deployment;
+import io.tidetable.wire.JobSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+
 /**
  * A whole cluster in this process, for laptops and tests: the real protocol, engine and storage, with one node and one copy of the
  * data. It listens on loopback only.
@@ -57,18 +58,39 @@ public final class DevServer implements AutoCloseable {
         Address address = PortBlocks.address(basePort, 0);
         var data = new DataFolder(dir.toAbsolutePath().normalize(), true);
         var folder = new ClusterFolder(data.root());
-        if (!data.isForDev() && (data.isUsed() || folder.isUsed() || folder.secrets().exists()))
-            throw new IOException(dir + " belongs to a real cluster, and a development server keeps only one copy: name another folder");
+        if (!data.isForDev()
+                && (data.isUsed() || folder.isUsed() || folder.secrets().exists()))
+            throw new IOException(dir
+                    + " belongs to a real cluster, and a development server keeps only one copy: name another folder");
         SharedSettings shared = Settings.over(settings, DEFAULTS).applyTo(new SharedSettings(), "the settings");
         boolean used = data.isUsed();
-        NodeConfig.Founding founding = shared.founding.founding(used ? FoundingSettings.JobCheck.NONE : FoundingSettings.JobCheck.DEPLOYS);
+        NodeConfig.Founding founding =
+                shared.founding.founding(used ? FoundingSettings.JobCheck.NONE : FoundingSettings.JobCheck.DEPLOYS);
         data.markForDev();
         folder.createSecrets();
-        var node = new LocalNode(NODE, data.root(), address, ProcessHandle.current().pid());
+        var node = new LocalNode(
+                NODE, data.root(), address, ProcessHandle.current().pid());
         var protocol = new ServerConfig.Protocol(
-                List.of(address.toString()), 1, NODE, shared.memoryLimits(), founding, shared.tuning.tuning(shared.memoryLimits()));
-        var dev = new DevServer(folder, node, new ServerConfig(
-                NODE, data, shared.diskIo, address.host(), address, folder.secrets(), false, shared.threads(), shared.clientLimits(), protocol));
+                List.of(address.toString()),
+                1,
+                NODE,
+                shared.memoryLimits(),
+                founding,
+                shared.tuning.tuning(shared.memoryLimits()));
+        var dev = new DevServer(
+                folder,
+                node,
+                new ServerConfig(
+                        NODE,
+                        data,
+                        shared.diskIo,
+                        address.host(),
+                        address,
+                        folder.secrets(),
+                        false,
+                        shared.threads(),
+                        shared.clientLimits(),
+                        protocol));
         try {
             dev.awaitReady();
             folder.save(Settings.NONE);

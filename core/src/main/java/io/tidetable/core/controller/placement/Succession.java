@@ -55,10 +55,10 @@ final class Succession {
     }
 
     List<String> replicaSet(int partition) {
-return replicaSet(partition, ReplicaSet.SIZE);
-}
+        return replicaSet(partition, ReplicaSet.SIZE);
+    }
 
-List<String> replicaSet(int partition, int copies) {
+    List<String> replicaSet(int partition, int copies) {
         if (placer == null) placer = new Placer(state, spread);
         Placement placement = state.placement(partition);
         placer.count(placement.assigned().names(), -1);

@@ -1,5 +1,6 @@
 package io.tidetable.core.spi.cluster;
 
+import java.io.Closeable;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -20,6 +21,9 @@ public interface ControlLog {
         /** The nodes that the log has retired. An older ledger did not keep their names. */
         Set<String> retired();
     }
+
+    /** A log that its process must close. */
+    interface Owned extends ControlLog, Closeable {}
 
     interface Listener {
         /** This node leads. The snapshot holds every record committed so far. */
