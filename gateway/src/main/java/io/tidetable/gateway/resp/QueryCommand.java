@@ -2,6 +2,7 @@ package io.tidetable.gateway.resp;
 
 import io.tidetable.client.Listing;
 import io.tidetable.client.Query;
+import io.tidetable.client.Tidetable;
 import io.tidetable.gateway.limits.Listings;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.gateway.request.Footprint;
@@ -9,6 +10,7 @@ import io.tidetable.gateway.request.Operation;
 import io.tidetable.net.auth.Right;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** TT.QUERY, whose reply is the epoch, the stale flag, each row as its key and its fields, and the cursor. */
@@ -24,9 +26,14 @@ record QueryCommand(Connection connection, Listings listings) {
                     .seat(Right.READ)
                     .inJobOf(query.table())
                     .thenCompose(SharedSessions.Seat::forAnyEpoch)
-                    .thenCompose(open -> listings.page(open.session(), query))
+                    .thenCompose(open -> whenEverywhere(open.client(), listings.page(open.session(), query)))
                     .thenApply(page -> write(page, out));
         });
+    }
+
+    /** The caller's next read may come through another node, which must not show an earlier epoch than the page. */
+    static CompletableFuture<Listing> whenEverywhere(Tidetable client, CompletableFuture<Listing> asked) {
+        return asked.thenCompose(page -> client.whenEverywhere(page.epoch()).thenApply(_ -> page));
     }
 
     private static Query parse(Command command) {

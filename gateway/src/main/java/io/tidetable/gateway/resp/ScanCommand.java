@@ -54,7 +54,8 @@ record ScanCommand(Connection connection, Listings listings) {
                     .seat(Right.READ)
                     .inJobOf(query.table())
                     .thenCompose(SharedSessions.Seat::forAnyEpoch)
-                    .thenCompose(open -> listings.page(open.client().session(), query))
+                    .thenCompose(open -> QueryCommand.whenEverywhere(
+                            open.client(), listings.page(open.client().session(), query)))
                     .thenApply(page -> write(page, pattern.table(), out));
         });
     }

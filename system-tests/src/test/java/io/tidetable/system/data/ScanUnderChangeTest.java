@@ -13,6 +13,7 @@ import io.tidetable.client.Update;
 import io.tidetable.system.support.LedgerJob;
 import io.tidetable.system.support.Run;
 import io.tidetable.tools.cluster.LocalCluster;
+import io.tidetable.tools.cluster.LocalNode;
 import io.tidetable.tools.input.Groups;
 import io.tidetable.wire.Partitioning;
 import java.io.IOException;
@@ -70,12 +71,27 @@ class ScanUnderChangeTest {
     }
 
     @Test
-    void aReaderStartsAgainIfAnOwnerDies() throws IOException {
+    void aReaderGetsEveryRowThoughAnOwnerDies() throws IOException {
+        long paid = payEveryone();
+        List<Long> sums = client.withSnapshot(snapshot -> {
+            cluster.node("n4").kill();
+            return sums(snapshot);
+        });
+
+        assertThat(sums).hasSize(USERS).containsOnly(paid);
+        cluster.revive();
+    }
+
+    @Test
+    void aReaderStartsAgainIfNoNodeHasItsEpochAnyMore() throws IOException {
         long paid = payEveryone();
         List<Long> epochs = new ArrayList<>();
         List<Long> sums = client.withSnapshot(snapshot -> {
             epochs.add(snapshot.epoch());
-            if (epochs.size() == 1) cluster.node("n4").kill();
+            if (epochs.size() == 1) {
+                LocalNode.kill(cluster.nodes());
+                cluster.revive();
+            }
             return sums(snapshot);
         });
         assertThat(sums).hasSize(USERS).containsOnly(paid);
