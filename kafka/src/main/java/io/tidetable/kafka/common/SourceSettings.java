@@ -53,7 +53,7 @@ public record SourceSettings(
     private static final String START = "start";
     public static final String MISSING = "missing";
     private static final List<String> OWN =
-            List.of("topic", START, "backfill", "expired", "readers", MISSING, RecordFormat.ENVELOPE);
+            List.of("topic", START, "backfill", "expired", "readers", MISSING, RecordFormat.ENVELOPE, RegistrySettings.FORMAT);
 
     /** Each has connections and threads of its own on every node. */
     private static final int MAX_TOPICS = 32;
@@ -110,7 +110,7 @@ public record SourceSettings(
         passedOn.keySet()
                 .removeIf(name -> OWN.contains(name)
                         || name.startsWith(START + ".")
-                        || name.startsWith(RecordFormat.FIELD_PREFIX));
+                        || name.startsWith(RegistrySettings.PREFIX) || name.startsWith(RecordFormat.FIELD_PREFIX));
         for (String name : passedOn.keySet()) {
             require(
                     name.contains(".") || ConsumerConfig.configNames().contains(name),
@@ -177,7 +177,7 @@ public record SourceSettings(
         return topics;
     }
 
-    private static void require(boolean condition, String otherwise) {
+    static void require(boolean condition, String otherwise) {
         if (!condition) throw new IllegalArgumentException(otherwise);
     }
 

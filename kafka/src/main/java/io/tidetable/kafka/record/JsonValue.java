@@ -1,5 +1,7 @@
 package io.tidetable.kafka.record;
 
+import io.tidetable.kafka.common.RegistrySettings;
+import io.tidetable.kafka.registry.RegistryValues;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
@@ -23,8 +25,7 @@ final class JsonValue {
         OBJECT
     }
 
-    /** A schema registry's serializers start a value with a zero and the schema's id. No JSON starts with a zero. */
-    private static final int REGISTRY_FRAME_BYTES = 5;
+    
 
     private static final int MAX_REPORTED = 256;
 
@@ -61,8 +62,9 @@ final class JsonValue {
      * @throws RefusedException naming the cause, and the setting that would cure it
      */
     void add(byte[] bytes, int from, int to, Parts parts) {
-        boolean framed = to - from > REGISTRY_FRAME_BYTES && bytes[from] == 0;
-        int start = framed ? from + REGISTRY_FRAME_BYTES : from;
+        // No JSON starts with a zero.
+boolean framed = to - from > RegistryValues.FRAME_BYTES && bytes[from] == 0;
+        int start = framed ? from + RegistryValues.FRAME_BYTES : from;
         startEvent();
         try {
             if (EventJson.isArray(bytes, start, to)) addArray(bytes, start, to, parts);
@@ -71,7 +73,7 @@ final class JsonValue {
             if (!framed || bytes[start] == '{' || bytes[start] == '[') throw e;
             throw RefusedException.invalid(
                     "the value has a schema registry's frame and no JSON in it, so it may be Avro or"
-                            + " Protobuf: give the source a single bytes field, and decode that in the job");
+                            + " Protobuf: deploy with " + format.parameter(RegistrySettings.FORMAT) + "=avro or protobuf, and " + format.parameter(RegistrySettings.URL));
         }
     }
 
@@ -118,9 +120,6 @@ final class JsonValue {
         if (format.envelope().isEmpty() && (path.equals("schema") || path.equals("payload"))) unreadOfConnect++;
         if (reported.contains(path)) return;
         if (reported.size() < MAX_REPORTED) reported.add(path);
-        String name = path.startsWith(format.envelope())
-                ? path.substring(format.envelope().length())
-                : path;
-        if (!format.comesFromElsewhere(name)) census.onUnread(name, batch);
+        format.unreadName(path).ifPresent(name -> census.onUnread(name, batch));
     }
 }

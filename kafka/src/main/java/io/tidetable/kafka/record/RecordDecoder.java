@@ -1,5 +1,8 @@
 package io.tidetable.kafka.record;
 
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import io.tidetable.kafka.registry.RegistryValues;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
 import io.tidetable.kafka.common.RecordFormat;
@@ -24,6 +27,7 @@ public final class RecordDecoder {
     private final EventBatch batch;
     private final FieldCensus fields;
     private final JsonValue json;
+private final @Nullable RegistryValues registered;
 
     /** For records that are only looked at, or that go to whichever job runs. */
     public RecordDecoder(RecordFormat format, FieldCensus fields) {
@@ -38,6 +42,8 @@ public final class RecordDecoder {
         ignoresValue = format.ignoresValue();
         batch = EventBatch.ofKafkaRecords(format.schema(), kafkaFormat);
         json = new JsonValue(format, fields, batch);
+Consumer<String> unread = path -> format.unreadName(path).ifPresent(name -> fields.onUnread(name, batch));
+registered = format.registry().map(registry -> new RegistryValues(registry, format, batch, unread)).orElse(null);
     }
 
     /** A decoder as a job with these parameters has for the source, if that reads Kafka. */
@@ -75,7 +81,11 @@ public final class RecordDecoder {
         }
     }
 
-    /** Whether the record became an event, and not a dead letter. */
+    /**
+ * Whether the record became an event, and not a dead letter.
+ *
+ * @throws org.apache.kafka.common.KafkaException if the record must wait for the schema registry
+ */
     public boolean add(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         try {
             decode(record);
@@ -89,19 +99,20 @@ public final class RecordDecoder {
 
     private void decode(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         ByteBuffer value = record.value();
-        if (value == null) requireTombstones("the record has no value");
+        boolean deleted = value == null;
+if (deleted) requireTombstones("the record has no value");
         if (value != null && !ignoresValue) {
             int from = value.arrayOffset() + value.position();
-            if (rawField < 0) {
-                json.add(value.array(), from, from + value.remaining(), (event, deleted) -> {
-                    if (deleted) requireTombstones("the record's envelope is null, as in Debezium's deletes");
-                    fillParts(record, deleted, event);
-                });
-                return;
-            }
-            batch.setBytes(rawField, value.array(), from, value.remaining());
-        }
-        fillParts(record, value == null, batch);
+            if (registered != null) {
+deleted = registered.read(value.array(), from, from + value.remaining());
+} else if (rawField >= 0) {
+batch.setBytes(rawField, value.array(), from, value.remaining());
+} else {
+json.add(value.array(), from, from + value.remaining(), (event, isNull) -> fillParts(record, isNull, event));
+return;
+}
+}
+fillParts(record, deleted, batch);
         batch.endEvent();
     }
 
@@ -113,7 +124,8 @@ public final class RecordDecoder {
     }
 
     private void fillParts(ConsumerRecord<ByteBuffer, ByteBuffer> record, boolean deleted, EventBatch event) {
-        for (RecordPart part : format.parts()) part.fill(record, deleted, event);
+        if (deleted) requireTombstones("the record's envelope is null, as in Debezium's deletes");
+for (RecordPart part : format.parts()) part.fill(record, deleted, event);
     }
 
     private void reject(KeptRecord record, String cause) {

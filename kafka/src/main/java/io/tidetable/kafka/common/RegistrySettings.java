@@ -1,0 +1,58 @@
+package io.tidetable.kafka.common;
+
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The schema registry of a source whose values are Avro or Protobuf.
+ *
+ * @param urls of the registry's servers, with no slash at the end
+ * @param userInfo USER:PASSWORD, or empty
+ */
+public record RegistrySettings(SchemaType type, List<String> urls, String userInfo) {
+    public static final String FORMAT = "format";
+    public static final String PREFIX = "schema.registry.";
+    public static final String URL = PREFIX + "url";
+
+    private static final String USER_INFO = PREFIX + "basic.auth.user.info";
+
+    /** Named as the registry names them. */
+    public enum SchemaType { AVRO, PROTOBUF }
+
+    /**
+     * Empty for JSON, which needs no registry.
+     *
+     * @throws IllegalArgumentException with the cause, and no secret
+     */
+    static Optional<RegistrySettings> parse(Map<String, String> settings) {
+        String format = settings.getOrDefault(FORMAT, "json");
+        if (format.equals("json")) return Optional.empty();
+        SourceSettings.require(format.matches("avro|protobuf"), "format is json, avro or protobuf, not '" + format + "'");
+        SourceSettings.require(settings.containsKey(URL), "format " + format + " needs " + URL);
+        for (String name : settings.keySet())
+            SourceSettings.require(!(name.startsWith(PREFIX) || name.startsWith("basic.auth.")) || name.equals(URL) || name.equals(USER_INFO),
+                    "the registry's settings are " + URL + " and " + USER_INFO + ", not " + name);
+        List<String> urls = Stream.of(settings.getOrDefault(URL, "").split(",", -1)).map(url -> url.strip().replaceAll("/+$", "")).toList();
+        SourceSettings.require(urls.stream().allMatch(RegistrySettings::isServer),
+                URL + " is one or more addresses such as https://registry:8081. Credentials go in " + USER_INFO);
+        return Optional.of(new RegistrySettings(SchemaType.valueOf(format.toUpperCase(Locale.ROOT)), urls, settings.getOrDefault(USER_INFO, "")));
+    }
+
+    private static boolean isServer(String url) {
+        try {
+            return url.matches("https?://[^@?#]+") && new URI(url).getAuthority() != null;
+        } catch (URISyntaxException e) {
+            return false;
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "the schema registry at " + String.join(",", urls);
+    }
+}

@@ -1,0 +1,150 @@
+package io.tidetable.kafka.registry;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.NameValidator;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
+
+/** Reads the values of one Avro schema straight into the event, and skips what the source does not declare. */
+final class AvroReader implements RegistryValues.ValueReader {
+    /** Printing a longer decimal, or one of a larger scale, could hold up the reader. */
+    private static final int MAX_DECIMAL_SIZE = 256;
+
+    private interface Step {
+        void read() throws IOException;
+    }
+
+    private interface Slice {
+        void accept(byte[] bytes, int from, int length);
+    }
+
+    private final Event event;
+    private final Step whole;
+
+    private byte[] bytes = new byte[0];
+    private int end;
+    private BinaryDecoder in = DecoderFactory.get().binaryDecoder(bytes, null);
+
+    /** @param texts as {@link SchemaRegistry#texts} gives them */
+    AvroReader(List<String> texts, Event event) {
+        this.event = event;
+        var parser = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
+        whole = step(texts.stream().map(parser::parse).toList().getLast(), "");
+    }
+
+    @Override
+    public void read(byte[] value, int from, int to) throws IOException {
+        bytes = value;
+        end = to;
+        in = DecoderFactory.get().binaryDecoder(value, from, to - from, in);
+        whole.read();
+        if (!in.isEnd()) throw new IOException("bytes are left over");
+    }
+
+    private Step step(Schema schema, String path) {
+        if (!event.needs(path)) {
+            event.reportUnread(path);
+            return () -> GenericDatumReader.skip(schema, in);
+        }
+        if (schema.isUnion()) {
+            List<Step> branches = schema.getTypes().stream().map(branch -> step(branch, path)).toList();
+            return () -> branches.get(in.readIndex()).read();
+        }
+        if (schema.getType() == Schema.Type.NULL) return event.onNull(path)::run;
+        return event.field(path).map(target -> value(schema, target)).orElseGet(() -> record(schema, path));
+    }
+
+    private Step record(Schema schema, String path) {
+        if (schema.getType() != Schema.Type.RECORD) {
+            return () -> {
+                throw Event.notARecord(path, schema.getType().getName());
+            };
+        }
+        Runnable found = event.onRecord(path);
+        Step[] fields = schema.getFields().stream().map(field -> step(field.schema(), pathOf(field, schema, path))).toArray(Step[]::new);
+        return () -> {
+            found.run();
+            for (Step field : fields) field.read();
+        };
+    }
+
+    /** A field that producers have renamed is still found by its alias. */
+    private String pathOf(Schema.Field field, Schema record, String parent) {
+        return Stream.concat(Stream.of(field.name()), field.aliases().stream().filter(alias -> record.getField(alias) == null))
+                .map(name -> Event.child(parent, name))
+                .filter(event::needs)
+                .findFirst()
+                .orElse(Event.child(parent, field.name()));
+    }
+
+    private Step value(Schema schema, Target target) {
+        return switch (schema.getType()) {
+            case BOOLEAN -> () -> target.setBoolean(in.readBoolean());
+            case INT -> () -> target.setInteger(in.readInt());
+            case LONG -> {
+                long perMilli = unitsPerMilli(schema);
+                yield () -> target.setInteger(Math.floorDiv(in.readLong(), perMilli));
+            }
+            case FLOAT -> () -> target.setReal(in.readFloat());
+            case DOUBLE -> () -> target.setReal(in.readDouble());
+            case STRING -> slice(schema, target::setText);
+            case BYTES, FIXED -> slice(schema, schema.getLogicalType() instanceof LogicalTypes.Decimal type ? decimal(type, target) : target::setBytes);
+            case ENUM -> {
+                List<Runnable> constants = schema.getEnumSymbols().stream().map(symbol -> target.constant(schema.getName(), symbol)).toList();
+                yield () -> constants.get(in.readEnum()).run();
+            }
+            case ARRAY -> vector(schema.getElementType().getType(), target);
+            default -> refusal(target, "a " + schema.getType().getName());
+        };
+    }
+
+    /** Timestamps become milliseconds, as event time needs. Any other number stays as it is. */
+    private static long unitsPerMilli(Schema schema) {
+        String type = schema.getLogicalType() == null ? "" : schema.getLogicalType().getName();
+        return type.endsWith("timestamp-micros") ? 1000 : type.endsWith("timestamp-nanos") ? 1_000_000 : 1;
+    }
+
+    private static Slice decimal(LogicalTypes.Decimal type, Target target) {
+        return (digits, from, length) -> {
+            if (Math.max(length, type.getScale()) > MAX_DECIMAL_SIZE) throw target.wrongType("so long a decimal");
+            target.setDecimal(new BigDecimal(new BigInteger(digits, from, length), type.getScale()));
+        };
+    }
+
+    private Step slice(Schema schema, Slice taker) {
+        int fixedSize = schema.getType() == Schema.Type.FIXED ? schema.getFixedSize() : -1;
+        return () -> {
+            long length = fixedSize >= 0 ? fixedSize : in.readLong();
+            int left = in.inputStream().available();
+            if (length < 0 || length > left) throw new EOFException("a length of " + length + " passes the value's end");
+            taker.accept(bytes, end - left, (int) length);
+            in.skipFixed((int) length);
+        };
+    }
+
+    private Step vector(Schema.Type element, Target target) {
+        if (element != Schema.Type.FLOAT && element != Schema.Type.DOUBLE) return refusal(target, "a list of type " + element.getName());
+        var vector = target.new Vector();
+        return () -> {
+            vector.clear();
+            for (long block = in.readArrayStart(); block > 0; block = in.arrayNext())
+                for (long i = 0; i < block; i++) vector.add(element == Schema.Type.FLOAT ? in.readFloat() : in.readDouble());
+            vector.set();
+        };
+    }
+
+    /** Only a value that takes this branch of its schema is refused. */
+    private static Step refusal(Target target, String found) {
+        return () -> {
+            throw target.wrongType(found);
+        };
+    }
+}

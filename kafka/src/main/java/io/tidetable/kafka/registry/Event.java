@@ -1,0 +1,73 @@
+package io.tidetable.kafka.registry;
+
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.Schema;
+import io.tidetable.kafka.common.RecordFormat;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The event that a value fills, with its fields by their paths in the value. The whole value has the empty path. */
+final class Event {
+    private final RecordFormat format;
+    private final Schema paths;
+    private final EventBatch batch;
+    private final Consumer<String> unread;
+
+    private boolean foundEnvelope;
+    private boolean deleted;
+
+    Event(RecordFormat format, EventBatch batch, Consumer<String> unread) {
+        this.format = format;
+        this.batch = batch;
+        this.unread = unread;
+        paths = format.paths();
+    }
+
+    static String child(String path, String name) {
+        return path.isEmpty() ? name : path + "." + name;
+    }
+
+    Optional<Target> field(String path) {
+        int number = paths.find(path);
+        return number < 0 ? Optional.empty() : Optional.of(new Target(batch, number, batch.source().fields().get(number)));
+    }
+
+    /** Whether the path is a field or the envelope, or leads to one. */
+    boolean needs(String path) {
+        return path.isEmpty() || paths.find(path) >= 0 || !paths.fieldsUnder(path).isEmpty() || leadsToEnvelope(path);
+    }
+
+    void reportUnread(String path) {
+        unread.accept(path);
+    }
+
+    /** What to run when a value has a record at that path. */
+    Runnable onRecord(String path) {
+        return format.envelope().equals(path + ".") ? () -> foundEnvelope = true : () -> {};
+    }
+
+    /** What to run when a value has null at that path. */
+    Runnable onNull(String path) {
+        return leadsToEnvelope(path) ? () -> deleted = true : () -> {};
+    }
+
+    private boolean leadsToEnvelope(String path) {
+        return format.envelope().startsWith(path + ".");
+    }
+
+    void begin() {
+        foundEnvelope = format.envelope().isEmpty();
+        deleted = false;
+    }
+
+    boolean isDeleted() {
+        if (!foundEnvelope && !deleted)
+            throw RefusedException.invalid("the value lacks the record that " + format.parameter(RecordFormat.ENVELOPE) + " names");
+        return deleted;
+    }
+
+    static RefusedException notARecord(String path, String type) {
+        return RefusedException.invalid((path.isEmpty() ? "the value" : "'" + path + "'") + " is of type " + type + ", and so has no fields");
+    }
+}

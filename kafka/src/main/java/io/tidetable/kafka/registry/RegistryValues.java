@@ -1,0 +1,74 @@
+package io.tidetable.kafka.registry;
+
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.RefusedException;
+import io.tidetable.kafka.common.RecordFormat;
+import io.tidetable.kafka.common.RegistrySettings;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.common.KafkaException;
+
+/** Reads values that start with a zero and their schema's id. Each schema is fetched and fitted to the source once. One thread. */
+public final class RegistryValues {
+    public static final int FRAME_BYTES = 1 + Integer.BYTES;
+
+    private static final int MAX_SCHEMAS = 1000;
+
+    /** Reads the values of one schema. */
+    interface ValueReader {
+        void read(byte[] bytes, int from, int to) throws IOException;
+    }
+
+    private final SchemaRegistry registry;
+    private final Event event;
+    private final Map<Integer, ValueReader> readers = new HashMap<>();
+
+    /** @param unread is told the paths in each schema that the source does not declare */
+    public RegistryValues(RegistrySettings settings, RecordFormat format, EventBatch batch, Consumer<String> unread) {
+        registry = new SchemaRegistry(settings);
+        event = new Event(format, batch, unread);
+    }
+
+    /**
+     * Sets the value's fields in the batch's open event, and returns whether the value's envelope is null.
+     *
+     * @throws RefusedException if the value is at fault
+     * @throws KafkaException if the registry is, so that the record must wait
+     */
+    public boolean read(byte[] bytes, int from, int to) {
+        if (to - from < FRAME_BYTES || bytes[from] != 0)
+            throw RefusedException.invalid("the value does not start with a zero byte and a schema's id");
+        int id = ByteBuffer.wrap(bytes).getInt(from + 1);
+        if (readers.size() > MAX_SCHEMAS) readers.clear();
+        ValueReader reader = readers.computeIfAbsent(id, this::fetch);
+        event.begin();
+        try {
+            reader.read(bytes, from + FRAME_BYTES, to);
+        } catch (RefusedException e) {
+            throw e;
+        } catch (IOException | RuntimeException | StackOverflowError e) {
+            throw RefusedException.invalid("the value does not fit schema " + id + ": " + e);
+        }
+        return event.isDeleted();
+    }
+
+    private ValueReader fetch(int id) {
+        try {
+            List<String> texts = registry.texts(id);
+            return switch (registry.settings().type()) {
+                case AVRO -> new AvroReader(texts, event);
+                case PROTOBUF -> new ProtobufReader(new ProtoTypes(texts), event);
+            };
+        } catch (RefusedException | KafkaException e) {
+            throw e;
+        } catch (RuntimeException | StackOverflowError e) {
+            return (_, _, _) -> {
+                throw RefusedException.invalid("schema " + id + " cannot be used: " + e.getMessage());
+            };
+        }
+    }
+}

@@ -1,0 +1,226 @@
+package io.tidetable.system.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.Int64Value;
+import com.google.protobuf.StringValue;
+import com.google.protobuf.Timestamp;
+import io.tidetable.client.Row;
+import io.tidetable.kafka.common.RecordFormat;
+import io.tidetable.kafka.record.FieldCensus;
+import io.tidetable.kafka.record.RecordDecoder;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.avro.Schema;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.KafkaEntry;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.catalog.DroppedFields;
+import io.tidetable.wire.frame.Rejected;
+
+/** Values that Avro's and Protobuf's own libraries wrote, through a source's decoder and a registry. */
+class RegistryFormatsTest {
+    private static final String PLACE = """
+            {"type": "record", "name": "Place", "fields": [{"name": "city", "type": "string"}, {"name": "zip", "type": "int"}]}""";
+    private static final String FIELDS = "n:INTEGER ts:INTEGER place.city:STRING type:CHOICE price:DOUBLE model:FLOATS note:STRING";
+
+    private interface Writing {
+        void to(CodedOutputStream out) throws IOException;
+    }
+
+    @AutoClose
+    private final StubRegistry registry = new StubRegistry();
+
+    private FieldCensus census;
+    private RecordDecoder decoder;
+
+    RegistryFormatsTest() throws IOException {}
+
+    @Test
+    void avroFillsFieldsByNameAndAnyDamageMakesOneLetterAtMost() throws IOException {
+        String text = """
+                {"type": "record", "name": "Click", "fields": [
+                  {"name": "tags", "type": {"type": "map", "values": {"type": "array", "items": "string"}}},
+                  {"name": "count", "aliases": ["n"], "type": "int"},
+                  {"name": "next", "type": ["null", "Click"]},
+                  {"name": "ts", "type": {"type": "long", "logicalType": "timestamp-micros"}},
+                  {"name": "place", "type": ["null", "Place"]},
+                  {"name": "type", "type": {"type": "enum", "name": "Type", "symbols": ["LIKE", "VIEW", "SHARE"]}},
+                  {"name": "price", "type": {"type": "bytes", "logicalType": "decimal", "precision": 5, "scale": 2}},
+                  {"name": "model", "type": {"type": "array", "items": "float"}},
+                  {"name": "note", "type": ["null", "string", "long"]}]}""";
+        int id = registry.register("AVRO", text, registry.register("AVRO", PLACE));
+        var parser = new Schema.Parser();
+        parser.parse(PLACE);
+        Schema schema = parser.parse(text);
+        String json = """
+                {"tags": {"a": ["b"]}, "count": -3, "next": null, "ts": 1234567, "place": {"Place": {"city": "Köln", "zip": 5}},
+                 "type": "LIKE", "price": "}", "model": [0.5, 2], "note": {"long": 7}}""";
+        use(FIELDS, "format", "avro");
+
+        byte[] value = StubRegistry.avro(id, schema, json);
+        assertThat(decode(value)).isEqualTo("[-3, 1234, Köln, like, 1.25, [0.5, 2.0], 7]");
+        assertThat(census.unread()).containsExactly("next", "place.zip", "tags");
+        assertThat(decode(StubRegistry.avro(id, schema, json.replace("LIKE", "SHARE")))).contains("field 'type'", "SHARE");
+        assertThat(decode(Arrays.copyOf(value, value.length + 1))).contains("bytes are left over");
+        damage(value);
+    }
+
+    @Test
+    void protobufFillsFieldsByNameAndAnyDamageMakesOneLetterAtMost() throws IOException {
+        int place = registry.register("PROTOBUF", "syntax = \"proto3\"; package shop.geo; message Place { string city = 1; }");
+        int id = registry.register("PROTOBUF", """
+                syntax = "proto3";
+                package shop;
+                import "place.proto";
+                import "confluent/meta.proto";
+                import "google/protobuf/timestamp.proto";
+                import "google/protobuf/wrappers.proto";
+                enum ClickType { CLICK_TYPE_LIKE = 0; CLICK_TYPE_VIEW = 1; }
+                message Other { google.protobuf.Int64Value n = 1; }
+                message Outer {
+                  message Click {
+                    sint32 n = 1 [(confluent.field_meta) = { doc: "how many" }];
+                    google.protobuf.Timestamp ts = 2;
+                    geo.Place place = 3;
+                    ClickType type = 4;
+                    uint64 price = 5;
+                    repeated float model = 6;
+                    oneof remark { string note = 7; Click next = 8; }
+                    map<string, string> tags = 9;
+                  }
+                }""", place);
+        use(FIELDS, "format", "protobuf");
+
+        byte[] value = protobuf(id, List.of(1, 0), out -> {
+            out.writeSInt32(1, 99);
+            out.writeMessage(2, Timestamp.newBuilder().setSeconds(1).setNanos(234_567_000).build());
+            out.writeMessage(3, StringValue.of("Köln"));
+            out.writeEnum(4, 1);
+            out.writeUInt64(5, Long.MIN_VALUE);
+            out.writeByteArray(6, new byte[] {0, 0, 0, 0x3f});
+            out.writeFloat(6, 2);
+            out.writeString(7, "hi");
+            out.writeMessage(9, StringValue.of("key"));
+            out.writeSInt32(1, -3);
+        });
+        assertThat(decode(value)).isEqualTo("[-3, 1234, Köln, view, 9.223372036854776E18, [0.5, 2.0], hi]");
+        assertThat(census.unread()).containsExactly("next", "tags");
+        assertThat(decode(protobuf(id, List.of(1, 0), _ -> {}))).startsWith("[0, 0, , like, 0.0, ");
+        assertThat(decode(protobuf(id, List.of(), out -> out.writeMessage(1, Int64Value.of(8))))).startsWith("[8, ");
+        assertThat(decode(protobuf(id, List.of(2), _ -> {}))).contains("no message at [2]");
+        damage(value);
+    }
+
+    @Test
+    void proto2GivesItsDeclaredDefaults() throws IOException {
+        int id = registry.register("PROTOBUF", "message M { optional int32 n = 1 [default = 7]; optional string s = 2 [default = \"x\"]; }");
+        use("n:INTEGER s:STRING", "format", "protobuf");
+        assertThat(decode(protobuf(id, List.of(), _ -> {}))).isEqualTo("[7, x]");
+    }
+
+    @Test
+    void aNullEnvelopeIsATombstone() throws IOException {
+        String text = "{\"type\": \"record\", \"name\": \"Change\", \"fields\": [{\"name\": \"after\", \"type\": [\"null\", " + PLACE + "]}]}";
+        int id = registry.register("AVRO", text);
+        Schema schema = new Schema.Parser().parse(text);
+        byte[] insert = StubRegistry.avro(id, schema, "{\"after\": {\"Place\": {\"city\": \"Ulm\", \"zip\": 5}}}");
+        use("city:STRING gone:BOOLEAN", "format", "avro", "envelope", "after", "field.gone", "tombstone");
+        assertThat(decode(insert)).isEqualTo("[Ulm, false]");
+        assertThat(decode(StubRegistry.avro(id, schema, "{\"after\": null}"))).isEqualTo("[, true]");
+        use("city:STRING", "format", "avro", "envelope", "payload");
+        assertThat(decode(insert)).contains("lacks the record that kafka.events.envelope names");
+    }
+
+    @Test
+    void aRecordWaitsUnlessTheRegistrySpeaksAgainstIt() {
+        byte[] value = StubRegistry.framed(registry.register("AVRO", PLACE), new byte[] {2, 'a', 0});
+        use("city:STRING", "format", "avro");
+        registry.down = true;
+        assertThatThrownBy(() -> decode(value)).isInstanceOf(KafkaException.class).hasMessageContaining("status 500");
+        registry.down = false;
+        assertThat(decode(value)).isEqualTo("[a]");
+        assertThat(decode(new byte[] {'{', '}'})).contains("does not start with a zero byte");
+        assertThat(decode(StubRegistry.framed(77, new byte[0]))).contains("has no schema 77");
+        assertThat(decode(StubRegistry.framed(registry.register("JSON", "{}"), new byte[0]))).contains("it is JSON");
+
+        use("city:STRING", "format", "avro", "schema.registry.url", registry.url() + "/elsewhere");
+        assertThatThrownBy(() -> decode(value)).hasMessageContaining("status 404");
+        use("city:STRING", "format", "avro", "schema.registry.url", registry.url() + "/elsewhere," + registry.url());
+        assertThat(decode(value)).isEqualTo("[a]");
+        use("city:STRING", "format", "avro", "schema.registry.basic.auth.user.info", "reader:guess");
+        assertThatThrownBy(() -> decode(value)).hasMessageContaining("status 401").hasMessageNotContaining("guess");
+    }
+
+    @Test
+    void wrongSettingsAreRefusedWithoutTheirSecrets() {
+        assertThatThrownBy(() -> use(FIELDS, "format", "xml")).hasMessageContaining("json, avro or protobuf");
+        assertThatThrownBy(() -> use(FIELDS, "format", "avro", "schema.registry.url", registry.url().replace("//", "//me:secret@")))
+                .hasMessageContaining("Credentials go in").hasMessageNotContaining("secret");
+    }
+
+    /** Each damaged value must take one place in the batch, and leave nothing behind for the next. */
+    private void damage(byte[] value) {
+        String whole = decode(value);
+        var random = new Random(1);
+        for (int i = 0; i < 5000; i++) {
+            byte[] damaged = Arrays.copyOf(value, random.nextBoolean() ? value.length : random.nextInt(6, value.length));
+            damaged[random.nextInt(5, damaged.length)] = (byte) random.nextInt();
+            decode(damaged);
+            assertThat(decode(value)).isEqualTo(whole);
+        }
+    }
+
+    private static byte[] protobuf(int id, List<Integer> indexes, Writing fields) throws IOException {
+        var body = new ByteArrayOutputStream();
+        CodedOutputStream out = CodedOutputStream.newInstance(body);
+        out.writeSInt32NoTag(indexes.size());
+        for (int index : indexes) out.writeSInt32NoTag(index);
+        fields.to(out);
+        out.flush();
+        return StubRegistry.framed(id, body.toByteArray());
+    }
+
+    private void use(String declared, String... pairs) {
+        List<Catalog.Field> fields = Stream.of(declared.split(" ", -1)).map(RegistryFormatsTest::field).toList();
+        Map<String, String> settings = new HashMap<>(Map.of("schema.registry.url", registry.url(), "schema.registry.basic.auth.user.info", StubRegistry.USER_INFO));
+        for (int i = 0; i < pairs.length; i += 2) settings.put(pairs[i], pairs[i + 1]);
+        census = new FieldCensus(fields);
+        decoder = new RecordDecoder(RecordFormat.parse(new Catalog.Source("events", fields, true), 0, Set.of(), settings), census);
+    }
+
+    private static Catalog.Field field(String declared) {
+        String[] parts = declared.split(":", 2);
+        FieldType type = FieldType.valueOf(parts[1]);
+        return new Catalog.Field(parts[0], type, type == FieldType.FLOATS ? 2 : 16, type == FieldType.CHOICE ? List.of("view", "like") : List.of(), Long.MIN_VALUE, false);
+    }
+
+    /** The event's values, or the dead letter's cause. What is fetched lies inside a larger array. */
+    private String decode(byte[] value) {
+        decoder.clear();
+        ByteBuffer fetched = ByteBuffer.allocate(value.length + 20).put(3, value).slice(3, value.length);
+        boolean isEvent = decoder.add(new ConsumerRecord<>("clicks", 0, 0, null, fetched));
+        assertThat(decoder.batch().count()).isOne();
+        byte[] batch = decoder.batch().toBytes();
+        var in = new PackedReader(batch, 0, batch.length);
+        int from = in.skip(in.length()) + KafkaEntry.HEADER_BYTES;
+        if (!isEvent) return Rejected.unpack(batch, from, batch.length).cause();
+        return Arrays.deepToString(new Row(decoder.batch().source(), Arrays.copyOfRange(batch, from, batch.length)).values().toArray());
+    }
+}
