@@ -1,7 +1,7 @@
 package io.tidetable.core.message;
 
-import io.tidetable.core.spi.ReadTimes;
 import io.tidetable.core.spi.engine.StageWork;
+import io.tidetable.core.spi.meter.ReadTimes;
 import io.tidetable.wire.view.TopicProgress;
 import java.util.List;
 

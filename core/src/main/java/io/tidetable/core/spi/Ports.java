@@ -5,6 +5,7 @@ import io.tidetable.core.spi.cluster.NameRegistry;
 import io.tidetable.core.spi.engine.Engine;
 import io.tidetable.core.spi.engine.Workers;
 import io.tidetable.core.spi.input.Sources;
+import io.tidetable.core.spi.meter.ReadTimes;
 import io.tidetable.core.spi.storage.ChunkStore;
 import io.tidetable.core.spi.storage.ClusterIdStore;
 import io.tidetable.core.spi.storage.DamageLog;

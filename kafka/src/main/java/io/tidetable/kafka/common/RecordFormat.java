@@ -1,12 +1,12 @@
 package io.tidetable.kafka.common;
 
-import java.util.Optional;
 import io.tidetable.client.Schema;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -19,7 +19,12 @@ import java.util.stream.IntStream;
  * @param registry empty unless the values are Avro or Protobuf
  */
 public record RecordFormat(
-        Catalog.Source source, int sourceNumber, Set<String> dropped, List<RecordPart> parts, String envelope, Optional<RegistrySettings> registry) {
+        Catalog.Source source,
+        int sourceNumber,
+        Set<String> dropped,
+        List<RecordPart> parts,
+        String envelope,
+        Optional<RegistrySettings> registry) {
     public static final String FIELD_PREFIX = "field.";
     public static final String ENVELOPE = "envelope";
 
@@ -35,7 +40,8 @@ public record RecordFormat(
         if (path != null && !path.matches("[^.\\s]+(\\.[^.\\s]+)*"))
             throw new IllegalArgumentException(
                     "envelope is a path such as payload or payload.after, not '" + path + "'");
-        var format = new RecordFormat(source, number, dropped, parts, path == null ? "" : path + ".", RegistrySettings.parse(settings));
+        var format = new RecordFormat(
+                source, number, dropped, parts, path == null ? "" : path + ".", RegistrySettings.parse(settings));
         if (path != null && format.rawField() >= 0)
             throw new IllegalArgumentException("a single bytes field takes the whole value, so envelope cannot be set");
         return format;
@@ -59,7 +65,11 @@ public record RecordFormat(
     /** The number of the field that takes the value as it is, or -1. */
     public int rawField() {
         int[] left = declaredInValue();
-        return registry.isEmpty() && left.length == 1 && source.fields().get(left[0]).type() == FieldType.BYTES ? left[0] : -1;
+        return registry.isEmpty()
+                        && left.length == 1
+                        && source.fields().get(left[0]).type() == FieldType.BYTES
+                ? left[0]
+                : -1;
     }
 
     public boolean ignoresValue() {
@@ -88,12 +98,12 @@ public record RecordFormat(
     }
 
     /** What to call a part of the value that is not read. Empty if the source fills that field from elsewhere. */
-public Optional<String> unreadName(String path) {
-String name = path.startsWith(envelope) ? path.substring(envelope.length()) : path;
-return comesFromElsewhere(name) ? Optional.empty() : Optional.of(name);
-}
+    public Optional<String> unreadName(String path) {
+        String name = path.startsWith(envelope) ? path.substring(envelope.length()) : path;
+        return comesFromElsewhere(name) ? Optional.empty() : Optional.of(name);
+    }
 
-private boolean comesFromElsewhere(String field) {
+    private boolean comesFromElsewhere(String field) {
         for (RecordPart part : parts)
             if (source.fields().get(part.number()).name().equals(field)) return true;
         return false;

@@ -22,7 +22,10 @@ public record RegistrySettings(SchemaType type, List<String> urls, String userIn
     private static final String USER_INFO = PREFIX + "basic.auth.user.info";
 
     /** Named as the registry names them. */
-    public enum SchemaType { AVRO, PROTOBUF }
+    public enum SchemaType {
+        AVRO,
+        PROTOBUF
+    }
 
     /**
      * Empty for JSON, which needs no registry.
@@ -32,15 +35,23 @@ public record RegistrySettings(SchemaType type, List<String> urls, String userIn
     static Optional<RegistrySettings> parse(Map<String, String> settings) {
         String format = settings.getOrDefault(FORMAT, "json");
         if (format.equals("json")) return Optional.empty();
-        SourceSettings.require(format.matches("avro|protobuf"), "format is json, avro or protobuf, not '" + format + "'");
+        SourceSettings.require(
+                format.matches("avro|protobuf"), "format is json, avro or protobuf, not '" + format + "'");
         SourceSettings.require(settings.containsKey(URL), "format " + format + " needs " + URL);
         for (String name : settings.keySet())
-            SourceSettings.require(!(name.startsWith(PREFIX) || name.startsWith("basic.auth.")) || name.equals(URL) || name.equals(USER_INFO),
+            SourceSettings.require(
+                    !(name.startsWith(PREFIX) || name.startsWith("basic.auth."))
+                            || name.equals(URL)
+                            || name.equals(USER_INFO),
                     "the registry's settings are " + URL + " and " + USER_INFO + ", not " + name);
-        List<String> urls = Stream.of(settings.getOrDefault(URL, "").split(",", -1)).map(url -> url.strip().replaceAll("/+$", "")).toList();
-        SourceSettings.require(urls.stream().allMatch(RegistrySettings::isServer),
+        List<String> urls = Stream.of(settings.getOrDefault(URL, "").split(",", -1))
+                .map(url -> url.strip().replaceAll("/+$", ""))
+                .toList();
+        SourceSettings.require(
+                urls.stream().allMatch(RegistrySettings::isServer),
                 URL + " is one or more addresses such as https://registry:8081. Credentials go in " + USER_INFO);
-        return Optional.of(new RegistrySettings(SchemaType.valueOf(format.toUpperCase(Locale.ROOT)), urls, settings.getOrDefault(USER_INFO, "")));
+        return Optional.of(new RegistrySettings(
+                SchemaType.valueOf(format.toUpperCase(Locale.ROOT)), urls, settings.getOrDefault(USER_INFO, "")));
     }
 
     private static boolean isServer(String url) {

@@ -52,8 +52,8 @@ public record SourceSettings(
     private static final String PREFIX = "kafka.";
     private static final String START = "start";
     public static final String MISSING = "missing";
-    private static final List<String> OWN =
-            List.of("topic", START, "backfill", "expired", "readers", MISSING, RecordFormat.ENVELOPE, RegistrySettings.FORMAT);
+    private static final List<String> OWN = List.of(
+            "topic", START, "backfill", "expired", "readers", MISSING, RecordFormat.ENVELOPE, RegistrySettings.FORMAT);
 
     /** Each has connections and threads of its own on every node. */
     private static final int MAX_TOPICS = 32;
@@ -110,7 +110,8 @@ public record SourceSettings(
         passedOn.keySet()
                 .removeIf(name -> OWN.contains(name)
                         || name.startsWith(START + ".")
-                        || name.startsWith(RegistrySettings.PREFIX) || name.startsWith(RecordFormat.FIELD_PREFIX));
+                        || name.startsWith(RegistrySettings.PREFIX)
+                        || name.startsWith(RecordFormat.FIELD_PREFIX));
         for (String name : passedOn.keySet()) {
             require(
                     name.contains(".") || ConsumerConfig.configNames().contains(name),

@@ -1,12 +1,12 @@
 package io.tidetable.kafka.record;
 
-import io.tidetable.kafka.common.RegistrySettings;
-import io.tidetable.kafka.registry.RegistryValues;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
 import io.tidetable.client.json.EventJson;
 import io.tidetable.kafka.common.RecordFormat;
+import io.tidetable.kafka.common.RegistrySettings;
+import io.tidetable.kafka.registry.RegistryValues;
 import io.tidetable.wire.KafkaEntry;
 import java.util.HashSet;
 import java.util.Set;
@@ -24,8 +24,6 @@ final class JsonValue {
         NULL,
         OBJECT
     }
-
-    
 
     private static final int MAX_REPORTED = 256;
 
@@ -63,7 +61,7 @@ final class JsonValue {
      */
     void add(byte[] bytes, int from, int to, Parts parts) {
         // No JSON starts with a zero.
-boolean framed = to - from > RegistryValues.FRAME_BYTES && bytes[from] == 0;
+        boolean framed = to - from > RegistryValues.FRAME_BYTES && bytes[from] == 0;
         int start = framed ? from + RegistryValues.FRAME_BYTES : from;
         startEvent();
         try {
@@ -73,7 +71,8 @@ boolean framed = to - from > RegistryValues.FRAME_BYTES && bytes[from] == 0;
             if (!framed || bytes[start] == '{' || bytes[start] == '[') throw e;
             throw RefusedException.invalid(
                     "the value has a schema registry's frame and no JSON in it, so it may be Avro or"
-                            + " Protobuf: deploy with " + format.parameter(RegistrySettings.FORMAT) + "=avro or protobuf, and " + format.parameter(RegistrySettings.URL));
+                            + " Protobuf: deploy with " + format.parameter(RegistrySettings.FORMAT)
+                            + "=avro or protobuf, and " + format.parameter(RegistrySettings.URL));
         }
     }
 

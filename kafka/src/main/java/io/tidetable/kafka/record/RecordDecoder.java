@@ -1,13 +1,11 @@
 package io.tidetable.kafka.record;
 
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import io.tidetable.kafka.registry.RegistryValues;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
 import io.tidetable.kafka.common.RecordFormat;
 import io.tidetable.kafka.common.RecordPart;
 import io.tidetable.kafka.common.SourceSettings;
+import io.tidetable.kafka.registry.RegistryValues;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.codec.MalformedException;
@@ -15,7 +13,9 @@ import io.tidetable.wire.frame.Rejected;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Turns each record into exactly one event, or into one dead letter that says where it came from (R5). One thread. */
 public final class RecordDecoder {
@@ -27,7 +27,7 @@ public final class RecordDecoder {
     private final EventBatch batch;
     private final FieldCensus fields;
     private final JsonValue json;
-private final @Nullable RegistryValues registered;
+    private final @Nullable RegistryValues registered;
 
     /** For records that are only looked at, or that go to whichever job runs. */
     public RecordDecoder(RecordFormat format, FieldCensus fields) {
@@ -42,8 +42,10 @@ private final @Nullable RegistryValues registered;
         ignoresValue = format.ignoresValue();
         batch = EventBatch.ofKafkaRecords(format.schema(), kafkaFormat);
         json = new JsonValue(format, fields, batch);
-Consumer<String> unread = path -> format.unreadName(path).ifPresent(name -> fields.onUnread(name, batch));
-registered = format.registry().map(registry -> new RegistryValues(registry, format, batch, unread)).orElse(null);
+        Consumer<String> unread = path -> format.unreadName(path).ifPresent(name -> fields.onUnread(name, batch));
+        registered = format.registry()
+                .map(registry -> new RegistryValues(registry, format, batch, unread))
+                .orElse(null);
     }
 
     /** A decoder as a job with these parameters has for the source, if that reads Kafka. */
@@ -82,10 +84,10 @@ registered = format.registry().map(registry -> new RegistryValues(registry, form
     }
 
     /**
- * Whether the record became an event, and not a dead letter.
- *
- * @throws org.apache.kafka.common.KafkaException if the record must wait for the schema registry
- */
+     * Whether the record became an event, and not a dead letter.
+     *
+     * @throws org.apache.kafka.common.KafkaException if the record must wait for the schema registry
+     */
     public boolean add(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         try {
             decode(record);
@@ -100,19 +102,23 @@ registered = format.registry().map(registry -> new RegistryValues(registry, form
     private void decode(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         ByteBuffer value = record.value();
         boolean deleted = value == null;
-if (deleted) requireTombstones("the record has no value");
+        if (deleted) requireTombstones("the record has no value");
         if (value != null && !ignoresValue) {
             int from = value.arrayOffset() + value.position();
             if (registered != null) {
-deleted = registered.read(value.array(), from, from + value.remaining());
-} else if (rawField >= 0) {
-batch.setBytes(rawField, value.array(), from, value.remaining());
-} else {
-json.add(value.array(), from, from + value.remaining(), (event, isNull) -> fillParts(record, isNull, event));
-return;
-}
-}
-fillParts(record, deleted, batch);
+                deleted = registered.read(value.array(), from, from + value.remaining());
+            } else if (rawField >= 0) {
+                batch.setBytes(rawField, value.array(), from, value.remaining());
+            } else {
+                json.add(
+                        value.array(),
+                        from,
+                        from + value.remaining(),
+                        (event, isNull) -> fillParts(record, isNull, event));
+                return;
+            }
+        }
+        fillParts(record, deleted, batch);
         batch.endEvent();
     }
 
@@ -125,7 +131,7 @@ fillParts(record, deleted, batch);
 
     private void fillParts(ConsumerRecord<ByteBuffer, ByteBuffer> record, boolean deleted, EventBatch event) {
         if (deleted) requireTombstones("the record's envelope is null, as in Debezium's deletes");
-for (RecordPart part : format.parts()) part.fill(record, deleted, event);
+        for (RecordPart part : format.parts()) part.fill(record, deleted, event);
     }
 
     private void reject(KeptRecord record, String cause) {

@@ -55,7 +55,8 @@ final class AvroReader implements RegistryValues.ValueReader {
             return () -> GenericDatumReader.skip(schema, in);
         }
         if (schema.isUnion()) {
-            List<Step> branches = schema.getTypes().stream().map(branch -> step(branch, path)).toList();
+            List<Step> branches =
+                    schema.getTypes().stream().map(branch -> step(branch, path)).toList();
             return () -> branches.get(in.readIndex()).read();
         }
         if (schema.getType() == Schema.Type.NULL) return event.onNull(path)::run;
@@ -69,7 +70,9 @@ final class AvroReader implements RegistryValues.ValueReader {
             };
         }
         Runnable found = event.onRecord(path);
-        Step[] fields = schema.getFields().stream().map(field -> step(field.schema(), pathOf(field, schema, path))).toArray(Step[]::new);
+        Step[] fields = schema.getFields().stream()
+                .map(field -> step(field.schema(), pathOf(field, schema, path)))
+                .toArray(Step[]::new);
         return () -> {
             found.run();
             for (Step field : fields) field.read();
@@ -78,7 +81,9 @@ final class AvroReader implements RegistryValues.ValueReader {
 
     /** A field that producers have renamed is still found by its alias. */
     private String pathOf(Schema.Field field, Schema record, String parent) {
-        return Stream.concat(Stream.of(field.name()), field.aliases().stream().filter(alias -> record.getField(alias) == null))
+        return Stream.concat(
+                        Stream.of(field.name()),
+                        field.aliases().stream().filter(alias -> record.getField(alias) == null))
                 .map(name -> Event.child(parent, name))
                 .filter(event::needs)
                 .findFirst()
@@ -96,9 +101,16 @@ final class AvroReader implements RegistryValues.ValueReader {
             case FLOAT -> () -> target.setReal(in.readFloat());
             case DOUBLE -> () -> target.setReal(in.readDouble());
             case STRING -> slice(schema, target::setText);
-            case BYTES, FIXED -> slice(schema, schema.getLogicalType() instanceof LogicalTypes.Decimal type ? decimal(type, target) : target::setBytes);
+            case BYTES, FIXED ->
+                slice(
+                        schema,
+                        schema.getLogicalType() instanceof LogicalTypes.Decimal type
+                                ? decimal(type, target)
+                                : target::setBytes);
             case ENUM -> {
-                List<Runnable> constants = schema.getEnumSymbols().stream().map(symbol -> target.constant(schema.getName(), symbol)).toList();
+                List<Runnable> constants = schema.getEnumSymbols().stream()
+                        .map(symbol -> target.constant(schema.getName(), symbol))
+                        .toList();
                 yield () -> constants.get(in.readEnum()).run();
             }
             case ARRAY -> vector(schema.getElementType().getType(), target);
@@ -108,7 +120,8 @@ final class AvroReader implements RegistryValues.ValueReader {
 
     /** Timestamps become milliseconds, as event time needs. Any other number stays as it is. */
     private static long unitsPerMilli(Schema schema) {
-        String type = schema.getLogicalType() == null ? "" : schema.getLogicalType().getName();
+        String type =
+                schema.getLogicalType() == null ? "" : schema.getLogicalType().getName();
         return type.endsWith("timestamp-micros") ? 1000 : type.endsWith("timestamp-nanos") ? 1_000_000 : 1;
     }
 
@@ -124,19 +137,22 @@ final class AvroReader implements RegistryValues.ValueReader {
         return () -> {
             long length = fixedSize >= 0 ? fixedSize : in.readLong();
             int left = in.inputStream().available();
-            if (length < 0 || length > left) throw new EOFException("a length of " + length + " passes the value's end");
+            if (length < 0 || length > left)
+                throw new EOFException("a length of " + length + " passes the value's end");
             taker.accept(bytes, end - left, (int) length);
             in.skipFixed((int) length);
         };
     }
 
     private Step vector(Schema.Type element, Target target) {
-        if (element != Schema.Type.FLOAT && element != Schema.Type.DOUBLE) return refusal(target, "a list of type " + element.getName());
+        if (element != Schema.Type.FLOAT && element != Schema.Type.DOUBLE)
+            return refusal(target, "a list of type " + element.getName());
         var vector = target.new Vector();
         return () -> {
             vector.clear();
             for (long block = in.readArrayStart(); block > 0; block = in.arrayNext())
-                for (long i = 0; i < block; i++) vector.add(element == Schema.Type.FLOAT ? in.readFloat() : in.readDouble());
+                for (long i = 0; i < block; i++)
+                    vector.add(element == Schema.Type.FLOAT ? in.readFloat() : in.readDouble());
             vector.set();
         };
     }

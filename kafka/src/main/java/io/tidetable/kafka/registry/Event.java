@@ -30,12 +30,17 @@ final class Event {
 
     Optional<Target> field(String path) {
         int number = paths.find(path);
-        return number < 0 ? Optional.empty() : Optional.of(new Target(batch, number, batch.source().fields().get(number)));
+        return number < 0
+                ? Optional.empty()
+                : Optional.of(new Target(batch, number, batch.source().fields().get(number)));
     }
 
     /** Whether the path is a field or the envelope, or leads to one. */
     boolean needs(String path) {
-        return path.isEmpty() || paths.find(path) >= 0 || !paths.fieldsUnder(path).isEmpty() || leadsToEnvelope(path);
+        return path.isEmpty()
+                || paths.find(path) >= 0
+                || !paths.fieldsUnder(path).isEmpty()
+                || leadsToEnvelope(path);
     }
 
     void reportUnread(String path) {
@@ -63,11 +68,13 @@ final class Event {
 
     boolean isDeleted() {
         if (!foundEnvelope && !deleted)
-            throw RefusedException.invalid("the value lacks the record that " + format.parameter(RecordFormat.ENVELOPE) + " names");
+            throw RefusedException.invalid(
+                    "the value lacks the record that " + format.parameter(RecordFormat.ENVELOPE) + " names");
         return deleted;
     }
 
     static RefusedException notARecord(String path, String type) {
-        return RefusedException.invalid((path.isEmpty() ? "the value" : "'" + path + "'") + " is of type " + type + ", and so has no fields");
+        return RefusedException.invalid(
+                (path.isEmpty() ? "the value" : "'" + path + "'") + " is of type " + type + ", and so has no fields");
     }
 }

@@ -1,8 +1,8 @@
 package io.tidetable.kafka.registry;
 
+import com.squareup.wire.Syntax;
 import com.squareup.wire.schema.CoreLoader;
 import com.squareup.wire.schema.Location;
-import com.squareup.wire.Syntax;
 import com.squareup.wire.schema.internal.parser.MessageElement;
 import com.squareup.wire.schema.internal.parser.ProtoFileElement;
 import com.squareup.wire.schema.internal.parser.ProtoParser;
@@ -28,8 +28,11 @@ final class ProtoTypes {
 
     /** @param texts as {@link SchemaRegistry#texts} gives them */
     ProtoTypes(List<String> texts) {
-        for (String name : WELL_KNOWN) add(CoreLoader.INSTANCE.load("google/protobuf/" + name + ".proto").toElement());
-        List<ProtoFileElement> files = texts.stream().map(text -> ProtoParser.Companion.parse(Location.get("schema"), text)).toList();
+        for (String name : WELL_KNOWN)
+            add(CoreLoader.INSTANCE.load("google/protobuf/" + name + ".proto").toElement());
+        List<ProtoFileElement> files = texts.stream()
+                .map(text -> ProtoParser.Companion.parse(Location.get("schema"), text))
+                .toList();
         files.forEach(this::add);
         main = files.getLast();
     }
@@ -55,8 +58,10 @@ final class ProtoTypes {
         String name = packageOf(main);
         List<TypeElement> level = main.getTypes();
         for (int index : indexes) {
-            List<TypeElement> messages = level.stream().filter(MessageElement.class::isInstance).toList();
-            if (index < 0 || index >= messages.size()) throw new IllegalArgumentException("it has no message at " + indexes);
+            List<TypeElement> messages =
+                    level.stream().filter(MessageElement.class::isInstance).toList();
+            if (index < 0 || index >= messages.size())
+                throw new IllegalArgumentException("it has no message at " + indexes);
             name = Event.child(name, messages.get(index).getName());
             level = messages.get(index).getNestedTypes();
         }

@@ -74,7 +74,9 @@ final class ProtobufReader implements RegistryValues.ValueReader {
                 continue;
             }
             Binding<?> binding = bind(field, type.name(), child);
-            boolean omitsZero = type.proto3() && field.getLabel() == null && element.getFields().contains(field);
+            boolean omitsZero = type.proto3()
+                    && field.getLabel() == null
+                    && element.getFields().contains(field);
             Runnable absent = omitsZero && event.field(child).isPresent() ? binding.setZero : whenAbsent(field, child);
             needed.put(field.getTag(), binding.value);
             steps.add(() -> (binding.value.present ? binding.set : absent).run());
@@ -83,14 +85,14 @@ final class ProtobufReader implements RegistryValues.ValueReader {
     }
 
     /** A field of proto2 may declare its own default. */
-private Runnable whenAbsent(FieldElement field, String path) {
-String declared = field.getDefaultValue();
-Target target = event.field(path).orElse(null);
-if (declared == null || target == null) return event.onNull(path);
-return target.constant(field.getType().substring(field.getType().lastIndexOf('.') + 1), declared);
-}
+    private Runnable whenAbsent(FieldElement field, String path) {
+        String declared = field.getDefaultValue();
+        Target target = event.field(path).orElse(null);
+        if (declared == null || target == null) return event.onNull(path);
+        return target.constant(field.getType().substring(field.getType().lastIndexOf('.') + 1), declared);
+    }
 
-private Binding<?> bind(FieldElement field, String scope, String path) {
+    private Binding<?> bind(FieldElement field, String scope, String path) {
         Target target = event.field(path).orElse(null);
         ProtoTypes.Type type = types.resolve(field.getType(), scope).orElse(null);
         boolean repeated = field.getLabel() == Field.Label.REPEATED;
@@ -110,7 +112,8 @@ private Binding<?> bind(FieldElement field, String scope, String path) {
             case "int64" -> number(WIRETYPE_VARINT, target::setInteger);
             case "uint32" -> number(WIRETYPE_VARINT, bits -> target.setInteger(Integer.toUnsignedLong((int) bits)));
             case "uint64" -> number(WIRETYPE_VARINT, target::setUnsigned);
-            case "sint32", "sint64" -> number(WIRETYPE_VARINT, bits -> target.setInteger(CodedInputStream.decodeZigZag64(bits)));
+            case "sint32", "sint64" ->
+                number(WIRETYPE_VARINT, bits -> target.setInteger(CodedInputStream.decodeZigZag64(bits)));
             case "fixed32" -> number(WIRETYPE_FIXED32, bits -> target.setInteger(Integer.toUnsignedLong((int) bits)));
             case "fixed64" -> number(WIRETYPE_FIXED64, target::setUnsigned);
             case "sfixed32" -> number(WIRETYPE_FIXED32, target::setInteger);
@@ -130,14 +133,17 @@ private Binding<?> bind(FieldElement field, String scope, String path) {
 
     private static Binding<?> bytes(boolean isText, Target target) {
         var value = new ProtoValue.Bytes();
-        Runnable set = isText ? () -> target.setText(value.bytes, 0, value.bytes.length) : () -> target.setBytes(value.bytes, 0, value.bytes.length);
+        Runnable set = isText
+                ? () -> target.setText(value.bytes, 0, value.bytes.length)
+                : () -> target.setBytes(value.bytes, 0, value.bytes.length);
         FieldType type = target.field().type();
         return new Binding<>(value, set, type == FieldType.STRING || type == FieldType.BYTES ? set : LEFT_OUT);
     }
 
     private static Binding<?> constant(EnumElement type, Target target) {
         Map<Integer, Runnable> byNumber = new HashMap<>();
-        type.getConstants().forEach(each -> byNumber.putIfAbsent(each.getTag(), target.constant(type.getName(), each.getName())));
+        type.getConstants()
+                .forEach(each -> byNumber.putIfAbsent(each.getTag(), target.constant(type.getName(), each.getName())));
         return number(WIRETYPE_VARINT, bits -> {
             Runnable constant = byNumber.get((int) bits);
             if (constant == null || target.field().type() == FieldType.INTEGER) target.setInteger((int) bits);
@@ -154,19 +160,25 @@ private Binding<?> bind(FieldElement field, String scope, String path) {
     /** A wrapper gives its value, and a timestamp or a duration gives milliseconds. */
     private static Binding<?> wellKnown(ProtoTypes.Type type, Target target) {
         if (type.name().matches("google\\.protobuf\\.(Double|Float|U?Int(32|64)|Bool|String|Bytes)Value")) {
-            Binding<?> inner = scalar(((MessageElement) type.element()).getFields().getFirst().getType(), target);
+            Binding<?> inner = scalar(
+                    ((MessageElement) type.element()).getFields().getFirst().getType(), target);
             return new Binding<>(new ProtoValue.Message(new TreeMap<>(Map.of(1, inner.value))), inner.set, LEFT_OUT);
         }
-        if (!type.name().matches("google\\.protobuf\\.(Timestamp|Duration)")) return refusal(() -> target.wrongType("a message"));
+        if (!type.name().matches("google\\.protobuf\\.(Timestamp|Duration)"))
+            return refusal(() -> target.wrongType("a message"));
         var seconds = new ProtoValue.Bits(WIRETYPE_VARINT);
         var nanos = new ProtoValue.Bits(WIRETYPE_VARINT);
-        Runnable set = () -> target.setInteger(Math.addExact(Math.multiplyExact(seconds.bits, 1000), nanos.bits / 1_000_000));
+        Runnable set =
+                () -> target.setInteger(Math.addExact(Math.multiplyExact(seconds.bits, 1000), nanos.bits / 1_000_000));
         return new Binding<>(new ProtoValue.Message(new TreeMap<>(Map.of(1, seconds, 2, nanos))), set, LEFT_OUT);
     }
 
     private static Binding<?> refusal(Supplier<RefusedException> why) {
-        return new Binding<>(new ProtoValue.Unusable(), () -> {
-            throw why.get();
-        }, LEFT_OUT);
+        return new Binding<>(
+                new ProtoValue.Unusable(),
+                () -> {
+                    throw why.get();
+                },
+                LEFT_OUT);
     }
 }

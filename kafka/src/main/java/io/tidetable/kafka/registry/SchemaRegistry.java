@@ -48,9 +48,12 @@ record SchemaRegistry(RegistrySettings settings) {
 
     private void collect(JsonNode schema, Set<String> seen, List<String> texts) {
         for (JsonNode reference : schema.path("references")) {
-            String subject = URLEncoder.encode(reference.path("subject").asString(""), UTF_8).replace("+", "%20");
-            String path = "/subjects/" + subject + "/versions/" + reference.path("version").asInt(0) + "?deleted=true";
-            if (seen.size() > MAX_REFERENCES) throw new IllegalArgumentException("it refers to over " + MAX_REFERENCES + " others");
+            String subject = URLEncoder.encode(reference.path("subject").asString(""), UTF_8)
+                    .replace("+", "%20");
+            String path = "/subjects/" + subject + "/versions/"
+                    + reference.path("version").asInt(0) + "?deleted=true";
+            if (seen.size() > MAX_REFERENCES)
+                throw new IllegalArgumentException("it refers to over " + MAX_REFERENCES + " others");
             if (seen.add(path)) collect(get(path), seen, texts);
         }
         texts.add(schema.path("schema").asString(""));
@@ -75,10 +78,15 @@ record SchemaRegistry(RegistrySettings settings) {
         http.setInstanceFollowRedirects(false);
         http.setRequestProperty("Accept", "application/vnd.schemaregistry.v1+json, application/json");
         if (!settings.userInfo().isEmpty())
-            http.setRequestProperty("Authorization", "Basic " + Base64.getEncoder().encodeToString(settings.userInfo().getBytes(UTF_8)));
+            http.setRequestProperty(
+                    "Authorization",
+                    "Basic "
+                            + Base64.getEncoder()
+                                    .encodeToString(settings.userInfo().getBytes(UTF_8)));
         int status = http.getResponseCode();
         try (InputStream body = status == HttpURLConnection.HTTP_OK ? http.getInputStream() : http.getErrorStream()) {
-            JsonNode answer = JsonMapper.shared().readTree(body == null ? new byte[0] : body.readNBytes(MAX_ANSWER_BYTES));
+            JsonNode answer =
+                    JsonMapper.shared().readTree(body == null ? new byte[0] : body.readNBytes(MAX_ANSWER_BYTES));
             if (answer.has("schema") || answer.path("error_code").asInt(0) == SCHEMA_NOT_FOUND) return answer;
             throw new IOException("status " + status + " and no schema");
         } catch (JacksonException e) {

@@ -27,7 +27,8 @@ record Target(EventBatch batch, int number, Catalog.Field field) {
     }
 
     void setReal(double value) {
-        if (field.type() == FieldType.INTEGER && Math.abs(value) < 0x1p53 && value == Math.rint(value)) batch.setLong(number, (long) value);
+        if (field.type() == FieldType.INTEGER && Math.abs(value) < 0x1p53 && value == Math.rint(value))
+            batch.setLong(number, (long) value);
         else batch.setDouble(number, value);
     }
 
@@ -80,7 +81,8 @@ record Target(EventBatch batch, int number, Catalog.Field field) {
 
         void add(double element) {
             if (count == elements.length) throw wrongType(count == 0 ? "a list" : "a longer list");
-            if (Double.isFinite(element) && Float.isInfinite((float) element)) throw wrongType("a list with " + element);
+            if (Double.isFinite(element) && Float.isInfinite((float) element))
+                throw wrongType("a list with " + element);
             elements[count++] = (float) element;
         }
 

@@ -1,6 +1,6 @@
 package io.tidetable.node.port;
 
-import io.tidetable.core.spi.ReadTimes;
+import io.tidetable.core.spi.meter.ReadTimes;
 import io.tidetable.gateway.request.Latencies;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.tidetable.node.port;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.prometheus.metrics.model.snapshots.Labels;
-import io.tidetable.core.spi.ReadTimes;
+import io.tidetable.core.spi.meter.ReadTimes;
 import io.tidetable.gateway.request.Latencies;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;

@@ -11,6 +11,11 @@ import io.tidetable.client.Row;
 import io.tidetable.kafka.common.RecordFormat;
 import io.tidetable.kafka.record.FieldCensus;
 import io.tidetable.kafka.record.RecordDecoder;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import io.tidetable.wire.KafkaEntry;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.frame.Rejected;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,19 +31,13 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import io.tidetable.wire.Catalog;
-import io.tidetable.wire.FieldType;
-import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.KafkaEntry;
-import io.tidetable.wire.PackedReader;
-import io.tidetable.wire.catalog.DroppedFields;
-import io.tidetable.wire.frame.Rejected;
 
 /** Values that Avro's and Protobuf's own libraries wrote, through a source's decoder and a registry. */
 class RegistryFormatsTest {
     private static final String PLACE = """
             {"type": "record", "name": "Place", "fields": [{"name": "city", "type": "string"}, {"name": "zip", "type": "int"}]}""";
-    private static final String FIELDS = "n:INTEGER ts:INTEGER place.city:STRING type:CHOICE price:DOUBLE model:FLOATS note:STRING";
+    private static final String FIELDS =
+            "n:INTEGER ts:INTEGER place.city:STRING type:CHOICE price:DOUBLE model:FLOATS note:STRING";
 
     private interface Writing {
         void to(CodedOutputStream out) throws IOException;
@@ -77,14 +76,16 @@ class RegistryFormatsTest {
         byte[] value = StubRegistry.avro(id, schema, json);
         assertThat(decode(value)).isEqualTo("[-3, 1234, Köln, like, 1.25, [0.5, 2.0], 7]");
         assertThat(census.unread()).containsExactly("next", "place.zip", "tags");
-        assertThat(decode(StubRegistry.avro(id, schema, json.replace("LIKE", "SHARE")))).contains("field 'type'", "SHARE");
+        assertThat(decode(StubRegistry.avro(id, schema, json.replace("LIKE", "SHARE"))))
+                .contains("field 'type'", "SHARE");
         assertThat(decode(Arrays.copyOf(value, value.length + 1))).contains("bytes are left over");
         damage(value);
     }
 
     @Test
     void protobufFillsFieldsByNameAndAnyDamageMakesOneLetterAtMost() throws IOException {
-        int place = registry.register("PROTOBUF", "syntax = \"proto3\"; package shop.geo; message Place { string city = 1; }");
+        int place = registry.register(
+                "PROTOBUF", "syntax = \"proto3\"; package shop.geo; message Place { string city = 1; }");
         int id = registry.register("PROTOBUF", """
                 syntax = "proto3";
                 package shop;
@@ -110,7 +111,9 @@ class RegistryFormatsTest {
 
         byte[] value = protobuf(id, List.of(1, 0), out -> {
             out.writeSInt32(1, 99);
-            out.writeMessage(2, Timestamp.newBuilder().setSeconds(1).setNanos(234_567_000).build());
+            out.writeMessage(
+                    2,
+                    Timestamp.newBuilder().setSeconds(1).setNanos(234_567_000).build());
             out.writeMessage(3, StringValue.of("Köln"));
             out.writeEnum(4, 1);
             out.writeUInt64(5, Long.MIN_VALUE);
@@ -123,21 +126,26 @@ class RegistryFormatsTest {
         assertThat(decode(value)).isEqualTo("[-3, 1234, Köln, view, 9.223372036854776E18, [0.5, 2.0], hi]");
         assertThat(census.unread()).containsExactly("next", "tags");
         assertThat(decode(protobuf(id, List.of(1, 0), _ -> {}))).startsWith("[0, 0, , like, 0.0, ");
-        assertThat(decode(protobuf(id, List.of(), out -> out.writeMessage(1, Int64Value.of(8))))).startsWith("[8, ");
+        assertThat(decode(protobuf(id, List.of(), out -> out.writeMessage(1, Int64Value.of(8)))))
+                .startsWith("[8, ");
         assertThat(decode(protobuf(id, List.of(2), _ -> {}))).contains("no message at [2]");
         damage(value);
     }
 
     @Test
     void proto2GivesItsDeclaredDefaults() throws IOException {
-        int id = registry.register("PROTOBUF", "message M { optional int32 n = 1 [default = 7]; optional string s = 2 [default = \"x\"]; }");
+        int id = registry.register(
+                "PROTOBUF",
+                "message M { optional int32 n = 1 [default = 7]; optional string s = 2 [default = \"x\"]; }");
         use("n:INTEGER s:STRING", "format", "protobuf");
         assertThat(decode(protobuf(id, List.of(), _ -> {}))).isEqualTo("[7, x]");
     }
 
     @Test
     void aNullEnvelopeIsATombstone() throws IOException {
-        String text = "{\"type\": \"record\", \"name\": \"Change\", \"fields\": [{\"name\": \"after\", \"type\": [\"null\", " + PLACE + "]}]}";
+        String text =
+                "{\"type\": \"record\", \"name\": \"Change\", \"fields\": [{\"name\": \"after\", \"type\": [\"null\", "
+                        + PLACE + "]}]}";
         int id = registry.register("AVRO", text);
         Schema schema = new Schema.Parser().parse(text);
         byte[] insert = StubRegistry.avro(id, schema, "{\"after\": {\"Place\": {\"city\": \"Ulm\", \"zip\": 5}}}");
@@ -153,26 +161,37 @@ class RegistryFormatsTest {
         byte[] value = StubRegistry.framed(registry.register("AVRO", PLACE), new byte[] {2, 'a', 0});
         use("city:STRING", "format", "avro");
         registry.down = true;
-        assertThatThrownBy(() -> decode(value)).isInstanceOf(KafkaException.class).hasMessageContaining("status 500");
+        assertThatThrownBy(() -> decode(value))
+                .isInstanceOf(KafkaException.class)
+                .hasMessageContaining("status 500");
         registry.down = false;
         assertThat(decode(value)).isEqualTo("[a]");
         assertThat(decode(new byte[] {'{', '}'})).contains("does not start with a zero byte");
         assertThat(decode(StubRegistry.framed(77, new byte[0]))).contains("has no schema 77");
-        assertThat(decode(StubRegistry.framed(registry.register("JSON", "{}"), new byte[0]))).contains("it is JSON");
+        assertThat(decode(StubRegistry.framed(registry.register("JSON", "{}"), new byte[0])))
+                .contains("it is JSON");
 
         use("city:STRING", "format", "avro", "schema.registry.url", registry.url() + "/elsewhere");
         assertThatThrownBy(() -> decode(value)).hasMessageContaining("status 404");
         use("city:STRING", "format", "avro", "schema.registry.url", registry.url() + "/elsewhere," + registry.url());
         assertThat(decode(value)).isEqualTo("[a]");
         use("city:STRING", "format", "avro", "schema.registry.basic.auth.user.info", "reader:guess");
-        assertThatThrownBy(() -> decode(value)).hasMessageContaining("status 401").hasMessageNotContaining("guess");
+        assertThatThrownBy(() -> decode(value))
+                .hasMessageContaining("status 401")
+                .hasMessageNotContaining("guess");
     }
 
     @Test
     void wrongSettingsAreRefusedWithoutTheirSecrets() {
         assertThatThrownBy(() -> use(FIELDS, "format", "xml")).hasMessageContaining("json, avro or protobuf");
-        assertThatThrownBy(() -> use(FIELDS, "format", "avro", "schema.registry.url", registry.url().replace("//", "//me:secret@")))
-                .hasMessageContaining("Credentials go in").hasMessageNotContaining("secret");
+        assertThatThrownBy(() -> use(
+                        FIELDS,
+                        "format",
+                        "avro",
+                        "schema.registry.url",
+                        registry.url().replace("//", "//me:secret@")))
+                .hasMessageContaining("Credentials go in")
+                .hasMessageNotContaining("secret");
     }
 
     /** Each damaged value must take one place in the batch, and leave nothing behind for the next. */
@@ -180,7 +199,8 @@ class RegistryFormatsTest {
         String whole = decode(value);
         var random = new Random(1);
         for (int i = 0; i < 5000; i++) {
-            byte[] damaged = Arrays.copyOf(value, random.nextBoolean() ? value.length : random.nextInt(6, value.length));
+            byte[] damaged =
+                    Arrays.copyOf(value, random.nextBoolean() ? value.length : random.nextInt(6, value.length));
             damaged[random.nextInt(5, damaged.length)] = (byte) random.nextInt();
             decode(damaged);
             assertThat(decode(value)).isEqualTo(whole);
@@ -198,29 +218,42 @@ class RegistryFormatsTest {
     }
 
     private void use(String declared, String... pairs) {
-        List<Catalog.Field> fields = Stream.of(declared.split(" ", -1)).map(RegistryFormatsTest::field).toList();
-        Map<String, String> settings = new HashMap<>(Map.of("schema.registry.url", registry.url(), "schema.registry.basic.auth.user.info", StubRegistry.USER_INFO));
+        List<Catalog.Field> fields = Stream.of(declared.split(" ", -1))
+                .map(RegistryFormatsTest::field)
+                .toList();
+        Map<String, String> settings = new HashMap<>(Map.of(
+                "schema.registry.url", registry.url(), "schema.registry.basic.auth.user.info", StubRegistry.USER_INFO));
         for (int i = 0; i < pairs.length; i += 2) settings.put(pairs[i], pairs[i + 1]);
         census = new FieldCensus(fields);
-        decoder = new RecordDecoder(RecordFormat.parse(new Catalog.Source("events", fields, true), 0, Set.of(), settings), census);
+        decoder = new RecordDecoder(
+                RecordFormat.parse(new Catalog.Source("events", fields, true), 0, Set.of(), settings), census);
     }
 
     private static Catalog.Field field(String declared) {
         String[] parts = declared.split(":", 2);
         FieldType type = FieldType.valueOf(parts[1]);
-        return new Catalog.Field(parts[0], type, type == FieldType.FLOATS ? 2 : 16, type == FieldType.CHOICE ? List.of("view", "like") : List.of(), Long.MIN_VALUE, false);
+        return new Catalog.Field(
+                parts[0],
+                type,
+                type == FieldType.FLOATS ? 2 : 16,
+                type == FieldType.CHOICE ? List.of("view", "like") : List.of(),
+                Long.MIN_VALUE,
+                false);
     }
 
     /** The event's values, or the dead letter's cause. What is fetched lies inside a larger array. */
     private String decode(byte[] value) {
         decoder.clear();
-        ByteBuffer fetched = ByteBuffer.allocate(value.length + 20).put(3, value).slice(3, value.length);
+        ByteBuffer fetched =
+                ByteBuffer.allocate(value.length + 20).put(3, value).slice(3, value.length);
         boolean isEvent = decoder.add(new ConsumerRecord<>("clicks", 0, 0, null, fetched));
         assertThat(decoder.batch().count()).isOne();
         byte[] batch = decoder.batch().toBytes();
         var in = new PackedReader(batch, 0, batch.length);
         int from = in.skip(in.length()) + KafkaEntry.HEADER_BYTES;
         if (!isEvent) return Rejected.unpack(batch, from, batch.length).cause();
-        return Arrays.deepToString(new Row(decoder.batch().source(), Arrays.copyOfRange(batch, from, batch.length)).values().toArray());
+        return Arrays.deepToString(new Row(decoder.batch().source(), Arrays.copyOfRange(batch, from, batch.length))
+                .values()
+                .toArray());
     }
 }

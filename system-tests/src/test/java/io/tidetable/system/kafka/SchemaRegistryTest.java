@@ -68,7 +68,13 @@ class SchemaRegistryTest extends KafkaFixture {
     }
 
     private void deployFormat(String format) {
-        deploy("format", format, "schema.registry.url", registry.url(), "schema.registry.basic.auth.user.info", StubRegistry.USER_INFO);
+        deploy(
+                "format",
+                format,
+                "schema.registry.url",
+                registry.url(),
+                "schema.registry.basic.auth.user.info",
+                StubRegistry.USER_INFO);
     }
 
     private void sendAvro(String schema, long number) throws Exception {
@@ -79,7 +85,10 @@ class SchemaRegistryTest extends KafkaFixture {
     }
 
     private void send(byte[] value) throws Exception {
-        try (var bytes = new KafkaProducer<>(Map.<String, Object>of("bootstrap.servers", broker.address()), new ByteArraySerializer(), new ByteArraySerializer())) {
+        try (var bytes = new KafkaProducer<>(
+                Map.<String, Object>of("bootstrap.servers", broker.address()),
+                new ByteArraySerializer(),
+                new ByteArraySerializer())) {
             bytes.send(new ProducerRecord<>(topic, value)).get();
         }
     }

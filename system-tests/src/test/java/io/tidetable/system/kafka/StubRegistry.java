@@ -40,18 +40,28 @@ final class StubRegistry implements AutoCloseable {
     }
 
     int register(String type, String text, int... references) {
-        var referred = IntStream.of(references).mapToObj(id -> Map.of("name", "n" + id, "subject", "a/b", "version", id)).toList();
-        schemas.add(type.equals("AVRO") ? Map.of("schema", text, "references", referred) : Map.of("schema", text, "references", referred, "schemaType", type));
+        var referred = IntStream.of(references)
+                .mapToObj(id -> Map.of("name", "n" + id, "subject", "a/b", "version", id))
+                .toList();
+        schemas.add(
+                type.equals("AVRO")
+                        ? Map.of("schema", text, "references", referred)
+                        : Map.of("schema", text, "references", referred, "schemaType", type));
         return schemas.size();
     }
 
     static byte[] framed(int id, byte[] body) {
-        return ByteBuffer.allocate(5 + body.length).put((byte) 0).putInt(id).put(body).array();
+        return ByteBuffer.allocate(5 + body.length)
+                .put((byte) 0)
+                .putInt(id)
+                .put(body)
+                .array();
     }
 
     /** @param json the value in Avro's JSON encoding */
     static byte[] avro(int id, Schema schema, String json) throws IOException {
-        Object value = new GenericDatumReader<>(schema).read(null, DecoderFactory.get().jsonDecoder(schema, json));
+        Object value =
+                new GenericDatumReader<>(schema).read(null, DecoderFactory.get().jsonDecoder(schema, json));
         var body = new ByteArrayOutputStream();
         new GenericDatumWriter<>(schema).write(value, EncoderFactory.get().directBinaryEncoder(body, null));
         return framed(id, body.toByteArray());
@@ -61,9 +71,11 @@ final class StubRegistry implements AutoCloseable {
         String login = "Basic " + Base64.getEncoder().encodeToString(USER_INFO.getBytes(UTF_8));
         String id = call.getRequestURI().getRawPath().replaceFirst("^/(schemas/ids|subjects/a%2Fb/versions)/", "");
         if (down) reply(call, 500, Map.of("error_code", 50001));
-        else if (!login.equals(call.getRequestHeaders().getFirst("Authorization"))) reply(call, 401, Map.of("error_code", 401));
+        else if (!login.equals(call.getRequestHeaders().getFirst("Authorization")))
+            reply(call, 401, Map.of("error_code", 401));
         else if (id.startsWith("/")) reply(call, 404, Map.of("error_code", 404));
-        else if (Integer.parseInt(id) < 1 || Integer.parseInt(id) > schemas.size()) reply(call, 404, Map.of("error_code", 40403));
+        else if (Integer.parseInt(id) < 1 || Integer.parseInt(id) > schemas.size())
+            reply(call, 404, Map.of("error_code", 40403));
         else reply(call, 200, schemas.get(Integer.parseInt(id) - 1));
     }
 

@@ -1,6 +1,6 @@
 package io.tidetable.core.controller.view;
 
-import io.tidetable.core.spi.ReadTimes;
+import io.tidetable.core.spi.meter.ReadTimes;
 import io.tidetable.wire.view.JobView;
 import java.util.List;
 import java.util.Map;

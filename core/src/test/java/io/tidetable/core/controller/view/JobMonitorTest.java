@@ -3,8 +3,8 @@ package io.tidetable.core.controller.view;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.JobActivity;
-import io.tidetable.core.spi.ReadTimes.Bucket;
 import io.tidetable.core.spi.engine.StageWork;
+import io.tidetable.core.spi.meter.ReadTimes.Bucket;
 import io.tidetable.wire.view.JobView;
 import io.tidetable.wire.view.TopicProgress;
 import io.tidetable.wire.view.TopicProgress.Backfill;

@@ -1,4 +1,4 @@
-package io.tidetable.core.spi;
+package io.tidetable.core.spi.meter;
 
 import java.util.List;
 
