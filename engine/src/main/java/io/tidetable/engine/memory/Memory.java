@@ -23,6 +23,7 @@ public final class Memory {
 
     public static final int TWO_WORDS = 2 * Long.BYTES;
 
+    private static final int MAX_SHORT_BYTES = 256;
     private static final int SIX_WORDS = 3 * TWO_WORDS;
     private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
     private static final Unsafe UNSAFE = unsafe();
@@ -97,14 +98,14 @@ public final class Memory {
 
     /** For ranges that do not overlap, and are mostly the size of an event. */
     public static void copyShort(long from, long to, int length) {
-        if (length < TWO_WORDS || length > 4 * TWO_WORDS) {
+        if (length < TWO_WORDS || length > MAX_SHORT_BYTES) {
             copy(from, to, length);
             return;
         }
         int last = length - TWO_WORDS;
         copyTwoWords(from, to, 0);
         copyTwoWords(from, to, Math.min(last, TWO_WORDS));
-        if (last > 2 * TWO_WORDS) copyTwoWords(from, to, 2 * TWO_WORDS);
+        if (length > SIX_WORDS) copyUnits(from + 2 * TWO_WORDS, to + 2 * TWO_WORDS, (length & -TWO_WORDS) - 2 * TWO_WORDS);
         copyTwoWords(from, to, last);
     }
 
@@ -171,8 +172,7 @@ public final class Memory {
 
     /** @param length one or more */
     public static boolean equal(long a, long b, int length) {
-        for (; length > TWO_WORDS; length -= Long.BYTES, a += Long.BYTES, b += Long.BYTES)
-            if (getLong(a) != getLong(b)) return false;
+        if (length > TWO_WORDS) return equalLong(a, b, length);
         long low = (getLong(a) ^ getLong(b)) & mask(length, 0);
         long high = (getLong(a + Long.BYTES) ^ getLong(b + Long.BYTES)) & mask(length, Long.BYTES);
         return (low | high) == 0;
@@ -186,6 +186,19 @@ public final class Memory {
     /** The word at that offset of a run of ones, which is up to two words long and followed by zeros. */
     private static long mask(int length, int offset) {
         return getLong(MASK_EDGE - length + offset);
+    }
+
+    private static boolean equalLong(long a, long b, int length) {
+        int last = length - TWO_WORDS;
+        long differing = difference(a, b, last);
+        for (long at = 0, end = (last + 2L * TWO_WORDS - 1) & -(2 * TWO_WORDS); at != end; at += 2 * TWO_WORDS)
+            differing |= difference(a, b, at) | difference(a, b, Math.min((int) at + TWO_WORDS, last));
+        return differing == 0;
+    }
+
+    /** The bits in which the two words at that offset differ. */
+    private static long difference(long a, long b, long offset) {
+        return (getLong(a + offset) ^ getLong(b + offset)) | (getLong(a + offset + Long.BYTES) ^ getLong(b + offset + Long.BYTES));
     }
 
     private static void copySixWords(long from, long to, int offset) {

@@ -22,13 +22,15 @@ public final class Warmer {
     /** The addresses to load from. They are worked out beforehand, since each instruction between two loads keeps them apart. */
     private final long loads;
 
+    private long loadsEnd;
+
     @SuppressWarnings("UnusedVariable") // Keeps the loads from being optimised away.
     private long sink;
 
     public Warmer(int places) {
         addresses = Memory.allocate((1L + LOADS) * places * Long.BYTES);
         first = addresses.address();
-        loads = first + (long) places * Long.BYTES;
+        loadsEnd = loads = first + (long) places * Long.BYTES;
     }
 
     /**
@@ -55,17 +57,38 @@ public final class Warmer {
         return Memory.getLong(first + (long) index * Long.BYTES);
     }
 
-    /** Loads that many bytes at each of the first {@code count} addresses. Of over seven lines it loads both ends. */
+    /** Loads that many bytes at each of the first {@code count} addresses that have been {@link #set}. */
     public void load(int count, int bytes) {
-        // The compiler would take the loops for dead code after an import, in which every row is missing.
-        if (count == 0) return;
-        int last = Math.max(0, bytes - Integer.BYTES);
-        int each = Math.min(LOADS, Math.ceilDiv(bytes + LINE, 2 * LINE));
-        for (int load = 0; load < each; load++) {
-            boolean fromEnd = each == LOADS && load >= LOADS / 2;
-            list(count, load, each, fromEnd ? last - (2 * (LOADS - load) - 1) * LINE : 2 * load * LINE, last);
+        for (int i = 0; i < count; i++) add(get(i), bytes);
+        load();
+    }
+
+    /** Adds a place for the next {@link #load()}. Of over seven lines, only both ends are loaded, which a fold of a wide row uses. */
+    public void add(long address, int bytes) {
+        long last = address + Math.max(0, bytes - Integer.BYTES);
+        long end = list(loadsEnd, address, last);
+        if (bytes > LINE) end = list(end, address + 2 * LINE, last);
+        if (bytes > 5 * LINE) end = list(list(end, last - 3 * LINE, last), last - LINE, last);
+        else if (bytes > 3 * LINE) end = list(end, address + 4 * LINE, last);
+        loadsEnd = end;
+    }
+
+    /** Loads the places that have been added since the last call. */
+    public void load() {
+        // The compiler would take the loop for dead code after an import, in which every row is missing.
+        if (loadsEnd == loads) return;
+        for (int spare = 0; spare < LOADS; spare++) Memory.putLong(loadsEnd + (long) spare * Long.BYTES, loads);
+        long turnBytes = LOADS * Long.BYTES;
+        long end = loads + Math.ceilDiv(loadsEnd - loads, turnBytes) * turnBytes;
+        loadsEnd = loads;
+        int a = 0, b = 0, c = 0, d = 0;
+        for (long at = loads; at != end; at += turnBytes) {
+            a = Memory.getInt(Memory.getLong(at));
+            b = Memory.getInt(Memory.getLong(at + Long.BYTES));
+            c = Memory.getInt(Memory.getLong(at + 2 * Long.BYTES));
+            d = Memory.getInt(Memory.getLong(at + 3 * Long.BYTES));
         }
-        sink += loadListed(count * each);
+        sink += a + b + c + d;
     }
 
     /**
@@ -104,28 +127,11 @@ public final class Warmer {
         sink += sum;
     }
 
-    /** Lists one load for each place: of the line at that offset and the next, but from no offset above {@code last}. */
-    private void list(int count, int load, int each, int offset, int last) {
-        long to = loads + (long) load * Long.BYTES;
-        long step = (long) each * Long.BYTES;
-        for (long at = first, end = at + (long) count * Long.BYTES; at != end; at += Long.BYTES, to += step) {
-            long address = Memory.getLong(at);
-            long edge = (address + offset) | (LINE - 1);
-            long excess = address + last - edge;
-            Memory.putLong(to, edge + (excess & (excess >> 63)));
-        }
-    }
-
-    private int loadListed(int count) {
-        for (int spare = 0; spare < LOADS; spare++) Memory.putLong(loads + (long) (count + spare) * Long.BYTES, loads);
-        long end = loads + (long) Math.ceilDiv(count, LOADS) * LOADS * Long.BYTES;
-        int a = 0, b = 0, c = 0, d = 0;
-        for (long at = loads; at != end; at += LOADS * Long.BYTES) {
-            a = Memory.getInt(Memory.getLong(at));
-            b = Memory.getInt(Memory.getLong(at + Long.BYTES));
-            c = Memory.getInt(Memory.getLong(at + 2 * Long.BYTES));
-            d = Memory.getInt(Memory.getLong(at + 3 * Long.BYTES));
-        }
-        return a + b + c + d;
+    /** Lists a load of the line with that address and of the next, but from no address above {@code last}. Returns the list's end. */
+    private static long list(long end, long address, long last) {
+        long edge = address | (LINE - 1);
+        long excess = last - edge;
+        Memory.putLong(end, edge + (excess & (excess >> 63)));
+        return end + Long.BYTES;
     }
 }

@@ -29,7 +29,7 @@ public final class Combiner {
     public final RecordStore merged = new RecordStore();
 
     private final Views[] views;
-    private final int leastEntryBytes;
+    
     private final Rejects rejects;
     private final Activity activity;
     private final Warmer warmer = new Warmer(ProbeBatch.SIZE);
@@ -44,11 +44,7 @@ public final class Combiner {
         this.activity = activity;
         this.rejects = rejects;
         resetIndex(64);
-        leastEntryBytes = plan.stages().stream()
-                .filter(stage -> stage.merge() != null)
-                .mapToInt(stage -> RecordStore.leastBytes(stage.input()))
-                .min()
-                .orElse(1);
+        
         views = new Views[plan.stages().size()];
         for (Plan.Stage stage : plan.stages())
             if (stage.merge() != null)
@@ -147,15 +143,20 @@ public final class Combiner {
     }
 
     private void warm(int from, int to) {
-        for (int i = from; i < to; i++) warmer.set(i - from, slot((int) RecordStore.hash(staged.entry(i))));
-        warmer.load(to - from, Memory.TWO_WORDS);
-        long spare = merged.entry(0);
         for (int i = from; i < to; i++) {
-            long guess = Memory.getLong(warmer.get(i - from)) & ADDRESS;
-            // Without a branch, whose wrong guesses would keep the misses apart.
-            warmer.set(i - from, guess | (spare & ((guess - 1) >> 63)));
+            long slot = slot((int) RecordStore.hash(staged.entry(i)));
+            warmer.set(i - from, slot);
+            warmer.add(slot, Memory.TWO_WORDS);
         }
-        warmer.load(to - from, leastEntryBytes);
+        warmer.load();
+        int found = 0;
+        for (int i = 0; i < to - from; i++) {
+            long guess = Memory.getLong(warmer.get(i)) & ADDRESS;
+            warmer.set(found, guess);
+            // Without a branch, which the processor could not predict.
+            found += (int) (-guess >>> 63);
+        }
+        warmer.load(found, (int) (merged.bytes() / merged.size()) + Memory.TWO_WORDS);
     }
 
     private long slot(int probe) {

@@ -1,5 +1,6 @@
 package io.tidetable.engine.shuffle;
 
+import io.tidetable.engine.memory.Warmer;
 import io.tidetable.core.spi.engine.Routing;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.KeyHash;
@@ -29,6 +30,9 @@ public final class Outbox {
     public static final int RUN_BYTES = 8;
     public static final int NO_HEADER = Integer.MIN_VALUE;
 
+    private static final int SCATTERED = 256;
+
+    private final Warmer warmer = new Warmer(SCATTERED);
     private final Buffer data = new Buffer();
 
     /** For each record, its bucket and where it ends: | bucket: 32 | end: 32 |. */
@@ -211,17 +215,43 @@ public final class Outbox {
         return starts;
     }
 
+    /** There are too many buckets for the processor to foresee where each is written next, so those places are fetched first. */
     private void scatter() {
-        long source = data.start();
-        long target = sorted.start();
         int from = 0;
-        for (long at = records.start(), end = records.end(); at != end; at += Long.BYTES) {
+        for (long first = records.start(), end; first != records.end(); first = end) {
+            end = Math.min(records.end(), first + SCATTERED * Long.BYTES);
+            reservePlaces(first, end, from);
+            from = copyToPlaces(first, end, from);
+        }
+    }
+
+    /** Replaces the buckets of some of the {@link #records} with their places. */
+    private void reservePlaces(long first, long end, int start) {
+        long target = sorted.start();
+        int from = start;
+        for (long at = first; at != end; at += Long.BYTES) {
             int bucket = Memory.getInt(at + Integer.BYTES);
             int length = Memory.getInt(at) - from;
-            Memory.copyShort(source + from, target + places[bucket], length);
-            places[bucket] += length;
+            int place = places[bucket];
+            places[bucket] = place + length;
+            Memory.putInt(at + Integer.BYTES, place);
+            warmer.add(target + place, length);
             from += length;
         }
+        warmer.load();
+    }
+
+    /** Returns where their data ends. */
+    private int copyToPlaces(long first, long end, int start) {
+        long source = data.start();
+        long target = sorted.start();
+        int from = start;
+        for (long at = first; at != end; at += Long.BYTES) {
+            int to = Memory.getInt(at);
+            Memory.copyShort(source + from, target + Memory.getInt(at + Integer.BYTES), to - from);
+            from = to;
+        }
+        return from;
     }
 
     private static long pair(int first, int second) {

@@ -84,33 +84,31 @@ public final class ProbeBatch {
             for (long probe = first; probe != end; probe += PROBE_BYTES) found(probe, head, heap.place(head));
             return;
         }
-        int slots = 0;
+        
         long[] directory = index.directory();
         for (long probe = first; probe != end; probe += PROBE_BYTES) {
             if (table(probe) != table) continue;
             int hash = (int) hash(probe);
             long segment = KeyIndex.placeIn(directory, hash);
             Memory.putLong(probe + ROW, segment);
-            warmer.set(slots++, KeyIndex.slot(segment, hash));
+            warmer.add(KeyIndex.slot(segment, hash), KeyIndex.USUAL_PROBE_BYTES);
         }
         long[] pages = heap.places();
-        warmer.load(pages, slots);
-        warmer.load(slots, KeyIndex.USUAL_PROBE_BYTES);
+        warmer.load(pages, count);
+        warmer.load();
         touchRows(pages, table, end);
     }
 
     private void touchRows(long[] pages, int table, long end) {
         Warmer rows = warmer;
-        int found = 0;
-        int least = Integer.MAX_VALUE;
+        
         for (long probe = first; probe != end; probe += PROBE_BYTES) {
             int head = table(probe) == table ? KeyIndex.guess(row(probe), (int) hash(probe)) : 0;
             if (head == 0) continue;
             long place = RowHeap.placeIn(pages, head);
-            rows.set(found++, found(probe, head, place));
-            least = Math.min(least, RowHeap.capacityIn(place));
+            rows.add(found(probe, head, place), RowHeap.capacityIn(place));
         }
-        rows.load(found, least);
+        rows.load();
     }
 
     /** A hot key fills whole batches. Its row is in the cache, and is looked up once for them all. */

@@ -69,7 +69,9 @@ public class RowDraft {
     /** Where a wide row's old sections go, or 0 if no reader needs them. */
     private long patch;
 
-    private boolean probesStand;
+    /** A bit for each value of a hash's low six bits: whether a row with such a hash may have moved since it was probed. */
+    private long moved;
+
     private long row;
     private long limit;
     private boolean deleted;
@@ -85,7 +87,7 @@ public class RowDraft {
         this.epoch = epoch;
         this.timeMillis = timeMillis;
         this.overwrites = overwrites;
-        probesStand = false;
+        moved = -1;
         if (!overwrites) table.startEpoch(epoch);
     }
 
@@ -129,9 +131,9 @@ public class RowDraft {
         return deadline;
     }
 
-    /** The probes of a batch say where its rows are, until one of those moves. */
+    /** The probes of a batch say where its rows are, but for those that move. */
     void trustProbes() {
-        probesStand = true;
+        moved = 0;
     }
 
     /** Moves to the row of a {@link ProbeBatch}'s probe. The key must stay where it is until {@link #commit} or {@link #rollBack}. */
@@ -143,7 +145,7 @@ public class RowDraft {
         deleted = false;
         head = ProbeBatch.head(probe);
         long newest = ProbeBatch.row(probe);
-        if (head != 0 && probesStand && isUsual(newest, key, length)) {
+        if (head != 0 && ((moved >>> keyHash) & 1) == 0 && isUsual(newest, key, length)) {
             row = newest;
             limit = newest + ProbeBatch.capacity(probe);
             fields = newest + newFieldsOffset + length;
@@ -263,7 +265,7 @@ public class RowDraft {
     }
 
     private void publish() {
-        if (head != 0) probesStand = false;
+        if (head != 0) moved |= 1L << keyHash;
         if (copy != 0) table.publish((int) keyHash, head, copy, epoch, overwrites);
         else if (head != 0 && !Version.isTombstone(Version.form(heap.address(head))))
             table.publishTombstone((int) keyHash, head, epoch, epoch, overwrites);

@@ -1,5 +1,6 @@
 package io.tidetable.engine.store;
 
+import io.tidetable.api.Tuple;
 import io.tidetable.api.BinaryField;
 import io.tidetable.api.BooleanField;
 import io.tidetable.api.BytesField;
@@ -286,6 +287,12 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     @Override
     public Transfer transfer() {
         return transfer;
+    }
+
+    @Override
+    public void set(BinaryField field, Tuple from, BinaryField fromField) {
+        if (from instanceof Slots record) setBytes(field, record.address(fromField), record.length(fromField));
+        else setFromRow(field, from, fromField);
     }
 
     @Override

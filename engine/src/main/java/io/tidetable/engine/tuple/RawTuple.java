@@ -70,20 +70,10 @@ public interface RawTuple extends MutableTuple {
         setBytes(field, transfer().offHeap(value), value.length);
     }
 
-    @Override
-    default void set(BinaryField field, Tuple from, BinaryField fromField) {
-        long address;
-        int length;
-        // A record's runs stay where they are, but setting one of a row's fields may move the others.
-        if (from instanceof Slots record) {
-            long slot = record.slotAddress(fromField);
-            address = Memory.getLong(slot + Slots.ADDRESS);
-            length = Memory.getInt(slot);
-        } else {
-            length = from.length(fromField);
-            address = transfer().aside(((RawTuple) from).address(fromField), length);
-        }
-        setBytes(field, address, length);
+    /** Copies a row's field. Setting one of a row's fields may move the others, whereas a record's runs stay where they are. */
+    default void setFromRow(BinaryField field, Tuple row, BinaryField rowField) {
+        int length = row.length(rowField);
+        setBytes(field, transfer().aside(((RawTuple) row).address(rowField), length), length);
     }
 
     @Override

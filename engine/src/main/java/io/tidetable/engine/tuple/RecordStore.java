@@ -39,10 +39,7 @@ public final class RecordStore {
         return entry + SLOTS;
     }
 
-    /** The size of an entry with a short key and no other run. */
-    public static int leastBytes(Shape shape) {
-        return SLOTS + shape.slotBytes() + Memory.TWO_WORDS;
-    }
+    
 
     public int size() {
         return entries.size() / Long.BYTES;

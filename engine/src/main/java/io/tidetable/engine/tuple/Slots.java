@@ -1,5 +1,6 @@
 package io.tidetable.engine.tuple;
 
+import io.tidetable.api.Tuple;
 import io.tidetable.api.BinaryField;
 import io.tidetable.api.BooleanField;
 import io.tidetable.api.BytesField;
@@ -174,10 +175,7 @@ public final class Slots implements RawTuple {
                 && Memory.equal(address(slot), Memory.getLong(other + slot + ADDRESS), length);
     }
 
-    /** The address of the field's slot. */
-    long slotAddress(BinaryField field) {
-        return at + slot(field.id(), field);
-    }
+    
 
     boolean isOwned(int slot) {
         return number(slot) >= OWNED;
@@ -260,6 +258,13 @@ public final class Slots implements RawTuple {
         int slot = slot(field.id(), field);
         Shape.checkFits(field, sizeOfIndex[field.id() - firstId], Objects.checkIndex(index, Integer.MAX_VALUE) + 1L);
         Memory.putByte(writable(slot, Math.max(index + 1, length(slot))) + index, value);
+    }
+
+    @Override
+    public void set(BinaryField field, Tuple from, BinaryField fromField) {
+        // Not in the interface, where it would be compiled for records and rows together, and be too large to inline.
+        if (from instanceof Slots record) setBytes(field, record.address(fromField), record.length(fromField));
+        else setFromRow(field, from, fromField);
     }
 
     @Override

@@ -110,16 +110,24 @@ public final class VersionLog {
     private void turnPage(int bytes) {
         leavePage();
         int least = Math.max(BlockPool.MIN_BYTES, Integer.highestOneBit(bytes) * (bytes < FULL_PAGE_BYTES ? 8 : 2));
-        long wanted = Long.highestOneBit(Math.max(epochBytes, lastEpochBytes) / 2);
-        if (!sparePages.isEmpty() && bytes(sparePages.get(sparePages.size() - 1)) >= least)
-            page = sparePages.removeLast();
-        else page = openPage(Math.clamp(wanted, least, Math.max(least, FULL_PAGE_BYTES)));
+        long half = Long.highestOneBit(Math.max(epochBytes, lastEpochBytes) / 2);
+        int wanted = Math.clamp(half, least, Math.max(least, FULL_PAGE_BYTES));
+        // The pages of a time with less input would otherwise be used for ever.
+        while (!sparePages.isEmpty() && lastSpareBytes() < Math.min(half, FULL_PAGE_BYTES) / 2) {
+            RowHeap.useStack();
+            heap.closePage((int) sparePages.removeLast());
+        }
+        page = !sparePages.isEmpty() && lastSpareBytes() >= least ? sparePages.removeLast() : openPage(wanted);
         pages.add(page);
         unitShift = Integer.numberOfTrailingZeros(heap.capacity((int) page));
         int size = bytes(page);
         start = end = heap.address((int) page);
         limit = start + size;
         epochBytes += size;
+    }
+
+    private int lastSpareBytes() {
+        return bytes(sparePages.get(sparePages.size() - 1));
     }
 
     private long openPage(int bytes) {
