@@ -5,11 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Space;
 import io.tidetable.engine.memory.Varints;
+import io.tidetable.engine.tuple.Columns;
+import io.tidetable.engine.tuple.Shape;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.codec.Varint;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -21,9 +28,40 @@ class OffHeapFormsTest {
     private final Buffer other = new Buffer();
 
     @Property
-    void aKeyHashesAsInPartitioning(@ForAll @Size(40) byte[] bytes, @ForAll @IntRange(max = 24) int length) {
+    void aKeyHashesAsInPartitioning(@ForAll @Size(96) byte[] bytes, @ForAll @IntRange(max = 80) int length) {
         assertThat(KeyHash.of(buffer.fill(bytes, 0, bytes.length), length))
                 .isEqualTo(Partitioning.hash(bytes, 0, length));
+    }
+
+    @Property
+    void aBufferHoldsWhatWasAddedOfAnyLength(
+            @ForAll @Size(130) byte[] bytes, @ForAll List<@IntRange(max = 130) Integer> lengths) {
+        long from = buffer.fill(bytes, 0, bytes.length);
+        Buffer growing = new Buffer();
+        var expected = new ByteArrayOutputStream();
+        for (int length : lengths) {
+            growing.add(from, length);
+            expected.write(bytes, 0, length);
+        }
+        assertThat(growing.toArray()).isEqualTo(expected.toByteArray());
+    }
+
+    @Property
+    void aColumnOfAnyWidthIsReadBack(
+            @ForAll @Size(min = 1, max = 64) long[] bits,
+            @ForAll @IntRange(min = 1, max = 64) int width,
+            @ForAll long least) {
+        var shape = new Shape(
+                "one", List.of(new Catalog.Field("n", FieldType.INTEGER, 0, List.of(), Long.MIN_VALUE, false)));
+        buffer.truncate(0);
+        for (long value : bits) buffer.addLong(least + (value & (-1L >>> (Long.SIZE - width))));
+        byte[] written = buffer.toArray();
+        other.truncate(0);
+        Columns.write(shape, buffer.start(), Long.BYTES, bits.length, other);
+        long slots = buffer.fill(new byte[written.length], 0, written.length);
+        assertThat(Columns.read(shape, other.start(), slots, Long.BYTES, bits.length, new Space()))
+                .isEqualTo(other.end());
+        assertThat(buffer.toArray()).isEqualTo(written);
     }
 
     @Property
@@ -42,9 +80,9 @@ class OffHeapFormsTest {
 
     @Property
     void aCopyIsExactAndEqualUpToItsFirstDifference(
-            @ForAll @Size(80) byte[] bytes,
-            @ForAll @IntRange(min = 1, max = 70) int length,
-            @ForAll @IntRange(max = 79) int flipped) {
+            @ForAll @Size(280) byte[] bytes,
+            @ForAll @IntRange(min = 1, max = 270) int length,
+            @ForAll @IntRange(max = 279) int flipped) {
         long from = buffer.fill(bytes, 0, bytes.length);
         long to = other.fill(new byte[bytes.length], 0, bytes.length);
         Memory.copyShort(from, to, length);

@@ -62,6 +62,15 @@ public final class RowUpdateReader {
         return bytes;
     }
 
+    /** Where the update lies among the {@link #bytes}. */
+    public int start() {
+        return start;
+    }
+
+    public int length() {
+        return end - start;
+    }
+
     public int table() {
         return (int) BigEndian.INTS.get(bytes, start);
     }

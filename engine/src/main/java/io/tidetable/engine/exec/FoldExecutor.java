@@ -1,6 +1,7 @@
 package io.tidetable.engine.exec;
 
 import io.tidetable.api.Changes;
+import io.tidetable.core.spi.engine.EncodedUpdates;
 import io.tidetable.engine.buffer.EventTimeBufferQueue;
 import io.tidetable.engine.deadletter.DeadLetters;
 import io.tidetable.engine.deadletter.FailedUpdates;
@@ -31,7 +32,6 @@ import io.tidetable.engine.tuple.Slots;
 import io.tidetable.engine.tuple.Sums;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdateReader;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,18 +154,19 @@ final class FoldExecutor {
     }
 
     private void update(TaskState task, int from, boolean saturating) {
-        List<byte[]> encoded = task.updates.subList(from, Math.min(from + ProbeBatch.SIZE, task.updates.size()));
-        warmer.load(encoded);
-        for (int i = 0; i < encoded.size(); i++)
-            probes.set(i, update.open(encoded.get(i)).table(), update.keyHash());
-        editors.prefetch(task, probes, encoded.size(), true);
-        for (int i = 0; i < encoded.size(); i++) {
-            int table = update.open(encoded.get(i)).table();
+        EncodedUpdates encoded = EncodedUpdates.of(task.updates);
+        int count = Math.min(ProbeBatch.SIZE, encoded.size() - from);
+        warmer.use(encoded.load(from, count));
+        for (int i = 0; i < count; i++)
+            probes.set(i, encoded.open(from + i, update).table(), update.keyHash());
+        editors.prefetch(task, probes, count, true);
+        for (int i = 0; i < count; i++) {
+            int table = encoded.open(from + i, update).table();
             ChangeFeed feed = changes.of(task, table);
             if (feed != null && (shuffle.overflowed() || shuffle.hasEnoughChanges())) return;
             task.takenUpdates++;
             RowEditor row = editors.of(task, table);
-            long copy = key.fill(update.bytes(), 0, update.bytes().length);
+            long copy = key.fill(update.bytes(), update.start(), update.length()) - update.start();
             if (feed == null) row.open(probes.probe(i), copy + update.keyStart(), update.keyLength());
             else feed.opening(row, probes.probe(i), copy + update.keyStart(), update.keyLength());
             EventTimeBufferQueue dropped = update.delete() && plan.isHeld(table) ? new EventTimeBufferQueue(row) : null;

@@ -105,7 +105,8 @@ public final class Memory {
         int last = length - TWO_WORDS;
         copyTwoWords(from, to, 0);
         copyTwoWords(from, to, Math.min(last, TWO_WORDS));
-        if (length > SIX_WORDS) copyUnits(from + 2 * TWO_WORDS, to + 2 * TWO_WORDS, (length & -TWO_WORDS) - 2 * TWO_WORDS);
+        if (length > SIX_WORDS)
+            copyUnits(from + 2 * TWO_WORDS, to + 2 * TWO_WORDS, (length & -TWO_WORDS) - 2 * TWO_WORDS);
         copyTwoWords(from, to, last);
     }
 
@@ -198,7 +199,8 @@ public final class Memory {
 
     /** The bits in which the two words at that offset differ. */
     private static long difference(long a, long b, long offset) {
-        return (getLong(a + offset) ^ getLong(b + offset)) | (getLong(a + offset + Long.BYTES) ^ getLong(b + offset + Long.BYTES));
+        return (getLong(a + offset) ^ getLong(b + offset))
+                | (getLong(a + offset + Long.BYTES) ^ getLong(b + offset + Long.BYTES));
     }
 
     private static void copySixWords(long from, long to, int offset) {

@@ -1,7 +1,6 @@
 package io.tidetable.engine.memory;
 
 import java.lang.foreign.MemorySegment;
-import java.util.List;
 
 /**
  * Brings places into the cache by loading from them, in loops so tight that many of the misses overlap.
@@ -120,11 +119,9 @@ public final class Warmer {
         sink += sum;
     }
 
-    /** Loads the start of each array. */
-    public void load(List<byte[]> arrays) {
-        long sum = 0;
-        for (int i = 0; i < arrays.size(); i++) sum += arrays.get(i).length;
-        sink += sum;
+    /** Keeps loads that were made elsewhere from being optimised away. */
+    public void use(long loaded) {
+        sink += loaded;
     }
 
     /** Lists a load of the line with that address and of the next, but from no address above {@code last}. Returns the list's end. */

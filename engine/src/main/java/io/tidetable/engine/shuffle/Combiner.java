@@ -29,7 +29,7 @@ public final class Combiner {
     public final RecordStore merged = new RecordStore();
 
     private final Views[] views;
-    
+
     private final Rejects rejects;
     private final Activity activity;
     private final Warmer warmer = new Warmer(ProbeBatch.SIZE);
@@ -44,7 +44,7 @@ public final class Combiner {
         this.activity = activity;
         this.rejects = rejects;
         resetIndex(64);
-        
+
         views = new Views[plan.stages().size()];
         for (Plan.Stage stage : plan.stages())
             if (stage.merge() != null)

@@ -1,11 +1,11 @@
 package io.tidetable.engine.shuffle;
 
-import io.tidetable.engine.memory.Warmer;
 import io.tidetable.core.spi.engine.Routing;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Varints;
+import io.tidetable.engine.memory.Warmer;
 import io.tidetable.engine.tuple.FieldLoop;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Limits;

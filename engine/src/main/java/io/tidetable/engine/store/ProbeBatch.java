@@ -84,7 +84,7 @@ public final class ProbeBatch {
             for (long probe = first; probe != end; probe += PROBE_BYTES) found(probe, head, heap.place(head));
             return;
         }
-        
+
         long[] directory = index.directory();
         for (long probe = first; probe != end; probe += PROBE_BYTES) {
             if (table(probe) != table) continue;
@@ -101,7 +101,7 @@ public final class ProbeBatch {
 
     private void touchRows(long[] pages, int table, long end) {
         Warmer rows = warmer;
-        
+
         for (long probe = first; probe != end; probe += PROBE_BYTES) {
             int head = table(probe) == table ? KeyIndex.guess(row(probe), (int) hash(probe)) : 0;
             if (head == 0) continue;

@@ -77,6 +77,9 @@ public class RowDraft {
     private boolean deleted;
     private int mode;
 
+    /** How far from the fields the row may be overwritten with nothing more to save. */
+    private int writableBytes;
+
     private final Undo undo = new Undo(MAX_BACKUP_BYTES);
 
     void bind(Partition partition, int number, long epoch, long timeMillis, boolean overwrites) {
@@ -141,7 +144,7 @@ public class RowDraft {
         keyHash = ProbeBatch.hash(probe);
         this.key = key;
         keyLength = length;
-        mode = READING;
+        enter(READING, Integer.MIN_VALUE);
         deleted = false;
         head = ProbeBatch.head(probe);
         long newest = ProbeBatch.row(probe);
@@ -184,7 +187,7 @@ public class RowDraft {
 
     /** Returns the address of bytes at that offset from the fields, ready to be overwritten. */
     final long writable(int offset, int length) {
-        if (mode != WRITING) prepareWrite(offset, length);
+        if (offset + length > writableBytes) prepareWrite(offset, length);
         return fields + offset;
     }
 
@@ -243,7 +246,7 @@ public class RowDraft {
 
     final void drop() {
         dropCopy();
-        mode = READING;
+        enter(READING, Integer.MIN_VALUE);
         deleted = true;
         exists = false;
         fixedBytes = 0;
@@ -310,7 +313,7 @@ public class RowDraft {
             Version.setEpoch(row, epoch);
         }
         if (deadline != Long.MAX_VALUE) setDeadline();
-        mode = WRITING;
+        enter(WRITING, Integer.MAX_VALUE);
     }
 
     private void startWide() {
@@ -321,11 +324,22 @@ public class RowDraft {
             takeOver(row);
         }
         patch = overwrites ? 0 : Patch.behind(heap, row);
+        // A fold mostly writes several of the small fields at the start, so those are saved together.
+        int start = Math.min(
+                MAX_BACKUP_BYTES,
+                (int) (fields - row) + layout.leadingBytes + Memory.TWO_WORDS - 1 & -Memory.TWO_WORDS);
+        if (patch != 0) Patch.cover(log, patch, row, (int) (limit - row), 0, start);
+        undo.backUp(row, start);
         if (deadline != Long.MAX_VALUE) {
             saveWide(fields - Long.BYTES, Long.BYTES);
             setDeadline();
         }
-        mode = WRITING_WIDE;
+        enter(WRITING_WIDE, start - (int) (fields - row));
+    }
+
+    private void enter(int next, int writable) {
+        mode = next;
+        writableBytes = writable;
     }
 
     private void saveWide(long from, int length) {
@@ -354,7 +368,7 @@ public class RowDraft {
     private void startBlank(int tailRoom) {
         int form = newForm | keyLength;
         copy = heap.allocate(layout.slotBytes(form, tailRoom));
-        mode = WRITING;
+        enter(WRITING, Integer.MAX_VALUE);
         show(heap.address(copy), heap.capacity(copy), form);
         Version.setForm(row, form);
         Memory.copy(key, row + Version.HEADER_BYTES, keyLength);

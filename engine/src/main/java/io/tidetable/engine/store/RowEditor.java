@@ -1,6 +1,5 @@
 package io.tidetable.engine.store;
 
-import io.tidetable.api.Tuple;
 import io.tidetable.api.BinaryField;
 import io.tidetable.api.BooleanField;
 import io.tidetable.api.BytesField;
@@ -11,6 +10,7 @@ import io.tidetable.api.FloatsField;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Row;
 import io.tidetable.api.Timer;
+import io.tidetable.api.Tuple;
 import io.tidetable.core.spi.engine.Engine;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.KeyHash;
@@ -135,7 +135,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
      * Applies an update that has passed {@link RowUpdate#check}, perhaps under a newer catalog than the job's.
      * Returns false, having changed nothing, if one of its conditions does not hold.
      *
-     * @param copy the address of a copy of the reader's bytes
+     * @param copy turns a position among the reader's bytes into an address in a copy of the update
      * @param saturating whether a sum stops at the limits of 64 bits, as it did in earlier releases
      * @throws ArithmeticException if it passes them otherwise; the caller must then roll back
      */

@@ -39,8 +39,6 @@ public final class RecordStore {
         return entry + SLOTS;
     }
 
-    
-
     public int size() {
         return entries.size() / Long.BYTES;
     }

@@ -1,6 +1,5 @@
 package io.tidetable.engine.tuple;
 
-import io.tidetable.api.Tuple;
 import io.tidetable.api.BinaryField;
 import io.tidetable.api.BooleanField;
 import io.tidetable.api.BytesField;
@@ -9,6 +8,7 @@ import io.tidetable.api.DoubleField;
 import io.tidetable.api.Field;
 import io.tidetable.api.FloatsField;
 import io.tidetable.api.IntegerField;
+import io.tidetable.api.Tuple;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.engine.memory.Memory;
@@ -174,8 +174,6 @@ public final class Slots implements RawTuple {
         return length == Memory.getInt(other + slot)
                 && Memory.equal(address(slot), Memory.getLong(other + slot + ADDRESS), length);
     }
-
-    
 
     boolean isOwned(int slot) {
         return number(slot) >= OWNED;

@@ -21,6 +21,8 @@ public final class RowLayout {
     /** Room kept for each short string, so that setting one seldom moves a row to another size class. */
     private static final int SHORT_VALUE_BYTES = 16;
 
+    private static final int MAX_LEADING_BYTES = 192;
+
     public final Shape shape;
     public final int count;
     final int fixedBytes;
@@ -31,6 +33,9 @@ public final class RowLayout {
 
     /** The offset of the field whose bytes start the tail, or the highest int. */
     public final int firstTailField;
+
+    /** The size of the fields at the start that lie within {@link #MAX_LEADING_BYTES}. */
+    public final int leadingBytes;
 
     private final int[] offsets;
     private final int[] lengthOffsets;
@@ -43,6 +48,10 @@ public final class RowLayout {
         offsets = new int[count + 1];
         for (int i = 0; i < count; i++) offsets[i + 1] = offsets[i] + width(shape.field(i));
         fixedBytes = offsets[count];
+        leadingBytes = Arrays.stream(offsets)
+                .filter(offset -> offset <= MAX_LEADING_BYTES)
+                .max()
+                .orElseThrow();
         integerOffsets = IntStream.range(0, count)
                 .filter(position -> shape.type(position) == FieldType.INTEGER)
                 .map(this::offset)

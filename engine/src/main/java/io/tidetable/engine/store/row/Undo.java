@@ -4,7 +4,7 @@ import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
 import java.lang.foreign.MemorySegment;
 
-/** What it takes to put back the values of a version that one record is changing: a copy of it, or the words overwritten. */
+/** What it takes to put back the values of a version that one record is changing: a copy of it or of its start, and the other words overwritten. */
 public final class Undo {
     private final MemorySegment backup;
     private final long backupAddress;
@@ -40,12 +40,13 @@ public final class Undo {
     }
 
     public void apply() {
-        if (bytes > 0)
-            Memory.copy(copy + Version.HEADER_BYTES, row + Version.HEADER_BYTES, bytes - Version.HEADER_BYTES);
         while (!words.isEmpty()) {
             long word = words.removeLast();
             Memory.putLong(words.removeLast(), word);
         }
+        // Last, since the copy is older than any of the words.
+        if (bytes > 0)
+            Memory.copy(copy + Version.HEADER_BYTES, row + Version.HEADER_BYTES, bytes - Version.HEADER_BYTES);
         forget();
     }
 
