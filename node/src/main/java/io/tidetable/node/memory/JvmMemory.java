@@ -2,11 +2,12 @@ package io.tidetable.node.memory;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import javax.management.JMException;
@@ -70,11 +71,13 @@ final class JvmMemory {
 
     /** Measured and not added up, so that it misses no buffer, stack or library. 0 on a system that does not tell. */
     private static long anonymousBytes() {
-        try {
-            return Files.readAllLines(STATUS).stream()
-                    .filter(line -> line.startsWith(ANONYMOUS))
-                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
-                    .sum();
+        try (var in = new FileInputStream(STATUS.toFile())) {
+            String status = new String(in.readAllBytes(), StandardCharsets.ISO_8859_1);
+            int name = status.indexOf(ANONYMOUS);
+            if (name < 0) return 0;
+            return Long.parseLong(status.substring(name + ANONYMOUS.length(), status.indexOf("kB", name))
+                            .strip())
+                    << 10;
         } catch (IOException _) {
             return 0;
         }
