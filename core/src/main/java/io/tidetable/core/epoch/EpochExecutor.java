@@ -175,8 +175,8 @@ public final class EpochExecutor {
         Run ending = run;
         if (ending == null) return;
         if (state.recentlyCommitted(ending.epoch())) {
-            ending.lineage.committed(context.now());
             release(ending);
+            ending.lineage.committed(context.now());
             staging.dropOvertaken(state);
         } else if (ending.routingVersion != routingVersion) {
             abort(ending);
@@ -275,10 +275,8 @@ public final class EpochExecutor {
         Layout layout = state.layout();
         if (groups == null || !groups.isOf(layout, owned)) groups = new PartitionGroups(context, owned);
         List<Program.Task> tasks = new ArrayList<>(owned.size());
-        for (Replica replica : owned) {
-            tasks.add(new Program.Task(replica.rows(), cut.bodies(replica.partition())));
-            replica.inEpoch(true);
-        }
+        for (Replica replica : owned) replica.inEpoch(true);
+        for (Replica replica : owned) tasks.add(new Program.Task(replica.rows(), cut.bodies(replica.partition())));
         replicas.preparing(epoch);
         Program program = programs.current();
         return new Run(

@@ -32,11 +32,10 @@ public final class Staging {
 
     /** The most that has come for one of that epoch's rounds. The first round's blocks are bounded by their senders. */
     public long peakBytes(long epoch) {
-        return shuffled.entrySet().stream()
-                .filter(round -> round.getKey().epoch == epoch)
-                .mapToLong(Map.Entry::getValue)
-                .max()
-                .orElse(0);
+        long most = 0;
+        for (Map.Entry<Round, Long> round : shuffled.entrySet())
+            if (round.getKey().epoch == epoch) most = Math.max(most, round.getValue());
+        return most;
     }
 
     private void count(ToExecutor.Records message) {

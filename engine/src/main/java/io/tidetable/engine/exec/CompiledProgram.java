@@ -22,7 +22,6 @@ import io.tidetable.wire.TimerDates;
 import io.tidetable.wire.erasure.KeyField;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -94,16 +93,7 @@ public final class CompiledProgram implements Program {
     public EpochRun begin(long epoch, long timeMillis, List<Task> tasks, Routing routing, Workers workers) {
         watchdog.nowRunning(plan.version());
         lastTimeMillis = timeMillis;
-        List<TaskState> states = tasks.stream()
-                .map(task -> new TaskState(
-                        task,
-                        epoch,
-                        timeMillis,
-                        TaskState.Mode.LIVE,
-                        plan.tables().size()))
-                .sorted(Comparator.comparingInt(task -> task.partition.partition()))
-                .toList();
-        return new RunningEpoch(this, epoch, states, routing, workers);
+        return new RunningEpoch(this, epoch, timeMillis, tasks, routing, workers);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.tidetable.engine.exec;
 
 import io.tidetable.core.spi.engine.EpochRun;
+import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.engine.Routing;
 import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.core.spi.engine.TimeNews;
@@ -60,13 +61,27 @@ final class RunningEpoch implements EpochRun {
     private int running;
     private boolean aborted;
 
-    RunningEpoch(CompiledProgram program, long epoch, List<TaskState> tasks, Routing routing, Workers workers) {
+    RunningEpoch(
+            CompiledProgram program,
+            long epoch,
+            long timeMillis,
+            List<Program.Task> given,
+            Routing routing,
+            Workers workers) {
         this.program = program;
         this.epoch = epoch;
-        this.tasks = tasks;
         this.routing = routing;
         this.workers = workers;
-        for (TaskState task : tasks) partitions.set(task.partition.partition());
+        var byPartition = new Program.Task[program.partitions];
+        // In a loop of its own, so that the partitions' cache misses overlap.
+        for (Program.Task task : given) byPartition[task.rows().partition()] = task;
+        tasks = new ArrayList<>(given.size());
+        int tables = program.plan.tables().size();
+        for (int partition = 0; partition < byPartition.length; partition++) {
+            if (byPartition[partition] == null) continue;
+            partitions.set(partition);
+            tasks.add(new TaskState(byPartition[partition], epoch, timeMillis, TaskState.Mode.LIVE, tables));
+        }
         outcomes = new Outcome[program.partitions];
         timers = new EpochTimers(program.plan, tasks.size());
         slices = Slices.of(tasks, workers.count());

@@ -1,7 +1,9 @@
 package io.tidetable.storage.segment;
 
+import io.tidetable.core.spi.storage.ChunkBatch;
 import io.tidetable.core.spi.storage.ChunkId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,19 +11,37 @@ import org.jspecify.annotations.Nullable;
 public final class ChunkIndex {
     private final ChunkId.Kind kind;
     private final SegmentSlots slots = new SegmentSlots();
-    private final List<PartitionIndex> partitions = new ArrayList<>();
+    private PartitionIndex[] partitions = {};
+
+    @SuppressWarnings("UnusedVariable") // Keeps the loads from being optimised away.
+    private long loaded;
 
     ChunkIndex(ChunkId.Kind kind) {
         this.kind = kind;
     }
 
     int partitions() {
-        return partitions.size();
+        return partitions.length;
     }
 
     public PartitionIndex partition(int partition) {
-        while (partitions.size() <= partition) partitions.add(new PartitionIndex(partitions.size(), kind, slots));
-        return partitions.get(partition);
+        if (partition >= partitions.length) grow(Math.max(partition + 1, 2 * partitions.length));
+        return partitions[partition];
+    }
+
+    private void grow(int count) {
+        int known = partitions.length;
+        partitions = Arrays.copyOf(partitions, count);
+        for (int partition = known; partition < count; partition++)
+            partitions[partition] = new PartitionIndex(partition, kind, slots);
+    }
+
+    /** Fetches from memory what adding those chunks will touch. The misses of these tight loops overlap. */
+    void warm(ChunkBatch batch) {
+        var wanted = new PartitionIndex[batch.size()];
+        for (int chunk = 0; chunk < wanted.length; chunk++) wanted[chunk] = partition(batch.partition(chunk));
+        for (PartitionIndex rows : wanted) loaded += rows.size();
+        for (PartitionIndex rows : wanted) loaded += rows.loadEnd();
     }
 
     void put(Place place) {

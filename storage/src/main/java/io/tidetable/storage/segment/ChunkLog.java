@@ -241,6 +241,7 @@ public final class ChunkLog {
 
         private void index(ChunkBatch batch, long[] starts) {
             target.frames += batch.size();
+            index.warm(batch);
             for (int chunk = 0; chunk < batch.size(); chunk++) {
                 int length = (int) (starts[chunk + 1] - starts[chunk]);
                 index.put(new Place(batch.id(chunk), target, starts[chunk], length, batch.bytes(chunk)));

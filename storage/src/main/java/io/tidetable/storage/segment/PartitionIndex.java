@@ -37,6 +37,11 @@ public final class PartitionIndex {
         return size;
     }
 
+    /** Loads the last row and the place of the next. The caller must make some use of the result. */
+    long loadEnd() {
+        return size == 0 ? 0 : rows[(size - 1) * WORDS] + rows[Math.min(rows.length, (size + 1) * WORDS) - 1];
+    }
+
     Segment segment(int row) {
         return slots.get(slot(row));
     }
