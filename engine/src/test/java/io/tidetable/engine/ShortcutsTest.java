@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.api.Flow;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
+import io.tidetable.api.KeyedFlow;
 import io.tidetable.api.Schema;
 import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
@@ -24,10 +25,10 @@ import org.junit.jupiter.api.Test;
 class ShortcutsTest {
     /** A filter that keeps everything rules out passing events on as they are, and mapping straight into the combiner. */
     @Property(tries = 30)
-    void aNeedlessFilterChangesNoRowAndNoDeadLetter(@ForAll long seed) {
-        List<Map<String, List<Object>>> quick = tablesAfter(counting(flow -> flow), seed);
+    void aNeedlessFilterChangesNoRowAndNoDeadLetter(@ForAll long seed, @ForAll boolean combines) {
+        List<Map<String, List<Object>>> quick = tablesAfter(counting(flow -> flow, combines), seed);
         assertThat(quick).noneMatch(Map::isEmpty);
-        assertThat(quick).isEqualTo(tablesAfter(counting(flow -> flow.filter(_ -> true)), seed));
+        assertThat(quick).isEqualTo(tablesAfter(counting(flow -> flow.filter(_ -> true), combines), seed));
     }
 
     @Test
@@ -80,7 +81,7 @@ class ShortcutsTest {
         };
     }
 
-    private static Job counting(UnaryOperator<Flow> step) {
+    private static Job counting(UnaryOperator<Flow> step, boolean combines) {
         return job -> {
             Source events = job.source("events");
             StringField key = events.string("key", 2000);
@@ -103,12 +104,11 @@ class ShortcutsTest {
                     .map(tallies, (event, tally) -> {
                         tally.set(tallied, event, group);
                         if (event.get(amount) == 8) throw new IllegalStateException("in the map");
-                        tally.add(count, 1);
+                        tally.add(count, event.get(amount));
                     });
-            step.apply(mapped)
-                    .keyBy(tallied)
-                    .combine((into, from) -> into.add(count, from.get(count)))
-                    .fold("count", groups, (tally, row, _) -> row.add(total, tally.get(count)));
+            KeyedFlow byGroup = step.apply(mapped).keyBy(tallied);
+            if (combines) byGroup = byGroup.combine((into, from) -> into.add(count, from.get(count)));
+            byGroup.fold("count", groups, (tally, row, _) -> row.set(total, 31 * row.get(total) + tally.get(count)));
         };
     }
 

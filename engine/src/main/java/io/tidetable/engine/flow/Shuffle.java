@@ -164,10 +164,9 @@ public final class Shuffle {
         sent++;
     }
 
-    /** The ordered stage to which those steps only send each record, if records need no rank. */
+    /** The ordered stage to which those steps only send each record. */
     public Optional<Plan.Stage> soleStage(List<Step> steps) {
-        if (order.needed || steps.size() != 1 || !(steps.getFirst() instanceof Step.Send(int id)))
-            return Optional.empty();
+        if (steps.size() != 1 || !(steps.getFirst() instanceof Step.Send(int id))) return Optional.empty();
         return Optional.of(plan.stages().get(id)).filter(stage -> stage.merge() == null && stage.fold() != null);
     }
 

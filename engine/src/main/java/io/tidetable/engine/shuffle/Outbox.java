@@ -114,7 +114,7 @@ public final class Outbox {
     }
 
     /**
-     * Adds a packed batch's events as they are, for an ordered stage of a job without ranks. Stops before an event that is not
+     * Adds a packed batch's events as they are, for an ordered stage. Stops before an event that is not
      * plainly right, so that only the general path makes dead letters, and returns the address there.
      *
      * @param event a flyweight of their shape
@@ -125,8 +125,8 @@ public final class Outbox {
         FieldLoop decoding = event.shape().checkedDecoding();
         long slots = event.slots();
         int partitions = places.length / 2;
-        // A stage's id may take more bytes than the length that it replaces, but not more than the event does.
-        long to = data.reserve(Math.toIntExact(end - from + 2 * (stop - from)));
+        // An event has three bytes or more, and grows by no more than its rank and its stage.
+        long to = data.reserve(Math.toIntExact(end - from + 4 * (stop - from + 2)));
         long origin = data.start();
         long entry = records.reserve(Math.toIntExact((stop - from) * Long.BYTES));
         long at = from;
@@ -141,9 +141,12 @@ public final class Outbox {
                 int keyLength = Memory.getInt(slots + key);
                 if (keyLength == 0 || keyLength > Limits.KEY_BYTES) break;
                 long hash = KeyHash.of(Memory.getLong(slots + key + Slots.ADDRESS), keyLength);
-                long copy = Varints.putSmall(to, stage);
+                long rank = to;
+                long start = ranked ? to + StreamOrder.FIRST_HEADER_BYTES : to;
+                long copy = Varints.putSmall(start, stage);
                 Memory.appendLong(fields, copy, (int) (next - fields));
                 to = copy + next - fields;
+                if (ranked) StreamOrder.putFirstHeader(rank, to - start, (entry - records.start()) / Long.BYTES);
                 Memory.putLong(entry, pair((int) (to - origin), orderedBucket(Partitioning.ofHash(hash, partitions))));
                 entry += Long.BYTES;
                 at = next;

@@ -1,7 +1,7 @@
 package io.tidetable.engine.shuffle;
 
-import io.tidetable.engine.memory.Bytes;
 import io.tidetable.engine.memory.Longs;
+import io.tidetable.engine.memory.Memory;
 import java.util.stream.IntStream;
 
 /**
@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
  * since sorting longs takes a fraction of the time that comparing ranks does. Only records whose starts are equal are compared.
  */
 final class RankSort {
-    /** For each record: | block: 32 | where its header starts: 32 |. */
+    /** The address of each record's header. */
     private final Longs places = new Longs();
 
     /** For each record, at first the first two numbers of its rank. */
@@ -26,17 +26,17 @@ final class RankSort {
         mostSent = 0;
     }
 
-    void add(int block, byte[] bytes, int header) {
-        int task = number(bytes, header, 0);
-        int sent = number(bytes, header, 1);
+    void add(long header) {
+        int task = number(header, 0);
+        int sent = number(header, 1);
         if (task != StreamOrder.AFTER_ALL) lastTask = Math.max(lastTask, task);
         mostSent = Math.max(mostSent, sent);
-        places.add((long) block << 32 | header);
+        places.add(header);
         keys.add((long) task << 32 | sent);
     }
 
     /** @param numbers how many each rank has */
-    void sort(Runs runs, int numbers) {
+    void sort(int numbers) {
         indexBits = bits(size());
         int sentBits = bits(mostSent);
         int excess = Math.max(0, bits(lastTask + 2) + sentBits + indexBits - 63);
@@ -47,7 +47,7 @@ final class RankSort {
         keys.sort();
         for (int from = 0, to; from < size(); from = to) {
             for (to = from + 1; to < size() && keys.get(to) >>> indexBits == keys.get(from) >>> indexBits; ) to++;
-            if (to - from > 1) sortTies(runs, numbers, from, to);
+            if (to - from > 1) sortTies(numbers, from, to);
         }
     }
 
@@ -55,28 +55,22 @@ final class RankSort {
         return keys.size();
     }
 
-    /** The block of the record that is at that place in the sorted order. */
-    int block(int at) {
-        return (int) (place(keys.get(at)) >>> 32);
+    /** The header of the record that is at that place in the sorted order. */
+    long header(int at) {
+        return place(keys.get(at));
     }
 
-    int header(int at) {
-        return (int) place(keys.get(at));
-    }
-
-    private void sortTies(Runs runs, int numbers, int from, int to) {
+    private void sortTies(int numbers, int from, int to) {
         int at = from;
         for (long key : IntStream.range(from, to)
                 .mapToObj(keys::get)
-                .sorted((a, b) -> compare(runs, numbers, place(a), place(b)))
+                .sorted((a, b) -> compare(numbers, place(a), place(b)))
                 .toList()) keys.set(at++, key);
     }
 
-    private static int compare(Runs runs, int numbers, long a, long b) {
+    private static int compare(int numbers, long a, long b) {
         int order = 0;
-        for (int i = 0; order == 0 && i < numbers; i++)
-            order = Integer.compare(
-                    number(runs.block((int) (a >>> 32)), (int) a, i), number(runs.block((int) (b >>> 32)), (int) b, i));
+        for (int i = 0; order == 0 && i < numbers; i++) order = Integer.compare(number(a, i), number(b, i));
         return order;
     }
 
@@ -85,8 +79,8 @@ final class RankSort {
     }
 
     /** One of the numbers that follow the length in a record's header. */
-    static int number(byte[] block, int header, int index) {
-        return Bytes.getInt(block, header + (1 + index) * Integer.BYTES);
+    static int number(long header, int index) {
+        return Memory.getInt(header + (1L + index) * Integer.BYTES);
     }
 
     private static int bits(int most) {

@@ -37,7 +37,7 @@ public final class Runs {
         for (int run = first(bucket); run < limit; run++) bytes = Math.addExact(bytes, end(run) - from(run));
         long to = out.reserve(bytes);
         for (int run = first(bucket); run < limit; run++) {
-            Memory.write(block(blockOf(run)), from(run), to, end(run) - from(run));
+            Memory.write(blocks[blockOf(run)], from(run), to, end(run) - from(run));
             to += end(run) - from(run);
         }
         out.endAt(to);
@@ -46,10 +46,6 @@ public final class Runs {
     /** The number of a bucket's first run. Its last comes just before the next bucket's first. */
     int first(int bucket) {
         return firstRuns[bucket];
-    }
-
-    byte[] block(int block) {
-        return blocks[block];
     }
 
     int blockOf(int run) {

@@ -1,8 +1,8 @@
 package io.tidetable.engine.shuffle;
 
 import io.tidetable.engine.memory.Buffer;
-import io.tidetable.engine.memory.Bytes;
 import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Warmer;
 import io.tidetable.engine.plan.Plan;
 
 /**
@@ -20,6 +20,11 @@ public final class StreamOrder {
     /** In place of a read task, for what a partition sends before its first ordered record and after its last. */
     static final int BEFORE_ALL = -1, AFTER_ALL = Integer.MAX_VALUE;
 
+    /** The size of the header that a read task writes. */
+    static final int FIRST_HEADER_BYTES = 2 * Integer.BYTES;
+
+    private static final int WARMED = 256;
+
     public final boolean needed;
 
     private final RankSort arrivals = new RankSort();
@@ -27,6 +32,8 @@ public final class StreamOrder {
     /** The ranks of the ordered records in the gathered input. */
     private final Buffer ranks = new Buffer();
 
+    private final Buffer received = new Buffer();
+    private final Warmer warmer = new Warmer(WARMED);
     private int rankBytes;
     private int sender;
 
@@ -41,29 +48,45 @@ public final class StreamOrder {
     public void gather(Runs runs, int round, int bucket, Buffer input) {
         rankBytes = rankBytes(round);
         ranks.truncate(0);
-        int headerBytes = round == 0 ? rankBytes : Integer.BYTES + rankBytes;
+        received.truncate(0);
+        runs.concatenate(bucket, received, warmer);
+        if (round == 0) takeInOrder(runs, bucket, input);
+        else if (received.size() > 0) takeSorted(input);
+    }
+
+    private void takeInOrder(Runs runs, int bucket, Buffer input) {
+        long at = received.start();
         for (int run = runs.first(bucket); run < runs.first(bucket + 1); run++) {
-            byte[] block = runs.block(runs.blockOf(run));
-            for (int at = runs.from(run); at < runs.end(run); at += headerBytes + Bytes.getInt(block, at)) {
-                if (round == 0) {
-                    addInt(ranks, runs.blockOf(run));
-                    addInt(ranks, RankSort.number(block, at, 0));
-                    input.add(block, at + headerBytes, Bytes.getInt(block, at));
-                } else {
-                    arrivals.add(runs.blockOf(run), block, at);
-                }
+            int task = runs.blockOf(run);
+            for (long end = at + runs.end(run) - runs.from(run);
+                    at < end;
+                    at += FIRST_HEADER_BYTES + Memory.getInt(at)) {
+                ranks.addLong((long) RankSort.number(at, 0) << 32 | task);
+                input.add(at + FIRST_HEADER_BYTES, Memory.getInt(at));
             }
         }
-        if (round == 0) return;
-        arrivals.sort(runs, rankBytes / Integer.BYTES);
-        for (int i = 0; i < arrivals.size(); i++) {
-            byte[] block = runs.block(arrivals.block(i));
-            int header = arrivals.header(i);
-            for (int number = 0; number < rankBytes / Integer.BYTES; number++)
-                addInt(ranks, RankSort.number(block, header, number));
-            input.add(block, header + headerBytes, Bytes.getInt(block, header));
+    }
+
+    private void takeSorted(Buffer input) {
+        int headerBytes = Integer.BYTES + rankBytes;
+        for (long at = received.start(); at < received.end(); at += headerBytes + Memory.getInt(at)) arrivals.add(at);
+        arrivals.sort(rankBytes / Integer.BYTES);
+        for (int from = 0; from < arrivals.size(); from += WARMED) {
+            int count = Math.min(WARMED, arrivals.size() - from);
+            for (int i = 0; i < count; i++) warmer.set(i, arrivals.header(from + i));
+            warmer.load(count, received.size() / arrivals.size());
+            for (int i = 0; i < count; i++) {
+                long header = warmer.get(i);
+                ranks.add(header + Integer.BYTES, rankBytes);
+                input.add(header + headerBytes, Memory.getInt(header));
+            }
         }
         arrivals.clear();
+    }
+
+    /** Writes a read task's header for a record of that length, in place of {@link #open} and {@link #close}. */
+    static void putFirstHeader(long at, long length, long sent) {
+        Memory.putLong(at, sent << 32 | length);
     }
 
     public void startReading() {
