@@ -318,7 +318,7 @@ public sealed interface Request {
         @Tag(0x71e5)
         public record Pinned(long scan) implements At {}
 
-        /** The node waits to reach that epoch, and then reads its newest, or just that one if {@code exact}. */
+        /** The node waits to reach that epoch, and then reads its newest, or just that one if {@code exact}. An older exact epoch needs the {@link Pin#ofListings pin of listings}. */
         @Tag(0x71e6)
         public record Recent(long epoch, boolean exact) implements At {}
 

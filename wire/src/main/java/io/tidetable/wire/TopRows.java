@@ -25,6 +25,7 @@ public final class TopRows {
     private final Comparator<Entry> comparator;
     private final TreeSet<Entry> entries;
     private long bytes;
+    private byte[] lastKey = {};
     private long leastScore = Long.MIN_VALUE;
 
     public TopRows(Order order, int limit) {
@@ -43,6 +44,11 @@ public final class TopRows {
         return leastScore;
     }
 
+    /** The key of the row that has the least score, or nothing while there is room for any row. */
+    public byte[] lastKey() {
+        return lastKey;
+    }
+
     /** Whether the entry would get in. Its fields do not matter, so a caller can ask before it packs them. */
     public boolean admits(Entry entry) {
         return !isFull() || comparator.compare(entry, entries.last()) < 0;
@@ -56,7 +62,9 @@ public final class TopRows {
             bytes -= entries.last().bytes();
             entries.pollLast();
         }
-        if (isFull()) leastScore = entries.last().score;
+        if (!isFull()) return;
+        leastScore = entries.last().score;
+        lastKey = entries.last().key;
     }
 
     /** Whether the first rows take more than a page may. Rows beyond the one that passes that size are not kept. */

@@ -19,6 +19,7 @@ import io.tidetable.wire.codec.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -49,7 +50,7 @@ public final class Queries {
     private final Context context;
     private final Reads reads;
     private final Scans scans;
-    private int running;
+    private final AtomicInteger running = new AtomicInteger();
     private int scanning;
 
     public Queries(Context context, Reads reads, Scans scans) {
@@ -78,17 +79,29 @@ public final class Queries {
             throw new MalformedException("a page has 1 to " + Limits.PAGE_ROWS + " rows");
     }
 
+    /** Any thread. A query with a limit at a recent epoch needs the protocol thread only if its first step is not enough. */
     public void answer(Request.Query query, Caller caller) {
         switch (query.at()) {
-            case Request.Query.Pinned pinned -> answerPinned(query, pinned.scan(), caller, caller::reply);
-            case Request.Query.Recent recent ->
-                reads.whenAt(recent.epoch(), WAIT_INTERVALS * context.state().intervalMillis(), query, caller, () -> {
-                    View view = reads.view();
-                    Optional<CommittedEpoch> epoch =
-                            recent.exact() ? view.find(recent.epoch()) : Optional.of(view.newest());
-                    if (epoch.isEmpty()) caller.reply(Reads.gone(query.id(), recent.epoch()));
-                    else start(query, new PinnedEpoch(epoch.get(), view), caller, caller::reply);
-                });
+            case Request.Query.Pinned pinned ->
+                context.host().execute(() -> answerPinned(query, pinned.scan(), caller, caller::reply));
+            case Request.Query.Recent recent -> {
+                View view = reads.view();
+                Optional<CommittedEpoch> epoch =
+                        recent.exact() ? view.find(recent.epoch()) : Optional.of(view.newest());
+                if (view.newest().epoch() < recent.epoch())
+                    context.host()
+                            .execute(() -> reads.whenAt(
+                                    recent.epoch(),
+                                    WAIT_INTERVALS * context.state().intervalMillis(),
+                                    query,
+                                    caller,
+                                    () -> answer(query, caller)));
+                else if (epoch.isEmpty())
+                    context.host()
+                            .execute(() ->
+                                    answerPinned(query, Request.Pin.ofListings(recent.epoch()), caller, caller::reply));
+                else start(query, new PinnedEpoch(epoch.get(), view), caller, caller::reply);
+            }
         }
     }
 
@@ -99,7 +112,7 @@ public final class Queries {
     }
 
     private void start(Request.Query query, PinnedEpoch pin, Caller caller, Consumer<Reply> answer) {
-        if (running >= MAX_RUNNING) {
+        if (running.get() >= MAX_RUNNING) {
             answer.accept(new Reply.Refused(
                     query.id(), Refusal.BUSY, "a node runs at most " + MAX_RUNNING + " queries at once"));
             return;
@@ -185,10 +198,17 @@ public final class Queries {
         }
 
         void begin(boolean atOnce) {
-            running++;
-            scans.enter(pin);
-            if (atOnce) context.workers().runBrief(this::step, this::afterFirstStep);
-            else goOn(Progress.UNFINISHED);
+            running.incrementAndGet();
+            if (atOnce) context.workers().runBrief(this::firstStep, this::afterFirstStep);
+            else context.host().execute(this::startScanning);
+        }
+
+        /** Returns whether work is left. */
+        private boolean firstStep() {
+            Progress progress = step();
+            if (progress == Progress.UNFINISHED) return true;
+            end(replyAfter(progress));
+            return false;
         }
 
         private Progress step() {
@@ -199,30 +219,42 @@ public final class Queries {
             }
         }
 
-        private void afterFirstStep(Progress progress) {
-            if (progress == Progress.UNFINISHED && scanning >= MAX_SCANNING) {
-                end(
-                        new Reply.Refused(
-                                id,
-                                Refusal.BUSY,
-                                MAX_SCANNING
-                                        + " queries are scanning large tables already, which is the most at once; try again shortly"));
+        private void afterFirstStep(boolean workIsLeft) {
+            if (!workIsLeft) return;
+            if (scanning >= MAX_SCANNING) {
+                end(new Reply.Refused(
+                        id,
+                        Refusal.BUSY,
+                        "a node scans for at most " + MAX_SCANNING + " queries at once; try again shortly"));
                 return;
             }
             counted = true;
             scanning++;
-            goOn(progress);
+            startScanning();
+        }
+
+        private void startScanning() {
+            scans.enter(pin);
+            goOn(Progress.UNFINISHED);
         }
 
         private void goOn(Progress progress) {
-            if (progress == Progress.FINISHED) end(search.reply(id, stale, pin.catalog.version()));
-            else if (progress == Progress.EPOCH_GONE || caller.gone()) end(Reads.gone(id, pin.epoch.epoch()));
-            else {
-                int leastSteps = Math.ceilDiv(LEAST_STEPS_PER_TURN, running);
+            if (progress == Progress.UNFINISHED && !caller.gone()) {
+                int leastSteps = Math.ceilDiv(LEAST_STEPS_PER_TURN, running.get());
                 scans.gate()
                         .pass(() ->
                                 context.workers().run(Workers.Urgency.SCAN, () -> takeTurn(leastSteps), this::goOn));
+                return;
             }
+            if (counted) scanning--;
+            scans.leave(pin);
+            end(replyAfter(progress));
+        }
+
+        private Reply replyAfter(Progress progress) {
+            return progress == Progress.FINISHED
+                    ? search.reply(id, stale, pin.catalog.version())
+                    : Reads.gone(id, pin.epoch.epoch());
         }
 
         /** A worker that is given up may not come back before the next epoch, so a turn goes on until an epoch opens. */
@@ -235,9 +267,7 @@ public final class Queries {
         }
 
         private void end(Reply reply) {
-            running--;
-            if (counted) scanning--;
-            scans.leave(pin);
+            running.decrementAndGet();
             answer.accept(reply);
         }
     }

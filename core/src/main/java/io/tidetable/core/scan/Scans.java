@@ -141,7 +141,9 @@ public final class Scans {
     @Nullable
     PinnedEpoch find(long scanId) {
         Scan scan = scans.get(scanId);
-        return scan == null ? null : scan.pin;
+        if (scan == null) return null;
+        scan.pin.usedNanos = context.now();
+        return scan.pin;
     }
 
     /** Keeps the epoch readable until {@link #leave}, with or without a lease. */

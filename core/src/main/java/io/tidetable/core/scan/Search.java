@@ -5,7 +5,7 @@ import io.tidetable.wire.Reply;
 /** One query's work on one node, which goes in steps. One thread at a time. */
 interface Search {
     /** A step ends when it has looked at this many keys, which takes about a millisecond. */
-    int KEYS_PER_STEP = 16_384;
+    int KEYS_PER_STEP = 32_768;
 
     /** Opening a partition counts as this many keys. */
     int KEYS_PER_PARTITION = 4;

@@ -105,6 +105,9 @@ public final class RequestRouter {
                 read(read, caller);
             } else if (request instanceof Request.ReadRows listed) {
                 caller.reply(plainReads.answer(listed));
+            } else if (request instanceof Request.Query query) {
+                Queries.check(query, view);
+                queries.answer(query, caller);
             } else if (request instanceof Request.ReadOutput read) {
                 RequestChecks.table(read.table(), view);
                 RestoreGate.passTable(read.table(), view);
@@ -182,10 +185,6 @@ public final class RequestRouter {
                 yield () -> ingest.progressReport(mark, caller);
             }
             case Request.Leave leave -> () -> ingest.leave(leave, caller);
-            case Request.Query query -> {
-                Queries.check(query, view);
-                yield () -> queries.answer(query, caller);
-            }
             case Request.ScanFrom scan -> {
                 RequestChecks.place(scan.table(), scan.partition(), view);
                 RequestChecks.require(scan.rank() >>> Integer.SIZE == 0, "a rank has 32 bits");
@@ -223,6 +222,7 @@ public final class RequestRouter {
                     Request.Read _,
                     Request.ReadRows _,
                     Request.ReadOutput _,
+                    Request.Query _,
                     Request.Update _,
                     Request.ForController _ ->
                 throw new MalformedException("unexpected " + request.getClass().getSimpleName());

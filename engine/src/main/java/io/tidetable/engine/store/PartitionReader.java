@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Filters, projects and ranks one partition's rows where they lie. */
 final class PartitionReader implements TableReader {
     private static final int KEYS_PER_CALL = 8192;
+    private static final int USUAL_KEY_BYTES = 24;
     private static final byte[] NOTHING = {};
 
     private final Partition partition;
@@ -53,27 +54,65 @@ final class PartitionReader implements TableReader {
     @Override
     public Reply.Part read(long rank, int bytes) {
         TableWalk walk = walkFrom(rank);
-        byte[] rows = withTable((table, scratch) -> walk.step(table, scratch, bytes, KEYS_PER_CALL, row -> {
-            if (!isShown(row) || !passes(row, scratch)) return;
-            scratch.out.addSized(row + Version.HEADER_BYTES, Version.keyLength(Version.form(row)));
-            addFields(row, scratch);
-        }));
+        byte[] rows = withTable((table, scratch) -> {
+            if (selection.isFiltered() && filtersInPlace()) walk.screenBy(row -> passes(row, scratch), testedBytes(0));
+            walk.step(table, scratch, bytes, KEYS_PER_CALL, row -> {
+                if (!isShown(row) || !passes(row, scratch)) return;
+                scratch.out.addSized(row + Version.HEADER_BYTES, Version.keyLength(Version.form(row)));
+                addFields(row, scratch);
+            });
+        });
+        keysRead += walk.keysMet();
         return rows == null ? new Reply.Part(NOTHING, Reply.Part.END) : new Reply.Part(rows, walk.position());
     }
 
     @Override
     public long offer(TopRows.Order order, long rank, TopRows top) {
         TableWalk walk = walkFrom(rank);
-        long floor = offered == null ? Long.MIN_VALUE : offered.floor();
-        if (withTable((table, scratch) -> {
-                    Scores scores = new Scores(layout(), order);
-                    walk.step(table, scratch, Integer.MAX_VALUE, KEYS_PER_CALL, row -> {
-                        if (isShown(row) && offer(row, scores, scratch, top) >= floor) reachFloor++;
-                    });
-                })
-                == null) return Reply.Part.END;
+        long floor = offered == null ? Long.MAX_VALUE : offered.floor();
+        byte[] output = withTable((table, scratch) -> {
+            Scores scores = new Scores(layout(), order);
+            boolean filters = filtersInPlace();
+            if (hasFixedSize(order.field()))
+                walk.screenBy(
+                        row -> {
+                            long score = scores.of(row);
+                            return (score >= floor && offered != null && reachFloor < offered.keeps)
+                                    || (mayGetIn(row, score, top) && (!filters || passes(row, scratch)));
+                        },
+                        testedBytes(order.field()));
+            walk.step(table, scratch, Integer.MAX_VALUE, KEYS_PER_CALL, row -> {
+                if (isShown(row) && offer(row, scores, scratch, top) >= floor) reachFloor++;
+            });
+        });
+        keysRead += walk.keysMet();
         if (walk.done() && hints != null && offered != null && reachFloor < offered.keeps / 2) hints.spend();
-        return walk.position();
+        return output == null ? Reply.Part.END : walk.position();
+    }
+
+    /** For an order by a field of a fixed size, in which equal scores go by key. */
+    private static boolean mayGetIn(long row, long score, TopRows top) {
+        if (score != top.leastScore()) return score > top.leastScore();
+        byte[] last = top.lastKey();
+        for (int i = 0; i < Math.min(last.length, Version.keyLength(Version.form(row))); i++) {
+            int order = Byte.compareUnsigned(Memory.getByte(row + Version.HEADER_BYTES + i), last[i]);
+            if (order != 0) return order < 0;
+        }
+        return true;
+    }
+
+    private boolean hasFixedSize(int field) {
+        return !layout().isInTail(field);
+    }
+
+    private boolean filtersInPlace() {
+        return selection.where().stream().allMatch(test -> hasFixedSize(test.field()));
+    }
+
+    /** About how far into a row that field and the filter's fields reach. */
+    private int testedBytes(int field) {
+        int last = selection.where().stream().mapToInt(Condition::field).reduce(field, Math::max);
+        return Version.HEADER_BYTES + USUAL_KEY_BYTES + layout().offset(last + 1);
     }
 
     @Override
@@ -92,6 +131,7 @@ final class PartitionReader implements TableReader {
             Longs entries = new Longs();
             bounds.forEachFrom(top.leastScore(), hash -> table.index.entriesOf(hash, entries));
             VarHandle.acquireFence();
+            keysRead += entries.size();
             for (int i = 0; i < entries.size(); i++) {
                 long row = Chains.steadyAsOf(table.heap, (int) entries.get(i), epoch, scratch.row);
                 if (row != 0 && isShown(row)) offer(row, scores, scratch, top);
@@ -115,10 +155,12 @@ final class PartitionReader implements TableReader {
             TableWalk walk = new TableWalk(-1, epoch);
             walk.moveTo(built.builtTo());
             if (walk.done()) return;
+            walk.screenBy(built::wants, testedBytes(order.field()));
             walk.stepWithLaterVersions(table, scratch, (hash, row) -> {
                 if (isShown(row)) built.note(hash, row);
             });
             built.built(walk.position(), epoch);
+            keysRead += walk.keysMet();
             more[0] = !walk.done();
         }));
         return more[0];
@@ -161,7 +203,6 @@ final class PartitionReader implements TableReader {
     }
 
     private boolean isShown(long row) {
-        keysRead++;
         return partition.store.isLive(selection.table(), row, timeMillis)
                 || Version.isUnexpired(row, Version.form(row), expiredAfter);
     }

@@ -75,6 +75,7 @@ public class RowDraft {
     private long row;
     private long limit;
     private boolean deleted;
+    private boolean mayBeRanked;
     private int mode;
 
     /** How far from the fields the row may be overwritten with nothing more to save. */
@@ -90,6 +91,7 @@ public class RowDraft {
         this.epoch = epoch;
         this.timeMillis = timeMillis;
         this.overwrites = overwrites;
+        mayBeRanked = true;
         moved = -1;
         if (!overwrites) table.startEpoch(epoch);
     }
@@ -254,9 +256,18 @@ public class RowDraft {
 
     public void commit() {
         undo.forget();
-        RankHints ranks = table.ranks;
-        if (ranks != null && mode != READING && !ranks.note(layout, (int) keyHash, row)) table.ranks = null;
+        if (mayBeRanked) noteRank();
         if (copy != 0 || deleted) publish();
+    }
+
+    /**
+     * The first commit after each {@link #bind} comes here, in any table. If the compiler had never seen this call, it would leave the
+     * call out, and a table's first query would make every node compile its folds again.
+     */
+    private void noteRank() {
+        RankHints ranks = table.ranks;
+        mayBeRanked = ranks != null;
+        if (ranks != null && mode != READING && !ranks.note(layout, (int) keyHash, row)) table.ranks = null;
     }
 
     /** A version that the epoch has taken over stays taken over, with the values that it had. */

@@ -6,7 +6,9 @@ import io.tidetable.engine.store.row.Chains;
 import io.tidetable.engine.store.row.KeyIndex;
 import io.tidetable.engine.store.row.RowHeap;
 import io.tidetable.engine.store.row.Version;
+import java.lang.invoke.VarHandle;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Walks one table's versions as of an epoch, in the order of their hashes, so that its whole state is one number. */
@@ -21,11 +23,30 @@ final class TableWalk {
     private final Longs entries = new Longs();
 
     private long position;
+    private long keysMet;
+    private @Nullable LongPredicate screen;
+    private int screenBytes;
 
     /** @param since versions of this epoch or before are left out; -1 for none */
     TableWalk(long since, long epoch) {
         this.since = since;
         this.epoch = epoch;
+    }
+
+    /**
+     * Lets the walk leave out rows that fail a test, which it makes where the rows lie and without copying them. The writer may be
+     * changing a row meanwhile, so the test may read only the key and fields of a fixed size.
+     *
+     * @param bytes about how far into a row the test reads
+     */
+    void screenBy(LongPredicate test, int bytes) {
+        screen = test;
+        screenBytes = bytes;
+    }
+
+    /** How many keys it has come across, shown or not. */
+    long keysMet() {
+        return keysMet;
     }
 
     boolean done() {
@@ -70,6 +91,7 @@ final class TableWalk {
     void stepWithLaterVersions(VersionedTable table, Scratch scratch, VersionVisitor visitor) {
         entries.truncate(0);
         position = table.index.collect(position, KeyIndex.HASH_LIMIT, entries);
+        dropScreenedOut(table.heap, scratch.warmer);
         for (int i = 0; i < entries.size(); i++) {
             if (i % ProbeBatch.SIZE == 0) warmRows(table.heap, scratch.warmer, i);
             for (long asOf = Long.MAX_VALUE; asOf >= epoch; ) {
@@ -84,6 +106,7 @@ final class TableWalk {
     /** Returns the hash at which it stopped. */
     private long visit(VersionedTable table, long end, Scratch scratch, int bytes, LongConsumer visitor) {
         if (since >= 0) dropUnchanged(table, scratch.warmer);
+        dropScreenedOut(table.heap, scratch.warmer);
         long size = 0;
         for (int i = 0; i < entries.size(); i++) {
             size += table.heap.capacity((int) entries.get(i));
@@ -101,6 +124,29 @@ final class TableWalk {
             if (row != 0) visitor.accept(row);
         }
         return end;
+    }
+
+    /** The writer stamps a version before it changes it, so a test counts if the version has no later stamp afterwards. */
+    private void dropScreenedOut(RowHeap heap, Warmer warmer) {
+        keysMet += entries.size();
+        LongPredicate test = screen;
+        if (test == null) return;
+        int kept = 0;
+        for (int from = 0; from < entries.size(); from += ProbeBatch.SIZE) {
+            int to = Math.min(from + ProbeBatch.SIZE, entries.size());
+            for (int i = from; i < to; i++) {
+                int head = (int) entries.get(i);
+                warmer.add(heap.address(head), Math.min(screenBytes, heap.capacity(head)));
+            }
+            warmer.load();
+            for (int i = from; i < to; i++) {
+                long row = heap.address((int) entries.get(i));
+                boolean passes = test.test(row);
+                VarHandle.acquireFence();
+                if (passes || Version.epoch(row) > epoch) entries.set(kept++, entries.get(i));
+            }
+        }
+        entries.truncate(kept);
     }
 
     /** Looks only at each row's first line, since most may be unchanged. */

@@ -89,14 +89,14 @@ class ScanUnderChangeTest {
         List<Long> sums = client.withSnapshot(snapshot -> {
             epochs.add(snapshot.epoch());
             if (epochs.size() == 1) {
+                payEveryone();
                 LocalNode.kill(cluster.nodes());
                 cluster.revive();
             }
             return sums(snapshot);
         });
-        assertThat(sums).hasSize(USERS).containsOnly(paid);
+        assertThat(sums).hasSize(USERS).containsOnly(paid + 1);
         assertThat(epochs).hasSizeGreaterThan(1);
-        cluster.revive();
     }
 
     @Test

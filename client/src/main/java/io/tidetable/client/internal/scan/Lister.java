@@ -43,11 +43,8 @@ public final class Lister {
     private static final int PLACE_BITS = 38;
     private static final long EPOCH_MASK = (1 << 15) - 1;
     private static final Duration LEASE = Duration.ofSeconds(60);
-    /** A filter that few rows pass must not keep its caller waiting, so a page ends after this time. */
+    /** A filter that few rows pass must not keep its caller waiting, so a page asks for no more rows after this time. */
     private static final Duration PAGE_TIME = Duration.ofSeconds(1);
-
-    /** A first page pins its epoch only for about its own time. A pin costs the owners, and a small table needs no second page. */
-    private static final Duration FIRST_LEASE = Duration.ofSeconds(2);
 
     /** The owners of this many partitions start at once, and of as many more for each partition that the page has finished. */
     private static final int AHEAD = 32;
@@ -70,7 +67,13 @@ public final class Lister {
     private int partitionsDone;
     private long bytes;
 
-    private Lister(Dispatcher dispatcher, Query query, Predicate<Listing.Entry> keep, long epoch, long place) {
+    private Lister(
+            Dispatcher dispatcher,
+            Query query,
+            Predicate<Listing.Entry> keep,
+            Request.Query.At at,
+            long epoch,
+            long place) {
         this.dispatcher = dispatcher;
         this.keep = keep;
         this.epoch = epoch;
@@ -86,7 +89,7 @@ public final class Lister {
                         new PartStream(
                                 dispatcher,
                                 owner,
-                                new Request.Query.Pinned(Request.Pin.ofListings(epoch)),
+                                at,
                                 resolved.selection(),
                                 partitions,
                                 partitions.get(0) == first ? place % Reply.Part.END : 0)));
@@ -99,24 +102,31 @@ public final class Lister {
         if (cursor < 0 || place >>> Integer.SIZE >= dispatcher.view().topology().partitions())
             throw RefusedException.invalid("that is no cursor of this cluster");
         if (cursor >>> PLACE_BITS > EPOCH_MASK) throw gone();
-        boolean isFirst = cursor == Listing.NO_CURSOR;
-        long epoch = isFirst
-                ? PinnedSnapshot.atNewestEpoch(firstEpoch, dispatcher, newest -> {
-                    pin(dispatcher, newest, FIRST_LEASE).forEach(Futures::await);
-                    return newest;
-                })
-                : resume(dispatcher, cursor >>> PLACE_BITS);
-        Future<?> renewal = dispatcher
+        if (cursor == Listing.NO_CURSOR)
+            return PinnedSnapshot.atNewestEpoch(
+                    firstEpoch, dispatcher, epoch -> firstPage(dispatcher, query, keep, epoch));
+        long epoch = resume(dispatcher, cursor >>> PLACE_BITS);
+        var pinned = new Request.Query.Pinned(Request.Pin.ofListings(epoch));
+        return new Lister(dispatcher, query, keep, pinned, epoch, place).fill(query.limit());
+    }
+
+    /** A pin costs the owners as much as their folds do, so the epoch is pinned only if the page takes long or has a successor. */
+    private static Listing firstPage(Dispatcher dispatcher, Query query, Predicate<Listing.Entry> keep, long epoch) {
+        Future<?> pinning = dispatcher
                 .loop()
-                .schedule(() -> pin(dispatcher, epoch, LEASE), FIRST_LEASE.toMillis() / 4, TimeUnit.MILLISECONDS);
+                .scheduleAtFixedRate(
+                        () -> pin(dispatcher, epoch, PAGE_TIME.multipliedBy(2)),
+                        dispatcher.view().topology().intervalNanos() / 4,
+                        PAGE_TIME.toNanos(),
+                        TimeUnit.NANOSECONDS);
         try {
-            // Only now is the map sure to have the table's number and fields at that epoch.
-            Listing page = new Lister(dispatcher, query, keep, epoch, place).fill(query.limit());
-            if (isFirst && page.cursor() != Listing.NO_CURSOR)
+            Listing page = new Lister(dispatcher, query, keep, new Request.Query.Recent(epoch, true), epoch, 0)
+                    .fill(query.limit());
+            if (page.cursor() != Listing.NO_CURSOR)
                 pin(dispatcher, epoch, LEASE).forEach(Futures::await);
             return page;
         } finally {
-            renewal.cancel(false);
+            pinning.cancel(false);
         }
     }
 
@@ -153,7 +163,10 @@ public final class Lister {
         long deadline = System.nanoTime() + PAGE_TIME.toNanos();
         boolean room;
         do room = addSlice(limit);
-        while (room && place < end && System.nanoTime() - deadline < 0);
+        while (room
+                && place < end
+                && (System.nanoTime() - deadline < 0
+                        || streamOf((int) (place >>> Integer.SIZE)).hasAsked()));
         return new Listing(
                 epoch, rows, place == end ? Listing.NO_CURSOR : (epoch & EPOCH_MASK) << PLACE_BITS | place / step);
     }
@@ -221,7 +234,7 @@ public final class Lister {
 
     private Reply.Part nextPart(int partition, int limit) {
         PartStream stream = streamOf(partition);
-        if (stream.isDry())
+        if (!stream.hasAsked())
             IntStream.range(partition, Math.min(topology.partitions(), partition + AHEAD * (partitionsDone + 1)))
                     .mapToObj(this::streamOf)
                     .distinct()

@@ -60,9 +60,9 @@ public final class PartStream {
             asked = ask(limit);
     }
 
-    /** Whether {@link #next} needs a reply that it has not taken yet. */
-    boolean isDry() {
-        return fetched.isEmpty();
+    /** Whether the next part is here or on its way. */
+    boolean hasAsked() {
+        return !fetched.isEmpty() || asked != null;
     }
 
     /** @param limit about how many rows are wanted, if the owner must be asked */

@@ -34,6 +34,11 @@ public final class RankHints {
             if (after != before) bounds = after;
         }
 
+        /** Whether {@link #note} would keep the row. */
+        public boolean wants(long row) {
+            return bounds.hasAllFrom(scores.of(row));
+        }
+
         public long builtTo() {
             return builtTo;
         }

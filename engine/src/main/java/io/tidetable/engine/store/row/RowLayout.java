@@ -82,7 +82,7 @@ public final class RowLayout {
         return integerOffsets;
     }
 
-    boolean isInTail(int position) {
+    public boolean isInTail(int position) {
         return shape.type(position) == FieldType.STRING || shape.type(position) == FieldType.BYTES;
     }
 
