@@ -1,5 +1,6 @@
 package io.tidetable.node.port;
 
+import io.tidetable.net.transport.Transport;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -35,6 +36,7 @@ public final class ClientPort implements AutoCloseable {
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final Map<EventLoop, Mailbox> mailboxes = new ConcurrentHashMap<>();
     private final Map<EventLoop, ReadBatch> readBatches = new ConcurrentHashMap<>();
+    private final Map<EventLoop, PacketBuffers> buffers = new ConcurrentHashMap<>();
     private final Consumer<Lookups> reads;
     private final UpdateIntake updates;
     private final Budget requestBudget;
@@ -70,8 +72,7 @@ public final class ClientPort implements AutoCloseable {
         channels.add(channel);
         boolean room = channels.size() <= limits().connections();
         channel.config().setWriteBufferWaterMark(ReplyWriter.PAUSE);
-        // A buffer that shrinks to the usual packet is often filled, which costs another system call.
-        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1024, 2048, MAX_READ_BYTES));
+        channel.config().setRecvByteBufAllocator(buffers(channel.eventLoop()).forReading());
         if (encrypted)
             channel.pipeline().addLast(policy.tls().orElseThrow().server().newHandler(channel.alloc()));
         ClientSession session = new ClientSession(channel, this, hello -> {
@@ -92,6 +93,7 @@ public final class ClientPort implements AutoCloseable {
     @Override
     public void close() {
         channels.close().awaitUninterruptibly();
+        buffers.forEach((loop, spares) -> Transport.submit(loop, spares::release));
     }
 
     void handle(Request request, Caller caller) {
@@ -104,6 +106,10 @@ public final class ClientPort implements AutoCloseable {
 
     Mailbox mailbox(EventLoop loop) {
         return mailboxes.computeIfAbsent(loop, _ -> new Mailbox(loop, protocol));
+    }
+
+    PacketBuffers buffers(EventLoop loop) {
+        return buffers.computeIfAbsent(loop, _ -> new PacketBuffers());
     }
 
     ReadBatch readBatch(EventLoop loop) {

@@ -74,7 +74,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         builtInInput = new BuiltInInput(channel);
         mailbox = port.mailbox(channel.eventLoop());
         readBatch = port.readBatch(channel.eventLoop());
-        replies = new ReplyWriter(channel, port.replyBudget());
+        replies = new ReplyWriter(channel, port.replyBudget(), port.buffers(channel.eventLoop()));
     }
 
     @Override

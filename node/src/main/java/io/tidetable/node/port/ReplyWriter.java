@@ -24,10 +24,12 @@ final class ReplyWriter {
 
     private final Channel channel;
     private final ReplyBudget budget;
+    private final PacketBuffers buffers;
     private @Nullable ByteBuf gathered;
     private long unreadBytes;
 
-    ReplyWriter(Channel channel, ReplyBudget budget) {
+    ReplyWriter(Channel channel, ReplyBudget budget, PacketBuffers buffers) {
+        this.buffers = buffers;
         this.channel = channel;
         this.budget = budget;
     }
@@ -53,7 +55,7 @@ final class ReplyWriter {
         gathered = null;
         int size = bytes.readableBytes();
         int capacity = bytes.capacity();
-        ChannelFuture written = channel.writeAndFlush(bytes);
+        ChannelFuture written = channel.writeAndFlush(buffers.keep(bytes));
         if (!written.isDone()) hold(size, capacity, written);
     }
 
@@ -63,7 +65,7 @@ final class ReplyWriter {
     }
 
     private ByteBuf buffer(int firstBytes) {
-        if (gathered == null) gathered = channel.alloc().ioBuffer(firstBytes);
+        if (gathered == null) gathered = buffers.take(channel.alloc(), firstBytes);
         return gathered;
     }
 
