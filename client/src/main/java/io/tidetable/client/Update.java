@@ -58,14 +58,21 @@ public final class Update {
     private final List<Edit> edits;
     private final @Nullable Identity identity;
     private final @Nullable DatedKey dated;
+    private final UpdateOrder.@Nullable Place place;
 
     private Update(
-            RowKey row, boolean delete, List<Edit> edits, @Nullable Identity identity, @Nullable DatedKey dated) {
+            RowKey row,
+            boolean delete,
+            List<Edit> edits,
+            @Nullable Identity identity,
+            @Nullable DatedKey dated,
+            UpdateOrder.@Nullable Place place) {
         this.row = row;
         this.delete = delete;
         this.edits = edits;
         this.identity = identity;
         this.dated = dated;
+        this.place = place;
     }
 
     public static Update of(String table, String key) {
@@ -73,7 +80,7 @@ public final class Update {
     }
 
     public static Update of(RowKey row) {
-        return new Update(row, false, List.of(), null, null);
+        return new Update(row, false, List.of(), null, null, null);
     }
 
     /**
@@ -115,7 +122,7 @@ public final class Update {
     }
 
     public Update delete() {
-        return new Update(row, true, edits, identity, dated);
+        return new Update(row, true, edits, identity, dated, place);
     }
 
     /**
@@ -146,12 +153,28 @@ public final class Update {
                         born,
                         false,
                         TimedKey.millisOf(idempotencyKey).orElse(0L)),
-                madeUp);
+                madeUp,
+                place);
+    }
+
+    /**
+     * The same update at a place in an {@link UpdateOrder}, or at none.
+     *
+     * @throws RefusedException if the place is another row's
+     */
+    public Update at(UpdateOrder.@Nullable Place other) {
+        if (other != null && !other.row.equals(row))
+            throw RefusedException.invalid("this place is for row " + other.row);
+        return new Update(row, delete, edits, identity, dated, other);
+    }
+
+    public Optional<UpdateOrder.Place> place() {
+        return Optional.ofNullable(place);
     }
 
     /** For sending again an update whose identity was stored. */
     public Update withIdentity(Identity same) {
-        return new Update(row, delete, edits, same, dated);
+        return new Update(row, delete, edits, same, dated, place);
     }
 
     /** False if its key was made up for another cluster, whose epochs mean nothing in this one. */
@@ -198,6 +221,6 @@ public final class Update {
         List<Edit> more = new ArrayList<>(edits.size() + 1);
         more.addAll(edits);
         more.add(edit);
-        return new Update(row, delete, more, identity, dated);
+        return new Update(row, delete, more, identity, dated, place);
     }
 }

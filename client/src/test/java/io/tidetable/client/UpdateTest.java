@@ -7,6 +7,7 @@ import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.Turn;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,6 +63,35 @@ class UpdateTest {
 
         assertThat(CompletableFuture.allOf(saved.toArray(CompletableFuture<?>[]::new)))
                 .succeedsWithin(Duration.ofSeconds(20));
+    }
+
+    @Test
+    void orderedUpdatesGoAtOnceAndThoseOutOfTurnGoAgainBehindTheOneThatWasRefused() throws Exception {
+        Session session = cluster.connect().session();
+        var order = new UpdateOrder();
+        List<CompletableFuture<Saved>> saved = new ArrayList<>();
+        for (int i = 0; i < 3; i++) saved.add(order.next(update.row(), place -> session.updateAsync(update.at(place))));
+        var sent = List.of(cluster.next(), cluster.next(), cluster.next());
+        long chain = sent.get(0).update().turn().chain();
+        assertThat(sent)
+                .extracting(got -> got.update().turn())
+                .containsExactly(new Turn(chain, 1, false), new Turn(chain, 2, true), new Turn(chain, 3, true));
+
+        sent.get(2).reply(Reply.OutOfTurn::new);
+        sent.get(1).reply(Reply.OutOfTurn::new);
+        sent.get(0).refuse(Refusal.BUSY);
+        var retried = cluster.next();
+        assertThat(retried.update().turn()).isEqualTo(new Turn(chain, 1, false));
+        retried.refuse(Refusal.FORBIDDEN);
+
+        var again = List.of(cluster.next(), cluster.next());
+        assertThat(again)
+                .extracting(got -> got.update().turn())
+                .containsExactly(new Turn(chain, 2, false), new Turn(chain, 3, true));
+        for (var got : again)
+            got.reply(id -> new Reply.Saved(id, 11, got.update().turn().number(), 0));
+        assertThatThrownBy(() -> await(saved.get(0))).isInstanceOf(RefusedException.class);
+        assertThat(await(saved.get(2))).isEqualTo(new Saved(11, 3));
     }
 
     @Test

@@ -25,6 +25,10 @@ public sealed interface Reply {
     @Tag(0xebee)
     record Clock(long id, long nanos) implements Reply {}
 
+    /** This try of an update was not looked at, because the owner has not logged the {@link Turn} before it. */
+    @Tag(0x7e2d)
+    record OutOfTurn(long id) implements Reply {}
+
     /** Sent unasked, with id 0: whether the node is short of processor time, and wants this connection's requests to share packets. */
     @Tag(0x6a71)
     record Gather(long id, boolean wanted) implements Reply {}

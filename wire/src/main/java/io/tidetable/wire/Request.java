@@ -114,25 +114,33 @@ public sealed interface Request {
             @Since(Format.V6) boolean timed,
             @Since(Format.V6) long beforeNanos,
             @Since(Format.V6) long keyMillis,
-            @Since(Format.V6) boolean erases)
+            @Since(Format.V6) boolean erases,
+            @Since(Format.V6) Turn turn)
             implements Request {
         /** The request id is a hash of the table, the row's key and a key that the caller chose. */
         public static final long CALLER_KEY = -1;
 
         public Update(long id, long cluster, long requestHigh, long requestLow, long born, byte[] body) {
-            this(id, cluster, requestHigh, requestLow, born, body, false, 0, 0, false);
+            this(id, cluster, requestHigh, requestLow, born, body, false, 0, 0, false, Turn.NONE);
         }
 
         public Update before(long nanos) {
-            return new Update(id, cluster, requestHigh, requestLow, born, body, true, nanos, keyMillis, erases);
+            return new Update(id, cluster, requestHigh, requestLow, born, body, true, nanos, keyMillis, erases, turn);
         }
 
         public Update withKeyMadeAt(long millis) {
-            return new Update(id, cluster, requestHigh, requestLow, born, body, timed, beforeNanos, millis, erases);
+            return new Update(
+                    id, cluster, requestHigh, requestLow, born, body, timed, beforeNanos, millis, erases, turn);
         }
 
         public Update erasing() {
-            return new Update(id, cluster, requestHigh, requestLow, born, body, timed, beforeNanos, keyMillis, true);
+            return new Update(
+                    id, cluster, requestHigh, requestLow, born, body, timed, beforeNanos, keyMillis, true, turn);
+        }
+
+        public Update in(Turn place) {
+            return new Update(
+                    id, cluster, requestHigh, requestLow, born, body, timed, beforeNanos, keyMillis, erases, place);
         }
 
         /** The {@code born} of a request id that stands for a key which was made up in that epoch, and names it. */

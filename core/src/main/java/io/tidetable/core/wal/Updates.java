@@ -63,6 +63,7 @@ public final class Updates {
     private final UpdateInbox inbox;
     private final Verdicts verdicts;
     private final Retries retries;
+    private final Turns turns = new Turns();
     private final IncomingUpdate[] stride = new IncomingUpdate[STRIDE];
     private final ChangeBudget changes;
     private List<Parked> parked = new ArrayList<>();
@@ -184,6 +185,7 @@ public final class Updates {
         if (!leaseHeld) update.refuse(Refusal.UNAVAILABLE, "this node is cut off from the control majority");
         else if (log == null) update.refuse(Refusal.NOT_OWNER, "another node owns partition " + update.partition);
         else if (!log.takesUpdates() || replica == null) return false;
+        else if (!turns.isDue(update.request, log.term)) update.caller.reply(new Reply.OutOfTurn(update.request.id()));
         else if (!retries.answer(update, log, replica)) append(update, log, replica);
         return true;
     }
@@ -251,6 +253,7 @@ public final class Updates {
         if (log.phase != OwnedLog.Phase.ACTIVE) stamped.appendEarly(number, log.term);
         groupCommit.add(log, stamped, number, entry);
         retries.logged(update);
+        turns.logged(request, log.term);
         logs.rows().add(update.rowKey, stamp);
         if (update.hasLargeAmount) logs.sums().logged(update.body, stamp);
         verdicts.answerWhenSure(update, stamped, number, replica);

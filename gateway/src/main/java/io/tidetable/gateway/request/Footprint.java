@@ -19,7 +19,7 @@ public record Footprint(Kind kind, ReadSet rows, int weight) {
 
     public enum Kind {
         READ,
-        /** Of one row. */
+        /** Of one row. It runs beside other writes, since their owner keeps a connection's writes of a row in order. */
         WRITE,
         /** It runs beside other posts of events, so that they share an epoch, and beside nothing else. */
         EVENTS,
@@ -42,7 +42,8 @@ public record Footprint(Kind kind, ReadSet rows, int weight) {
     public boolean conflictsWith(Footprint other) {
         if (kind == Kind.ALONE || other.kind == Kind.ALONE) return true;
         if (kind == Kind.EVENTS || other.kind == Kind.EVENTS) return kind != other.kind;
-        return kind == Kind.WRITE ? writesOneOf(other.rows) : other.kind == Kind.WRITE && other.writesOneOf(rows);
+        if (kind == other.kind) return false;
+        return kind == Kind.WRITE ? writesOneOf(other.rows) : other.writesOneOf(rows);
     }
 
     private boolean writesOneOf(ReadSet others) {

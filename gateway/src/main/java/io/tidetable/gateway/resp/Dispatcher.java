@@ -4,6 +4,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.tidetable.client.RefusedException;
+import io.tidetable.client.UpdateOrder;
 import io.tidetable.gateway.limits.HeavyWork;
 import io.tidetable.gateway.limits.Upload;
 import io.tidetable.gateway.request.Call;
@@ -34,7 +35,7 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
         this.connection = connection;
         this.work = work;
         this.uploads = uploads;
-        updates = new UpdateCommands(connection, work);
+        updates = new UpdateCommands(connection, work, new UpdateOrder());
         tableQueries = new QueryCommand(connection, work.listings());
         scans = new ScanCommand(connection, work.listings());
         housekeeping = new ConnectionCommands(connection);

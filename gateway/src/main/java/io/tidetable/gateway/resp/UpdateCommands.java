@@ -4,6 +4,7 @@ import io.tidetable.client.RowKey;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
+import io.tidetable.client.UpdateOrder;
 import io.tidetable.client.Values;
 import io.tidetable.client.json.JsonText;
 import io.tidetable.client.json.UpdateJson;
@@ -21,7 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** TT.UPDATE. */
-record UpdateCommands(Connection connection, HeavyWork work) {
+record UpdateCommands(Connection connection, HeavyWork work, UpdateOrder order) {
     private static final String USAGE =
             "TT.UPDATE TABLE:KEY ID [JSON] (IF FIELD VALUE | SET FIELD VALUE | ADD FIELD N | DELETE)...";
 
@@ -32,12 +33,15 @@ record UpdateCommands(Connection connection, HeavyWork work) {
         boolean asJson = command.keyword(2).equals("JSON");
         return new Plan(Footprint.ofWrite(key), Operation.UPDATE, () -> {
             RespWriter out = connection.reply();
-            return connection
-                    .seat(Right.UPDATE)
-                    .inJobOf(key.table())
-                    .thenCompose(SharedSessions.Seat::forUpdates)
-                    .thenCompose(open ->
-                            parse(open.client(), key, command, asJson ? 3 : 2).thenCompose(open.session()::updateAsync))
+            return order.next(
+                            key,
+                            place -> connection
+                                    .seat(Right.UPDATE)
+                                    .inJobOf(key.table())
+                                    .thenCompose(SharedSessions.Seat::forUpdates)
+                                    .thenCompose(open -> parse(open.client(), key, command, asJson ? 3 : 2)
+                                            .thenCompose(
+                                                    update -> open.session().updateAsync(update.at(place)))))
                     .thenApply(saved -> asJson
                             ? out.bulk(UpdateJson.describe(saved, new JsonText(96).raw("{"))
                                     .raw("}")

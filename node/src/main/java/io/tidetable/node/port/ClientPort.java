@@ -1,7 +1,5 @@
 package io.tidetable.node.port;
 
-import io.tidetable.net.transport.Transport;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
@@ -12,6 +10,7 @@ import io.tidetable.core.spi.UpdateIntake;
 import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.SparseLog;
+import io.tidetable.net.transport.Transport;
 import io.tidetable.node.port.released.Dialect;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Refusal;

@@ -1,10 +1,10 @@
 package io.tidetable.node.port;
 
-import io.netty.util.UncheckedBooleanSupplier;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.util.UncheckedBooleanSupplier;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -38,7 +38,8 @@ final class PacketBuffers {
     /** For a connection of this loop. A buffer that shrank to the usual packet would often be filled, which costs another system call. */
     @SuppressWarnings("deprecation") // Netty's allocators still give and take the older kind of handle.
     RecvByteBufAllocator forReading() {
-        final class Reusing extends RecvByteBufAllocator.DelegatingHandle implements RecvByteBufAllocator.ExtendedHandle {
+        final class Reusing extends RecvByteBufAllocator.DelegatingHandle
+                implements RecvByteBufAllocator.ExtendedHandle {
             Reusing(RecvByteBufAllocator.Handle sizer) {
                 super(sizer);
             }

@@ -14,7 +14,8 @@ class PacketBuffersTest {
     @AfterEach
     void nothingIsLeft() {
         buffers.release();
-        assertThat(pool.metric().usedDirectMemory() + pool.metric().usedHeapMemory()).isZero();
+        assertThat(pool.metric().usedDirectMemory() + pool.metric().usedHeapMemory())
+                .isZero();
     }
 
     @Test
@@ -34,6 +35,7 @@ class PacketBuffersTest {
 
     @Test
     void aBufferThatHasGrownIsNotKept() {
-        assertThat(buffers.keep(buffers.take(pool, 10).writeZero(100_000)).release()).isTrue();
+        assertThat(buffers.keep(buffers.take(pool, 10).writeZero(100_000)).release())
+                .isTrue();
     }
 }

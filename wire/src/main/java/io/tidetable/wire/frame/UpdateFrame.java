@@ -10,7 +10,8 @@ import io.tidetable.wire.codec.Codec;
  * Reads an encoded {@link Request.Update} in place, and is moved from one to the next.
  *
  * <pre>
- * tag:2 | id:8 | cluster:8 | high:8 | low:8 | born:8 | length | body | timed:1 | beforeNanos:8 | keyMillis:8 | erases:1
+ * tag:2 | id:8 | cluster:8 | high:8 | low:8 | born:8 | length | body | timed:1 | beforeNanos:8 | keyMillis:8 | erases:1 | turn
+ * turn:   chain:8 | number:8 | follows:1
  * </pre>
  */
 public final class UpdateFrame {
@@ -28,7 +29,10 @@ public final class UpdateFrame {
     private static final int BEFORE = 1;
     private static final int KEY_MILLIS = BEFORE + Long.BYTES;
     private static final int ERASES = KEY_MILLIS + Long.BYTES;
-    private static final int TAIL_BYTES = ERASES + 1;
+    private static final int CHAIN = ERASES + 1;
+    private static final int TURN_NUMBER = CHAIN + Long.BYTES;
+    private static final int FOLLOWS = TURN_NUMBER + Long.BYTES;
+    private static final int TAIL_BYTES = FOLLOWS + 1;
 
     private static final int MAX_LENGTH_BYTES = 5;
 
@@ -130,6 +134,18 @@ public final class UpdateFrame {
 
     public boolean erases() {
         return bytes[bodyEnd + ERASES] != 0;
+    }
+
+    public long chain() {
+        return longAt(bodyEnd + CHAIN);
+    }
+
+    public long turnNumber() {
+        return longAt(bodyEnd + TURN_NUMBER);
+    }
+
+    public boolean follows() {
+        return bytes[bodyEnd + FOLLOWS] != 0;
     }
 
     private long longAt(int at) {

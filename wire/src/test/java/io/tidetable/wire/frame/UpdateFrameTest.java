@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.Turn;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,8 +19,8 @@ class UpdateFrameTest {
     void itReadsWhatTheCodecWrites(int bodyBytes) {
         byte[] body = new byte[bodyBytes];
         Arrays.fill(body, (byte) -3);
-        byte[] bytes =
-                Request.CODEC.encode(new Request.Update(1, 2, 3, 4, -5, body, bodyBytes > 1, 6, 7, bodyBytes < 128));
+        byte[] bytes = Request.CODEC.encode(new Request.Update(
+                1, 2, 3, 4, -5, body, bodyBytes > 1, 6, 7, bodyBytes < 128, new Turn(8, 9, bodyBytes % 2 == 0)));
         assertThat(UpdateFrame.isOne(Unpooled.wrappedBuffer(bytes), 0, bytes.length))
                 .isTrue();
 
@@ -36,7 +37,8 @@ class UpdateFrameTest {
                 in.timed(),
                 in.beforeNanos(),
                 in.keyMillis(),
-                in.erases());
+                in.erases(),
+                new Turn(in.chain(), in.turnNumber(), in.follows()));
         assertThat(Request.CODEC.encode(read)).isEqualTo(bytes);
     }
 

@@ -112,6 +112,8 @@ public abstract class UpdateCall extends RowCall<Saved> {
         Request.Update request = new Request.Update(
                         id, dispatcher.view().topology().cluster(), same.high(), same.low(), same.born(), body)
                 .withKeyMadeAt(same.keyMillis());
+        if (update.place().isPresent())
+            request = request.in(update.place().get().turn());
         return erases() ? request.erasing() : request;
     }
 
@@ -120,6 +122,12 @@ public abstract class UpdateCall extends RowCall<Saved> {
         if (reply instanceof Reply.Clock) {
             // The try was held up, or the link's last reading of the node's clock was old. Now it has a new one.
             attempt(System.nanoTime());
+            return;
+        }
+        if (reply instanceof Reply.OutOfTurn) {
+            update.place()
+                    .orElseThrow()
+                    .resendWhenDue(() -> dispatcher.loop().execute(() -> attempt(System.nanoTime())));
             return;
         }
         if (reply instanceof Reply.Judged judged) {
@@ -140,7 +148,9 @@ public abstract class UpdateCall extends RowCall<Saved> {
         Update.Identity same = Objects.requireNonNull(identity);
         return new OutcomeUnknownException(
                 cause,
-                update.withIdentity(new Update.Identity(same.high(), same.low(), same.born(), true, same.keyMillis())));
+                update.at(null)
+                        .withIdentity(
+                                new Update.Identity(same.high(), same.low(), same.born(), true, same.keyMillis())));
     }
 
     private Saved saved(long stamp, long position, long rememberedEpochs, long knownSinceMillis) {
