@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
-/** Measures each second how much processor time a node has free. {@link Gathering}, {@link ThreadPlacement} and {@link Starvation} go by that. */
+/** Measures each second how much processor time a node has free. {@link Gathering}, {@link ThreadPlacement} and {@link WorkerPool} go by that. */
 public final class FreeTime implements AutoCloseable {
     private static final SparseLog LOG = new SparseLog(FreeTime.class);
     private static final OperatingSystemMXBean SYSTEM =

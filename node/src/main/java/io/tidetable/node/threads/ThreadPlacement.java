@@ -16,6 +16,8 @@ import java.util.regex.Pattern;
 final class ThreadPlacement {
     private static final Pattern REQUEST_THREAD = Pattern.compile("(clients|protocol|journal)-\\d.*");
 
+    private static final Pattern WORKER = Pattern.compile("(worker|relief)-.*");
+
     /** A child process inherits the cores of the thread that starts it, so such a thread keeps them all. */
     private static final Pattern STARTS_PROCESSES = Pattern.compile("jobs.*|java");
 
@@ -25,6 +27,9 @@ final class ThreadPlacement {
     /** Below this share of one core, request threads gain too little to keep other nodes off that core. */
     private static final double MIN_USE = 0.2;
 
+    /** Links, files, the collector and the compilers keep to the unclaimed cores if those are at least this share of all. */
+    private static final double MIN_UNCLAIMED = 1.0 / 3;
+
     private static final Duration REQUEST_SLICE = Duration.ofMillis(1);
 
     /** A sync starts and ends with a few microseconds of work, which go before other requests' work. */
@@ -33,12 +38,14 @@ final class ThreadPlacement {
     private static final class Placed {
         final boolean servesRequests;
         final boolean startsProcesses;
+        final boolean isWorker;
         List<Integer> cores = List.of();
         long processorNanos;
 
         Placed(SystemThread thread) {
             String name = thread.name();
             servesRequests = REQUEST_THREAD.matcher(name).matches();
+            isWorker = WORKER.matcher(name).matches();
             startsProcesses = STARTS_PROCESSES.matcher(name).matches();
             if (servesRequests)
                 Scheduler.schedule(
@@ -85,10 +92,14 @@ final class ThreadPlacement {
         List<Integer> own = claims.own();
         everPlaced |= !own.isEmpty();
         if (!everPlaced) return;
-        List<Integer> others = own.isEmpty() ? allowed : claims.open();
+        List<Integer> open = own.isEmpty() ? allowed : claims.open();
+        List<Integer> unclaimed = open.stream().filter(core -> !own.contains(core)).toList();
+        List<Integer> others = unclaimed.size() >= MIN_UNCLAIMED * allowed.size() ? unclaimed : open;
         threads.forEach((thread, placed) -> {
-            List<Integer> cores =
-                    own.isEmpty() || placed.startsProcesses ? allowed : placed.servesRequests ? own : others;
+            List<Integer> cores;
+            if (own.isEmpty() || placed.startsProcesses) cores = allowed;
+            else if (placed.servesRequests) cores = own;
+            else cores = placed.isWorker ? open : others;
             if (!cores.equals(placed.cores)) Scheduler.confine(thread.id(), cores);
             placed.cores = cores;
         });

@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
  * a lock that the protocol thread would have to wait for. The protocol bounds how much work it hands over.
  *
  * <p>A thread without privileges cannot raise its priority again. So a relief crew of normal priority takes the work during a
- * recovery, and while the yielding crew starves.
+ * recovery, and while other threads crowd the cores. Yielding would then protect nothing: epochs would be late, and each pause
+ * of the JVM would last until a starved worker had had its turn.
  */
 public final class WorkerPool implements Workers {
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** For how long after a sign of recovery the workers do not yield. */
     private static final Duration HURRY = Duration.ofSeconds(1);
@@ -34,7 +34,7 @@ public final class WorkerPool implements Workers {
 
     private final ProtocolThread host;
     private final int count;
-    private final Starvation starvation;
+    private final BooleanSupplier crowded;
     private final List<Queue<Runnable>> queues = Stream.<Queue<Runnable>>generate(ConcurrentLinkedQueue::new)
             .limit(Urgency.values().length)
             .toList();
@@ -49,18 +49,19 @@ public final class WorkerPool implements Workers {
     private final AtomicInteger scanTurns = new AtomicInteger();
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean mayYield = true;
+    private volatile long hurryEndNanos = System.nanoTime();
     private volatile boolean stopped;
 
     /** @param crowded whether threads of normal priority fill the cores */
     public WorkerPool(ProtocolThread host, int count, WorkerPriority priority, BooleanSupplier crowded) {
         this.host = host;
         this.count = count;
-        starvation = new Starvation(System::nanoTime, crowded);
+        this.crowded = crowded;
         forRelief = priority == WorkerPriority.NORMAL ? forWorkers : new Semaphore(0);
         hire("worker-", count, priority, forWorkers, this::mostUrgent);
         if (priority != WorkerPriority.NORMAL)
             hire("relief-", count, WorkerPriority.NORMAL, forRelief, this::mostUrgent);
-        hire("worker-", 1, WorkerPriority.NORMAL, forLongest, longest::poll);
+        hire("hot-key-", 1, WorkerPriority.NORMAL, forLongest, longest::poll);
         hire("query-", 1, WorkerPriority.NORMAL, forBrief, brief::poll);
         threads.forEach(Thread::start);
     }
@@ -91,7 +92,7 @@ public final class WorkerPool implements Workers {
 
     @Override
     public void hurry() {
-        starvation.relieveFor(HURRY);
+        hurryEndNanos = System.nanoTime() + HURRY.toNanos();
     }
 
     @Override
@@ -108,7 +109,7 @@ public final class WorkerPool implements Workers {
 
     /** The permits of the crew that works now. The relief crew takes over what waits for the other. */
     private Semaphore onDuty() {
-        if (mayYield && !starvation.needsRelief()) return forWorkers;
+        if (mayYield && !crowded.getAsBoolean() && System.nanoTime() - hurryEndNanos >= 0) return forWorkers;
         forRelief.release(forWorkers.drainPermits());
         if (stopped) wakeAll();
         return forRelief;
@@ -163,10 +164,8 @@ public final class WorkerPool implements Workers {
 
     private void runWatched(Runnable task) {
         long start = System.nanoTime();
-        long processorStart = THREADS.getCurrentThreadCpuTime();
         task.run();
         host.gathering().countBatchWork(System.nanoTime() - start);
-        starvation.record(System.nanoTime() - start, THREADS.getCurrentThreadCpuTime() - processorStart);
         onDuty();
     }
 

@@ -7,14 +7,11 @@ import org.slf4j.LoggerFactory;
 
 /** How far batch work yields to reads and updates. Linux only. */
 public enum WorkerPriority {
-    /** Workers compete as equals. */
-    NORMAL(Policy.BATCH, 0),
+    /** Workers compete almost as equals. One step of niceness keeps their own time from counting as a crowd on the cores. */
+    NORMAL(Policy.BATCH, 1),
     /** Workers get a tenth of a contested core. */
     LOW(Policy.BATCH, 10),
-    /**
-     * Workers get only what no other thread wants. That takes half a millisecond off the p99 of reads. It is not the default, since
-     * the node then uses 4% more processor time. It suits a machine with cores to spare. See journal/placed-threads.md.
-     */
+    /** Workers get only what no other thread wants, and are put off their core at once. */
     IDLE(Policy.IDLE, 10);
 
     private static final Logger LOG = LoggerFactory.getLogger(WorkerPriority.class);

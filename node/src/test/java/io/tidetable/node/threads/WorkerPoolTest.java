@@ -28,7 +28,8 @@ class WorkerPoolTest {
     private static final int POLICY = 38;
 
     private final ProtocolThread host = new ProtocolThread(_ -> {}, _ -> 0, new Gathering(Duration.ZERO));
-    private final WorkerPool pool = new WorkerPool(host, 1, WorkerPriority.LOW, () -> true);
+    private final AtomicBoolean crowded = new AtomicBoolean();
+    private final WorkerPool pool = new WorkerPool(host, 1, WorkerPriority.LOW, crowded::get);
     private final CompletableFuture<Void> release = new CompletableFuture<>();
 
     @AfterEach
@@ -115,7 +116,7 @@ class WorkerPoolTest {
     void aRecoveryYieldsToNothing() {
         CompletableFuture<String> worker = new CompletableFuture<>();
         pool.run(Urgency.RECOVERY, WorkerPoolTest::niceness, worker::complete);
-        assertThat(worker.join()).isEqualTo(niceness());
+        assertThat(worker.join()).isEqualTo(nicenessOfRelief());
     }
 
     @Test
@@ -124,7 +125,7 @@ class WorkerPoolTest {
         BlockingQueue<String> workers = new LinkedBlockingQueue<>();
         pool.mayYield(false);
         pool.run(Urgency.BARRIER, WorkerPoolTest::niceness, workers::add);
-        assertThat(workers.take()).isEqualTo(niceness());
+        assertThat(workers.take()).isEqualTo(nicenessOfRelief());
 
         pool.mayYield(true);
         pool.run(Urgency.BARRIER, WorkerPoolTest::niceness, workers::add);
@@ -132,12 +133,9 @@ class WorkerPoolTest {
     }
 
     @Test
-    void workGoesToTheReliefCrewOnceAWorkerGetsNoProcessorOnCrowdedCores() {
+    void workGoesToTheReliefCrewOnCrowdedCores() {
         CompletableFuture<String> next = new CompletableFuture<>();
-        Supplier<Boolean> offTheCore = () -> new CompletableFuture<Boolean>()
-                .completeOnTimeout(true, 1, TimeUnit.SECONDS)
-                .join();
-        pool.run(Urgency.BARRIER, offTheCore, _ -> {});
+        crowded.set(true);
         pool.run(Urgency.BARRIER, () -> Thread.currentThread().getName(), next::complete);
         assertThat(next.join()).startsWith("relief");
     }
@@ -158,13 +156,18 @@ class WorkerPoolTest {
     void theLongestTaskYieldsToNothing() {
         CompletableFuture<String> worker = new CompletableFuture<>();
         pool.runLongest(WorkerPoolTest::niceness, worker::complete);
-        assertThat(worker.join()).isEqualTo(niceness());
+        assertThat(worker.join()).isEqualTo(nicenessOfRelief());
     }
 
     private void occupy(WorkerPool pool) {
         CompletableFuture<Void> running = new CompletableFuture<>();
         pool.run(Urgency.BACKGROUND, () -> running.complete(null) && release.join() == null, _ -> {});
         running.join();
+    }
+
+    /** One step below this thread's, or the relief crew would crowd the cores itself, and stay on duty for good. */
+    private static String nicenessOfRelief() {
+        return Integer.toString(Math.min(19, Integer.parseInt(niceness()) + 1));
     }
 
     private static String niceness() {

@@ -60,7 +60,7 @@ public final class SharedSettings {
             names = "--worker-priority",
             paramLabel = "normal|low|idle",
             description = "How far workers yield to reads and updates.")
-    WorkerPriority workerPriority = WorkerPriority.LOW;
+    WorkerPriority workerPriority = WorkerPriority.IDLE;
 
     @Option(
             names = "--place-threads",
