@@ -93,7 +93,8 @@ final class ThreadPlacement {
         everPlaced |= !own.isEmpty();
         if (!everPlaced) return;
         List<Integer> open = own.isEmpty() ? allowed : claims.open();
-        List<Integer> unclaimed = open.stream().filter(core -> !own.contains(core)).toList();
+        List<Integer> unclaimed =
+                open.stream().filter(core -> !own.contains(core)).toList();
         List<Integer> others = unclaimed.size() >= MIN_UNCLAIMED * allowed.size() ? unclaimed : open;
         threads.forEach((thread, placed) -> {
             List<Integer> cores;

@@ -1,8 +1,6 @@
 package io.tidetable.node.threads;
 
 import io.tidetable.core.spi.engine.Workers;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
