@@ -15,6 +15,7 @@ import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.core.spi.input.Sources;
 import io.tidetable.core.spi.storage.DamageLog;
 import io.tidetable.engine.OffHeapEngine;
+import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.time.TimerCounts;
 import io.tidetable.net.transport.Gathering;
 import io.tidetable.node.jobs.ProcessRole;
@@ -28,6 +29,7 @@ import io.tidetable.node.threads.ProcessUsage;
 import io.tidetable.node.threads.ProtocolThread;
 import io.tidetable.node.threads.WorkerPool;
 import io.tidetable.storage.Storage;
+import io.tidetable.storage.io.FileDisk;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -121,8 +123,7 @@ final class Incarnation implements AutoCloseable {
         Storage storage;
         try {
             storage = Storage.open(
-                    around.config.folder().store(),
-                    around.config.diskIo(),
+                    FileDisk.lock(around.config.folder().store(), around.config.diskIo(), Memory::allocate),
                     host::execute,
                     host::fail,
                     around.damage,

@@ -10,7 +10,6 @@ import io.tidetable.storage.folder.Folder;
 import io.tidetable.storage.folder.SetAside;
 import io.tidetable.storage.io.Buffers;
 import io.tidetable.storage.io.Disk;
-import io.tidetable.storage.io.DiskIo;
 import io.tidetable.storage.io.FileDisk;
 import io.tidetable.storage.io.Sizes;
 import io.tidetable.storage.io.Tasks;
@@ -18,7 +17,6 @@ import io.tidetable.storage.io.Threads;
 import io.tidetable.storage.wal.FileJournal;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -68,14 +66,8 @@ public final class Storage implements Closeable {
      * @param readerStarts is run first on each thread that reads chunks
      */
     public static Storage open(
-            Path folder,
-            DiskIo io,
-            Executor protocol,
-            Consumer<Throwable> failed,
-            DamageLog damage,
-            Runnable readerStarts)
+            FileDisk disk, Executor protocol, Consumer<Throwable> failed, DamageLog damage, Runnable readerStarts)
             throws IOException {
-        FileDisk disk = FileDisk.lock(folder, io);
         ExecutorService journal = pool("journal", 1, () -> {});
         ExecutorService lineage = pool("lineage", 1, () -> {});
         ExecutorService checkpoints = pool("checkpoints", 1, () -> {});

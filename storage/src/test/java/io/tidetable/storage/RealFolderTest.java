@@ -42,8 +42,7 @@ class RealFolderTest {
 
     private Storage open(DiskIo io) throws IOException {
         return Storage.open(
-                folder.resolve("data/storage"),
-                io,
+                FileDisk.lock(folder.resolve("data/storage"), io),
                 protocol::add,
                 failure -> {
                     throw new AssertionError(failure);
@@ -61,7 +60,11 @@ class RealFolderTest {
         var readersMayRun = new CompletableFuture<Void>();
         var worked = new CompletableFuture<Boolean>();
         try (Storage storage = Storage.open(
-                folder, DiskIo.BUFFERED, protocol::add, worked::completeExceptionally, damage, readersMayRun::join)) {
+                FileDisk.lock(folder, DiskIo.BUFFERED),
+                protocol::add,
+                worked::completeExceptionally,
+                damage,
+                readersMayRun::join)) {
             storage.chunks().trySync(worked::complete);
             try {
                 assertThat(worked).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(true);

@@ -2,6 +2,8 @@ package io.tidetable.storage.io;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,9 @@ public final class FileDisk implements Disk {
 
     private static final OpenOption DIRECT = directOption();
 
+    /** That of a huge page. */
+    private static final int SLAB_BYTES = 2 << 20;
+
     private final Path folder;
     private final int blockBytes;
     /** Null with direct I/O. */
@@ -32,7 +38,13 @@ public final class FileDisk implements Disk {
     private final Set<FileChannel> channels = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private FileDisk(Path folder, int blockBytes, DiskIo io) {
+    private final LongFunction<MemorySegment> memory;
+
+    /** What is left of the memory from which buffers are cut. */
+    private ByteBuffer slab = ByteBuffer.allocate(0);
+
+    private FileDisk(Path folder, int blockBytes, DiskIo io, LongFunction<MemorySegment> memory) {
+        this.memory = memory;
         this.cache = io == DiskIo.BUFFERED ? new PageCache() : null;
         this.folder = folder;
         this.blockBytes = blockBytes;
@@ -51,8 +63,13 @@ public final class FileDisk implements Disk {
 
     /** Makes the folder if it is missing, and keeps others out of it until closed. */
     public static FileDisk lock(Path path, DiskIo io) throws IOException {
+        return lock(path, io, bytes -> Arena.ofAuto().allocate(bytes));
+    }
+
+    /** @param memory gives the memory for buffers. A direct write from a huge page takes a fifth less time. */
+    public static FileDisk lock(Path path, DiskIo io, LongFunction<MemorySegment> memory) throws IOException {
         Path folder = Durably.createFolder(path).toRealPath();
-        var disk = new FileDisk(folder, (int) Files.getFileStore(folder).getBlockSize(), io);
+        var disk = new FileDisk(folder, (int) Files.getFileStore(folder).getBlockSize(), io, memory);
         if (!LOCKED.add(folder)) throw new IOException(folder + " is already open in this process");
         try {
             var lock = FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -71,10 +88,15 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public ByteBuffer allocate(int bytes) {
-        return ByteBuffer.allocateDirect(bytes + blockBytes)
-                .alignedSlice(blockBytes)
-                .slice(0, bytes);
+    public synchronized ByteBuffer allocate(int bytes) {
+        int blocks = (int) Frame.roundUp(bytes, blockBytes);
+        if (slab.remaining() < blocks)
+            slab = memory.apply(Math.max(SLAB_BYTES, blocks + blockBytes))
+                    .asByteBuffer()
+                    .alignedSlice(blockBytes);
+        ByteBuffer buffer = slab.slice(slab.position(), bytes);
+        slab.position(slab.position() + blocks);
+        return buffer;
     }
 
     @Override
