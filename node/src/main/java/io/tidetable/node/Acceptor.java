@@ -17,6 +17,7 @@ import io.tidetable.node.link.Admission;
 import io.tidetable.node.link.PeerTrust;
 import io.tidetable.node.link.TcpLinks;
 import io.tidetable.node.port.ClientPort;
+import io.tidetable.node.port.ReadBuffers;
 import io.tidetable.wire.Request;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -128,13 +129,17 @@ public final class Acceptor implements AutoCloseable {
             strangers.release();
         };
         var _ = channel.closeFuture().addListener(_ -> introduced.run());
-        channel.pipeline().addLast(new Sorter(introduced));
+        var reading = new ReadBuffers();
+        channel.config().setRecvByteBufAllocator(reading);
+        channel.pipeline().addLast(new Sorter(reading, introduced));
     }
 
     private final class Sorter extends ByteToMessageDecoder {
+        private final ReadBuffers reading;
         private final Runnable introduced;
 
-        Sorter(Runnable introduced) {
+        Sorter(ReadBuffers reading, Runnable introduced) {
+            this.reading = reading;
             this.introduced = introduced;
         }
 
@@ -154,7 +159,7 @@ public final class Acceptor implements AutoCloseable {
                 introduced.run();
                 jobs.accept(channel, job);
             } else if (running.isPresent() && (encrypted || magic == Request.MAGIC)) {
-                running.get().clients.accept(channel, encrypted, introduced);
+                running.get().clients.accept(channel, reading, encrypted, introduced);
             } else {
                 in.skipBytes(in.readableBytes());
                 var _ = channel.close();

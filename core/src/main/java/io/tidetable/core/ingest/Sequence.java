@@ -1,7 +1,7 @@
 package io.tidetable.core.ingest;
 
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * Batches of one stream that came over one connection, each starting where the last one ended. A producer sends such
@@ -17,8 +17,8 @@ final class Sequence {
     /** The end of the batches that have been turned back since, for their sender to send again. */
     long turnedBackTo;
 
-    /** The offsets of its batches that wait for their answers. */
-    final NavigableSet<Long> unanswered = new TreeSet<>();
+    /** The offsets of its batches that wait for their answers, lowest first. */
+    final Deque<Long> unanswered = new ArrayDeque<>(1);
 
     private long conflictAt = Long.MAX_VALUE;
 

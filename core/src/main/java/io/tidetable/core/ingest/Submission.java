@@ -139,7 +139,7 @@ final class Submission {
 
     /** Whether a batch that its sender sent before it is still to be answered. */
     boolean behindUnanswered() {
-        return sequence.unanswered.lower(from()) != null;
+        return !sequence.unanswered.isEmpty() && sequence.unanswered.getFirst() < from();
     }
 
     void reply(Reply reply) {

@@ -67,11 +67,11 @@ public final class ClientPort implements AutoCloseable {
      *
      * @param admitted told once the client has said who it is
      */
-    public void accept(Channel channel, boolean encrypted, Runnable admitted) {
+    public void accept(Channel channel, ReadBuffers reading, boolean encrypted, Runnable admitted) {
         channels.add(channel);
         boolean room = channels.size() <= limits().connections();
         channel.config().setWriteBufferWaterMark(ReplyWriter.PAUSE);
-        channel.config().setRecvByteBufAllocator(buffers(channel.eventLoop()).forReading());
+        reading.serveClient(buffers(channel.eventLoop()));
         if (encrypted)
             channel.pipeline().addLast(policy.tls().orElseThrow().server().newHandler(channel.alloc()));
         ClientSession session = new ClientSession(channel, this, hello -> {

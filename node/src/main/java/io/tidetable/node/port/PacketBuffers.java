@@ -2,9 +2,6 @@ package io.tidetable.node.port;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
-import io.netty.channel.RecvByteBufAllocator;
-import io.netty.util.UncheckedBooleanSupplier;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -13,7 +10,7 @@ import java.util.Deque;
  * the pool hands out the buffer that has been idle longest. These are used again at once, while they are in the cache.
  */
 final class PacketBuffers {
-    private static final int BYTES = 2048;
+    static final int BYTES = 2048;
 
     /** One for each connection that a batch of reads may answer. */
     private static final int MOST_SPARES = 64;
@@ -33,33 +30,6 @@ final class PacketBuffers {
     ByteBuf keep(ByteBuf buffer) {
         if (buffer.capacity() == BYTES && spares.size() < MOST_SPARES) spares.addLast(buffer.retain());
         return buffer;
-    }
-
-    /** For a connection of this loop. A buffer that shrank to the usual packet would often be filled, which costs another system call. */
-    @SuppressWarnings("deprecation") // Netty's allocators still give and take the older kind of handle.
-    RecvByteBufAllocator forReading() {
-        final class Reusing extends RecvByteBufAllocator.DelegatingHandle
-                implements RecvByteBufAllocator.ExtendedHandle {
-            Reusing(RecvByteBufAllocator.Handle sizer) {
-                super(sizer);
-            }
-
-            @Override
-            public ByteBuf allocate(ByteBufAllocator pool) {
-                return keep(take(pool, guess()));
-            }
-
-            @Override
-            public boolean continueReading(UncheckedBooleanSupplier mayHaveMore) {
-                return ((RecvByteBufAllocator.ExtendedHandle) delegate()).continueReading(mayHaveMore);
-            }
-        }
-        return new AdaptiveRecvByteBufAllocator(BYTES, BYTES, ClientPort.MAX_READ_BYTES) {
-            @Override
-            public Handle newHandle() {
-                return new Reusing(super.newHandle());
-            }
-        };
     }
 
     void release() {

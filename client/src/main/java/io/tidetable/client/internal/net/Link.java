@@ -2,6 +2,7 @@ package io.tidetable.client.internal.net;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -93,6 +94,8 @@ public final class Link extends SimpleChannelInboundHandler<ByteBuf> {
                 .channel(channelType)
                 .resolver(HostNames.SYSTEM)
                 .option(ChannelOption.TCP_NODELAY, true)
+                // A buffer that shrank to the usual packet would often be filled, which costs another system call.
+                .option(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(2048, 2048, 64 << 10))
                 .handler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel socket) {
@@ -213,7 +216,10 @@ public final class Link extends SimpleChannelInboundHandler<ByteBuf> {
         Reply reply = Reply.CODEC.read(frame);
         answered = true;
         if (reply instanceof Reply.Clock clock) nodeClock.heard(clock.nanos(), System.nanoTime());
-        if (reply instanceof Reply.Gather gather) packets.gather(nextPacket, gather.wanted() && !failed());
+        if (reply instanceof Reply.Gather gather) {
+            packets.gather(nextPacket, gather.wanted() && !failed());
+            return;
+        }
         if (!ready) {
             onHello(reply);
             return;
