@@ -17,7 +17,7 @@ class RecentIdsTest {
         List<Id> added = new ArrayList<>();
         int denied = 0;
         for (int i = 0; i < 100_000; i++) {
-            long epoch = 100 + i / 500;
+            long epoch = 100L + i / 500;
             var id = new Id(epoch + (i % 1000 == 0 ? random.nextInt(-100, 10) : -random.nextInt(3)), random.nextInt());
             if (recent.surelyLacks(id.birth, id.hash)) denied++;
             recent.add(id.birth, id.hash);
