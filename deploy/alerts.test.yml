@@ -104,3 +104,13 @@ tests:
         eval_time: 78m
         exp_samples:
           - {labels: '{alertname="TidetableDamagedFiles"}', value: 1}
+
+  - name: a named job's lag is not hidden by the other jobs
+    interval: 1m
+    input_series:
+      - {series: 'tidetable_epoch_interval_seconds{job="tidetable",instance="a"}', values: 0.5x20}
+      - {series: 'tidetable_lag_seconds{job="tidetable",instance="a"}', values: 0.1x20}
+      - {series: 'tidetable_epoch_interval_seconds{job="tidetable",job_name="abuse",instance="a"}', values: 0.5x20}
+      - {series: 'tidetable_lag_seconds{job="tidetable",job_name="abuse",instance="a"}', values: 9x20}
+    promql_expr_test:
+      - {expr: count by (job_name) (ALERTS), eval_time: 15m, exp_samples: [{labels: '{job_name="abuse"}', value: 1}]}

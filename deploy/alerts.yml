@@ -1,11 +1,11 @@
 # Prometheus alert rules. They expect one scrape job for each cluster, named tidetable or tidetable-NAME, over all its nodes.
-# Every node reports the cluster's figures, so those rules aggregate by job.
+# Every node reports the cluster's figures, so those rules aggregate by job. A named job's series also have the label job_name.
 groups:
   - name: tidetable
     rules:
       - alert: TidetableNotServing
         # A node that cannot be scraped has no figures, so `up` stands in when none can.
-        expr: max by (job) (tidetable_ready) == 0 or max by (job) (up{job=~"tidetable(-.+)?"}) == 0
+        expr: max by (job, job_name) (tidetable_ready) == 0 or max by (job) (up{job=~"tidetable(-.+)?"}) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -13,7 +13,7 @@ groups:
           description: "`tidetable status` names what the cluster is waiting for. If it is healthy, Prometheus cannot scrape any node."
 
       - alert: TidetableNoController
-        expr: max by (job) (tidetable_controller_reachable) == 0 or max by (job) (up{job=~"tidetable(-.+)?"}) == 0
+        expr: max by (job, job_name) (tidetable_controller_reachable) == 0 or max by (job) (up{job=~"tidetable(-.+)?"}) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -21,7 +21,7 @@ groups:
           description: Three of the five voters must be up and able to reach each other.
 
       - alert: TidetableLagging
-        expr: min by (job) (tidetable_lag_seconds / tidetable_epoch_interval_seconds) > 2
+        expr: min by (job, job_name) (tidetable_lag_seconds / tidetable_epoch_interval_seconds) > 2
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -29,7 +29,7 @@ groups:
           description: "`tidetable status` names the nodes that the open epoch waits for, and the hot keys."
 
       - alert: TidetableShortOfCopies
-        expr: max by (job) (tidetable_partitions_short_of_copies) > 0
+        expr: max by (job, job_name) (tidetable_partitions_short_of_copies) > 0
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -37,7 +37,7 @@ groups:
           description: Repair needs enough live nodes with free disk.
 
       - alert: TidetableUnhealthy
-        expr: max by (job) (tidetable_healthy) == 0
+        expr: max by (job, job_name) (tidetable_healthy) == 0
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -70,7 +70,7 @@ groups:
 
       - alert: TidetableLittleSlack
         expr: >-
-          max by (job) (sum without (phase) (tidetable_batch_phase_seconds) / tidetable_epoch_interval_seconds) > 0.7
+          max by (job, job_name) (sum without (phase) (tidetable_batch_phase_seconds) / tidetable_epoch_interval_seconds) > 0.7
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -78,7 +78,7 @@ groups:
           description: The cluster will be slow to catch up after a failure. Add nodes.
 
       - alert: TidetableSlowRecovery
-        expr: max by (job) (tidetable_recovery_estimate_seconds) > 10
+        expr: max by (job, job_name) (tidetable_recovery_estimate_seconds) > 10
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -98,7 +98,7 @@ groups:
           description: Its log names the files. It repairs its data by itself, but not the accounts file. Check the disk.
 
       - alert: TidetableDeadLetters
-        expr: max by (job) (increase(tidetable_dead_letters_total[10m])) > 0
+        expr: max by (job, job_name) (increase(tidetable_dead_letters_total[10m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.job }} could not process some records."

@@ -31,6 +31,7 @@ const ownership = [];
 const epochs = new Map();
 let stalls = [];
 let clockOffset = Infinity;
+let rememberedJob;
 
 function element(tag, className, ...children) {
   const made = document.createElement(tag);
@@ -67,6 +68,12 @@ async function call(path, body) {
 }
 
 function remember(status, now) {
+  if (rememberedJob !== status.cluster) {
+    rememberedJob = status.cluster;
+    epochs.clear();
+    stalls = [];
+    ownership.length = 0;
+  }
   const newest = status.recent_epochs.reduce((time, epoch) => Math.max(time, epoch.time_millis), -Infinity);
   // Trust the cluster's clock if it is near ours. Otherwise take the newest epoch for the present.
   const agrees = Math.abs(Date.now() - newest) < WINDOW_MILLIS || newest === -Infinity;
@@ -221,50 +228,72 @@ function topicState({ live, backfill }) {
   return element('span', '', bar, `backfill ${Math.floor(100 * backfill.read_offsets / total)}%, ${left}`);
 }
 
-function jobSection(name, { stages, topics, reads }, tables, now) {
+function jobTitle({ name, state, version }, status, note) {
+  const link = element('a', '', name);
+  link.href = `#${name}`;
+  link.title = "Show this job's epochs, nodes, partitions and hot keys";
+  const tone = !status?.controller ? 'bad' : status.healthy && state === 'running' ? 'good' : 'warn';
+  return element('h2', '', 'Job ', link, ' ', element('span', `pill ${tone}`, state), ' ', element('span', 'quiet', `version ${version}; ${note}`));
+}
+
+function jobSection(job, status, now) {
+  if (!status?.controller) return element('section', 'wide job', jobTitle(job, status, 'no controller answers'));
+  const { view: { stages, topics, reads }, tables } = status;
   const readNote = reads.per_second === 0 ? 'no reads in the last seconds'
     : `${compact(reads.per_second)} reads/s; half within ${reads.p50_micros / 1000} ms, and 99% within ${reads.p99_micros / 1000} ms`;
   const topicRows = topics.map(topic => tableRow(
     [topic.source, topic.topic, topicState(topic)], [topic.lag_offsets < 0 ? '–' : whole(topic.lag_offsets), duration(topic.lag_millis)]));
   return element('section', 'wide job',
-    element('h2', '', `Job ${name} `, element('span', 'quiet', readNote)),
-    dataTable('stages', ['Stage', 'State'], ['Records/s', 'Cores', 'Records', 'Time', 'Dead letters'], stageRows(name, stages, now)),
+    jobTitle(job, status, readNote),
+    dataTable('stages', ['Stage', 'State'], ['Records/s', 'Cores', 'Records', 'Time', 'Dead letters'], stageRows(job.name, stages, now)),
     dataTable('tables', ['Table'], ['Rows', 'Size'], tables.map(table => tableRow([table.name], [whole(table.rows), size(table.bytes)]))),
     ...topics.length ? [dataTable('topics', ['Source', 'Kafka topic', 'State'], ['Offsets behind', 'Lag'], topicRows)] : []);
 }
 
-function showJobs(status, now) {
+function showJobs(jobs, statuses, now) {
   const boxes = () => [...byId('jobs').querySelectorAll('.scroll')];
   const scrolled = boxes().map(box => [box.scrollLeft, box.scrollTop]);
-  byId('jobs').replaceChildren(...status.controller ? [jobSection(status.jobs[0]?.name ?? 'main', status.view, status.tables, now)] : []);
+  byId('jobs').replaceChildren(...jobs.map(job => jobSection(job, statuses.get(job.name), now)));
   boxes().forEach((box, index) => box.scrollTo(...scrolled[index] ?? [0, 0]));
 }
 
-let tablesOfJob;
+let tablesOfJobs;
 
-async function showTables(status) {
-  if (tablesOfJob === status.job_version) return;
-  const { tables } = await call('v1/tables');
+async function showTables(jobs) {
+  const versions = JSON.stringify(jobs.map(job => [job.version, job.tables]));
+  if (tablesOfJobs === versions) return;
   // Dead letters come first in the catalog, and are the least likely to be wanted.
-  const names = [...tables.slice(1), ...tables.slice(0, 1)].map(table => table.name);
+  const [letters, ...ofMain] = (await call('v1/tables')).tables.map(table => table.name);
+  const names = [...ofMain, ...jobs.slice(1).flatMap(job => job.tables), letters];
   for (const id of ['table', 'query-table']) byId(id).replaceChildren(...names.map(name => new Option(name, name)));
-  tablesOfJob = status.job_version;
+  tablesOfJobs = versions;
+}
+
+/** Each job's own status by its name. The cluster's has the figures of main, and the health of all jobs. */
+async function statusesOf(cluster) {
+  const own = job => cluster.jobs.length === 1 ? cluster
+    : job.name === 'main' || ['running', 'paused'].includes(job.state) ? call(`v1/status?job=${job.name}`).catch(() => undefined) : undefined;
+  return new Map(await Promise.all(cluster.jobs.map(async job => [job.name, await own(job)])));
 }
 
 async function refresh() {
   try {
-    const status = await call('v1/status');
-    if (status.nodes.length === 0) throw new Error(`it has not joined the cluster; ${status.problems.join('; ')}`);
+    const cluster = await call('v1/status');
+    if (cluster.nodes.length === 0) throw new Error(`it has not joined the cluster; ${cluster.problems.join('; ')}`);
+    const statuses = await statusesOf(cluster);
+    const chosen = location.hash.slice(1) || cluster.jobs.find(job => job.tables.length > 0)?.name;
+    const status = statuses.get(chosen) ?? cluster;
     const now = Date.now();
     remember(status, now);
     const late = status.lag_millis > 2 * status.interval_millis && status.barrier.length > 0;
-    const problems = [...status.problems, ...late ? [`The open epoch waits for ${status.barrier.join(', ')}.`] : []];
-    if (status.healthy) showHealth('Healthy', 'good', problems);
+    const problems = [...cluster.problems, ...late ? [`The open epoch waits for ${status.barrier.join(', ')}.`] : []];
+    if (cluster.healthy) showHealth('Healthy', 'good', problems);
     else showHealth(status.serving ? 'Degraded' : 'Not fully serving', status.serving ? 'warn' : 'bad', problems);
     byId('identity').textContent =
-      `cluster ${status.cluster} · controller ${status.controller || 'unknown'} · job version ${status.job_version} · Tidetable ${status.release}`;
-    for (const show of [showFigures, showTimeline, showJobs, showNodes, showPartitions, showHotKeys]) show(status, now);
-    await showTables(status);
+      `cluster ${cluster.cluster} · figures of job ${status.jobs[0]?.name} · controller ${status.controller || 'unknown'} · job version ${status.job_version} · Tidetable ${status.release}`;
+    for (const show of [showFigures, showTimeline, showNodes, showPartitions, showHotKeys]) show(status, now);
+    showJobs(cluster.jobs, statuses, now);
+    await showTables(cluster.jobs);
     document.body.className = '';
   } catch (error) {
     showHealth('No status', 'bad', [`This node gives no status: ${error.message}`]);

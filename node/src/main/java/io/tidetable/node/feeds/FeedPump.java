@@ -24,7 +24,8 @@ final class FeedPump implements AutoCloseable {
     private static final SparseLog LOG = new SparseLog(FeedPump.class);
     private static final int PAGE_RECORDS = 50_000;
     private static final String OLDEST = OutputCursor.oldest().toString();
-    private static final int POLLS_PER_INTERVAL = 5;
+    private static final int POLLS_PER_INTERVAL = 4;
+ private static final Duration RETRY = Duration.ofSeconds(1);
 
     /**
      * @param catalog the follower's
@@ -78,7 +79,7 @@ final class FeedPump implements AutoCloseable {
                 lag.interrupted();
                 problem = Optional.of("waits: " + Objects.requireNonNullElse(e.getMessage(), e.toString()));
                 LOG.warn("{} will be tried again: {}", feed.describe(), e.toString());
-                LockSupport.parkNanos(task.interval.toNanos());
+                LockSupport.parkNanos(RETRY.toNanos());
             } finally {
                 disconnect();
             }

@@ -1,0 +1,31 @@
+# Several jobs, each in processes of its own
+
+**Problem.** Tried as three teams would, a second deploy replaced the first. In one merged jar a loop on one key stopped every table, and its thread still burnt a core after the rollback.
+
+**Decision.** A named job is a whole cluster, with one child process on each node. `core` still knows of one job. The control log of `main` gained a list of the others.
+One barrier for each job in one process was not built: Java cannot end a thread, and a full heap ends the process.
+
+## Choices
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| How does a client reach a child through the node's port? | Relay the bytes. Publish the children's ports. Pass the socket. | Pass the socket, over a Unix socket. A relay adds two system calls each way, puts the pauses of `main` into every job's reads, and hides the TCP state by which a node judges a silent producer. Passing costs one round trip a connection, and needs Linux. |
+| Where does a new job's jar first run? | On the controller of `main`, as deploys did. In a process of its own. | In its own, for about a second more. A jar that exits while it defines itself would otherwise end one node after another, as the client retried. |
+| Who drives a deploy or a drain through all jobs? | The command. The nodes. | The command makes one change to the control log of `main`, and each node follows that. So a command can die at any point, and a node that was down catches up. |
+| How is a crashing job rolled back? | Delay the process's restart. Keep the wanted version in `main`. Delay only the job's code. | Delay the code. The process votes and takes the rollback meanwhile, and there is still one way to deploy. |
+| What is a pause? | A decision of its own. A parameter. | A parameter, since timers, Kafka, feeds and backups all see parameters already. It costs a version number. |
+| How are cores divided? | cgroups, affinity, or the number of workers | Workers. The first needs privileges, and the second wastes an idle job's cores. |
+
+## What the meetings needed
+
+- **A removed job on a node that is cut off** keeps running on ports that a new job may get. So each control frame names its job, and links use a secret that is derived from the job's number.
+- **A stopped parent** accepts no connections, while its children look healthy to their own controllers. So a child ends after 3 s without word from its node.
+- **A refused deploy must keep no name.** Names are reserved after every other check. Claims merge in any order, so they need no ticket.
+- **The gateway's limits were shared.** Eight large posts to a paused job would have held all memory for uploads. A job now gets more only while it holds less than is free.
+- **A rollback that is run twice undoes itself,** and a crashing job loses answers. The request names the version that it leaves, and the client settles a lost answer.
+
+## Wrong guesses
+
+- "Hold the code back after the second crash." A controller loads the job before any member does, so it crashes alone. A rollback waited for seven crashes and 60 s. The hold now starts with the first.
+- "A version that only ran empty epochs is gone after a rollback." It stayed listed for replay, and loading it crashed the nodes again. Such a version is now dropped when it is replaced.
+  A version that has changed rows and crashes whenever it loads still blocks the job's recovery. No design that replays lineage can avoid that.
