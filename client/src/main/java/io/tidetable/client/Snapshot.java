@@ -2,7 +2,10 @@ package io.tidetable.client;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.FeedPosition;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
@@ -34,7 +37,16 @@ public interface Snapshot extends AutoCloseable {
     /** Where every stream stood. */
     List<Reply.StreamOffset> streams();
 
-    /** The same, with the checksums that resends are compared with. */
+    /** Where that feed of the job stood; empty if it had not started. */
+    default Optional<FeedPosition> positionOf(Feed feed) {
+        int source = catalog().sourceIndex(feed.source());
+        return streams().stream()
+                .filter(at -> at.source() == source && at.stream().equals(Feed.STREAM))
+                .findFirst()
+                .flatMap(at -> FeedPosition.of(at.state().bytes()));
+    }
+
+    /** As {@link #streams}, with the checksums that resends are compared with. */
     List<Reply.StreamChecksums> checksums();
 
     @Override

@@ -104,7 +104,7 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     @Override
     public Program load(JobSpec job, Catalog catalog, int partitions) {
         store.learn(catalog);
-        guard.beforeLoading(catalog.version());
+        guard.beforeLoading(job, catalog.version());
         return versions.load(catalog.version(), () -> {
             Plan plan = Planner.plan(Definition.of(job, jobs, catalog), catalog);
             return new CompiledProgram(plan, partitions, job.restoring().isPresent(), store, watchdog, timers);

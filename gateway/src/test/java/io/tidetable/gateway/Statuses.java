@@ -1,9 +1,9 @@
 package io.tidetable.gateway;
 
-import io.tidetable.wire.jobs.JobDirectory;
-import io.tidetable.wire.jobs.JobStatus;
 import io.tidetable.wire.Release;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.jobs.JobDirectory;
+import io.tidetable.wire.jobs.JobStatus;
 import io.tidetable.wire.view.JobView;
 import io.tidetable.wire.view.TopicProgress;
 import java.util.List;
@@ -49,5 +49,7 @@ public final class Statuses {
                         new JobView.Reads(1200, 250, 2500)),
                 Release.CURRENT,
                 List.of(),
-                0, List.of(new JobStatus(JobDirectory.MAIN, 1, JobStatus.RUNNING, 7, false, List.of("viewers")))); }
+                0,
+                List.of(new JobStatus(JobDirectory.MAIN, 1, JobStatus.RUNNING, 7, false, List.of("viewers"))));
+    }
 }

@@ -549,9 +549,9 @@ public sealed interface Request {
     @Tag(0x6a14)
     record RecordJointErasure(long id, JointErasure erasure) implements Admin {}
 
-    /** Answered by {@link Reply.ErasureParts}. */
+    /** Answered by {@link Reply.ErasureParts}. It needs the admin right. */
     @Tag(0x6a15)
-    record GetJointErasure(long id, long number) implements Admin {}
+    record GetJointErasure(long id, long number) implements ForController {}
 
     /** Requests that the process which is asked answers by itself, without the protocol. */
     sealed interface ForProcess extends Request {}

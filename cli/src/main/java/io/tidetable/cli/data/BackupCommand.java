@@ -157,7 +157,7 @@ public final class BackupCommand extends DataCommand {
                                                         + " has not started yet; run this again")),
                                 snapshot.epoch());
         for (UnfedRecords own : UnfedRecords.of(client, snapshot.catalog(), folder))
-            feeds.put(own, own.positionIn(snapshot));
+            feeds.put(own, snapshot.positionOf(own.feed()));
         BackupKeys.write(client, snapshot.epoch(), folder);
         List<BackupManifest.Table> tables = new ArrayList<>();
         Catalog catalog = BackupCatalog.of(snapshot.catalog());

@@ -9,5 +9,5 @@ public interface LoadGuard {
     /** For a job that is to replace the running one. */
     default void beforeDescribing(JobSpec job) {}
 
-    default void beforeLoading(int version) {}
+    default void beforeLoading(JobSpec job, int version) {}
 }

@@ -17,7 +17,7 @@ final class JointMetrics {
 
     private final Map<String, StringBuilder> families = new TreeMap<>();
 
-    /** The samples of a named job get its name as a label. Those of main get none, as in a cluster with one job. */
+    /** The samples of a named job get its name as a label. Those of main stay as in a cluster with one job. */
     void add(String job, String page) {
         Set<String> described = Set.copyOf(families.keySet());
         StringBuilder family = new StringBuilder();
@@ -40,6 +40,7 @@ final class JointMetrics {
     /** A job's name has no character that would need an escape. */
     private static String labelled(String sample, String job) {
         int end = sample.split("[{ ]", 2)[0].length();
+        if (sample.startsWith("{" + LABEL + "=", end)) return sample;
         String rest = sample.charAt(end) == '{' ? "," + sample.substring(end + 1) : "}" + sample.substring(end);
         return sample.substring(0, end) + "{" + LABEL + "=\"" + job + "\"" + rest;
     }

@@ -47,6 +47,7 @@ public enum Right {
                     Request.Ticketed _,
                     Request.GetPurge _,
                     Request.GetErasures _,
+                    Request.GetJointErasure _,
                     Request.RestoreStream _,
                     Request.ScanKeys _,
                     Request.GetErasedIds _,

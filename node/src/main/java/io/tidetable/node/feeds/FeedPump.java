@@ -25,7 +25,7 @@ final class FeedPump implements AutoCloseable {
     private static final int PAGE_RECORDS = 50_000;
     private static final String OLDEST = OutputCursor.oldest().toString();
     private static final int POLLS_PER_INTERVAL = 4;
- private static final Duration RETRY = Duration.ofSeconds(1);
+    private static final Duration RETRY = Duration.ofSeconds(1);
 
     /**
      * @param catalog the follower's

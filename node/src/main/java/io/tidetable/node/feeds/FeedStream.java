@@ -2,7 +2,9 @@ package io.tidetable.node.feeds;
 
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
+import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.TidetableException;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Reply;
@@ -29,17 +31,22 @@ public final class FeedStream {
 
     private static final int MAX_UNDER_WAY = 4;
     private static final int MAX_SKIP = 1 << 28;
+    private static final int MAX_TRIES = 3;
+
+    private record Sent(
+            long from, long to, EventBatch events, StreamState state, int tries, CompletableFuture<?> answer) {}
 
     private final Tidetable follower;
-    private final EventBatch batch;
+    private final Feed feed;
     private final Reply.StreamOffset opened;
-    private final Deque<CompletableFuture<Reply.Committed>> underWay = new ArrayDeque<>();
+    private final Deque<Sent> underWay = new ArrayDeque<>();
+    private EventBatch batch;
     private long next;
 
     public FeedStream(Tidetable follower, Feed feed) {
         this.follower = follower;
-        // The records can go nowhere else, so event time must not refuse them.
-        batch = new EventBatch(follower.source(feed.source())).acceptLate(true).acceptLeap(true);
+        this.feed = feed;
+        batch = newBatch(follower.source(feed.source()));
         opened = Futures.await(follower.stream(feed.source(), Feed.STREAM));
         next = opened.nextOffset();
     }
@@ -72,19 +79,46 @@ public final class FeedStream {
 
     /** Sends the events that were added, which commit together. It waits only while too many batches are under way. */
     public void send(FeedPosition reached) {
-        while (underWay.size() >= MAX_UNDER_WAY) Futures.await(underWay.remove());
+        while (underWay.size() >= MAX_UNDER_WAY) settleOldest();
         long from = next;
         next += batch.count() + ThreadLocalRandom.current().nextInt(1, MAX_SKIP);
-        underWay.add(follower.send(Feed.STREAM, from, next, batch, new StreamState(reached.encode())));
-        batch.clear();
+        start(from, next, batch, new StreamState(reached.encode()), 1);
+        batch = newBatch(batch.source());
     }
 
     /** Throws the failure of any batch that has ended. */
     void check() {
-        while (!underWay.isEmpty() && underWay.element().isDone()) Futures.await(underWay.remove());
+        while (!underWay.isEmpty() && underWay.element().answer.isDone()) settleOldest();
     }
 
     public void awaitCommits() {
-        while (!underWay.isEmpty()) Futures.await(underWay.remove());
+        while (!underWay.isEmpty()) settleOldest();
+    }
+
+    /** A slow epoch makes batches try other nodes and overtake one another. That must not cost a whole snapshot, so they go again in order. */
+    private void settleOldest() {
+        Sent oldest = underWay.element();
+        try {
+            Futures.await(oldest.answer);
+            underWay.remove();
+        } catch (TidetableException e) {
+            long committed = Futures.await(follower.position(feed.source(), Feed.STREAM));
+            List<Sent> left =
+                    underWay.stream().filter(sent -> sent.to > committed).toList();
+            boolean isOwn = committed == (left.isEmpty() ? next : left.getFirst().from);
+            if (!isOwn || (committed == oldest.from && oldest.tries >= MAX_TRIES)) throw e;
+            underWay.clear();
+            for (Sent sent : left)
+                start(sent.from, sent.to, sent.events, sent.state, committed == oldest.from ? sent.tries + 1 : 1);
+        }
+    }
+
+    private void start(long from, long to, EventBatch events, StreamState state, int tries) {
+        underWay.add(new Sent(from, to, events, state, tries, follower.send(Feed.STREAM, from, to, events, state)));
+    }
+
+    /** The records can go nowhere else, so event time must not refuse them. */
+    private static EventBatch newBatch(Schema source) {
+        return new EventBatch(source).acceptLate(true).acceptLeap(true);
     }
 }

@@ -28,7 +28,7 @@ final class Child {
 
     /** The collector would otherwise let an idle job fill its whole heap with garbage, and keep it. */
     private static final List<String> SMALL_WHILE_IDLE =
-            List.of("-Xms32m", "-XX:ZCollectionIntervalMajor=30", "-XX:ZUncommitDelay=30");
+            List.of("-Xms32m", "-XX:ZCollectionIntervalMinor=5", "-XX:ZUncommitDelay=30");
 
     private final String name;
     private final Path folder;

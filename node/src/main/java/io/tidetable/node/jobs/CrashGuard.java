@@ -7,7 +7,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +26,10 @@ final class CrashGuard implements LoadGuard {
     private final Path note;
     private final long holdNanos;
     private final int suspect;
+
+    /** A rollback to one of these needs no trial, which could take too long on the cores that the bad version is using. */
+    private final Set<Integer> deployed = ConcurrentHashMap.newKeySet();
+
     private int newest;
     private OptionalLong firstAskedNanos = OptionalLong.empty();
 
@@ -37,11 +44,12 @@ final class CrashGuard implements LoadGuard {
 
     @Override
     public void beforeDescribing(JobSpec job) {
-        trials.run(job, false);
+        if (!deployed.contains(fingerprint(job))) trials.run(job, false);
     }
 
     @Override
-    public synchronized void beforeLoading(int version) {
+    public synchronized void beforeLoading(JobSpec job, int version) {
+        deployed.add(fingerprint(job));
         if (version > newest) {
             boolean replaces = newest > 0 && firstAskedNanos.isPresent();
             remember(version);
@@ -62,5 +70,10 @@ final class CrashGuard implements LoadGuard {
         } catch (IOException e) {
             LOG.warn("cannot note which job version is loaded: {}", e.toString());
         }
+    }
+
+    private static int fingerprint(JobSpec job) {
+        return 31 * Arrays.hashCode(job.jar())
+                + Set.copyOf(job.withPaused(false).parameters()).hashCode();
     }
 }

@@ -39,7 +39,6 @@ final class AdminActions {
                         + " job number " + change.job();
             case Request.RecordJointErasure record ->
                 "record the parts of erasure " + record.erasure().number();
-            case Request.GetJointErasure get -> "fetch the parts of erasure " + get.number();
         };
     }
 

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.tidetable.client.Futures;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.Update;
 import io.tidetable.system.support.TeamJob;
 import io.tidetable.tools.cluster.LocalNode;
 import io.tidetable.wire.Problem;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One named job's trouble is its own, a rollback ends it, and no child outlives its node. */
+/** One named job's trouble is its own, and a rollback ends it. */
 @Timeout(300)
 class JobTroubleTest {
     @TempDir
@@ -91,20 +92,40 @@ class JobTroubleTest {
     }
 
     @Test
-    void evenAStoppedChildEndsWithItsNode() throws Exception {
+    void aRollbackEndsAThreadThatTheJobStarted() throws IOException {
+        try (Tidetable client = teams.connect()) {
+            teams.deploy("bad", "--param", "trouble=thread").json();
+            List<ProcessHandle> before = teams.processesOf("bad");
+
+            teams.run("job", "rollback", "bad").json();
+
+            Teams.awaitEnd(before);
+            Teams.add(client.job("bad"), "afterwards", 1);
+        }
+    }
+
+    @Test
+    void theChildrenOfANodeThatStandsStillGiveWay() throws Exception {
         LocalNode node = teams.cluster().node("n2");
         List<ProcessHandle> children = Teams.childrenOf(node);
-        assertThat(children).hasSize(2);
-        assertThat(new ProcessBuilder(
-                                "sh", "-c", "kill -STOP " + children.getFirst().pid())
+        signal("STOP", node);
+        try {
+            Teams.awaitEnd(children);
+            try (Tidetable client = teams.connect()) {
+                for (int key = 0; key < 50; key++)
+                    client.session().update(Update.of("good", "key-" + key).set("sum", key));
+            }
+        } finally {
+            signal("CONT", node);
+        }
+        teams.cluster().revive();
+        assertThat(Teams.childrenOf(node)).hasSize(2);
+    }
+
+    private static void signal(String name, LocalNode node) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + node.pid())
                         .start()
                         .waitFor())
                 .isZero();
-
-        node.kill();
-
-        Teams.awaitEnd(children);
-        teams.cluster().revive();
-        assertThat(Teams.childrenOf(teams.cluster().node("n2"))).hasSize(2);
     }
 }

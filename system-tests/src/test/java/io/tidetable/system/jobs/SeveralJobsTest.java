@@ -12,7 +12,9 @@ import io.tidetable.client.Update;
 import io.tidetable.net.auth.AccountsFile;
 import io.tidetable.net.auth.Grant;
 import io.tidetable.net.transport.Address;
+import io.tidetable.system.support.TeamJob;
 import io.tidetable.tools.cluster.ClusterFolder;
+import io.tidetable.tools.cluster.LocalNode;
 import io.tidetable.wire.Reply;
 import java.io.IOException;
 import java.net.URI;
@@ -30,13 +32,17 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
 
 /** Two named jobs behind one set of ports, accounts and commands. */
 @Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SeveralJobsTest {
     @TempDir
     static Path folder;
@@ -52,7 +58,7 @@ class SeveralJobsTest {
         teams = Teams.start(folder.resolve("cluster"), options -> options.with("interval", "250ms"));
         client = teams.connect();
         teams.deploy("red", "--param", "reports=600").json();
-        teams.deploy("blue").json();
+        teams.deploy("blue", "--param", "follows=red").json();
         // The jobs' epochs must differ, or mixing them up would go unnoticed.
         for (int i = 0; i < 5; i++) Teams.add(client.job("red"), "ahead", 1);
     }
@@ -67,7 +73,16 @@ class SeveralJobsTest {
     void aTakenNameOrAJobThatDoesNotFitStartsNothing() {
         assertThat(teams.deploy("green", "--param", "table=red").error()).contains("table 'red' is taken by job 'red'");
         assertThat(teams.deploy("green", "--memory", "2GiB").error()).contains("does not fit in memory");
-        assertThat(teams.deploy("blue", "--param", "table=red", "--drop", "writers:blue")
+        assertThat(teams.deploy(
+                                "blue",
+                                "--param",
+                                "table=red",
+                                "--drop",
+                                "writers:blue",
+                                "--drop",
+                                "writers:blue_looks",
+                                "--drop",
+                                "writers:blue_heard")
                         .error())
                 .contains("taken by job 'red'");
         assertThat(teams.run("job", "deploy", teams.jar(), "--param", "table=blue")
@@ -87,7 +102,9 @@ class SeveralJobsTest {
         assertThat(teams.run("job", "remove", "main").error()).contains("cannot be removed");
         assertThat(teams.run("job", "pause", "green").error()).contains("unknown job 'green'");
         assertThat(teams.run("job", "list").json().findValuesAsString("name")).containsExactly("main", "red", "blue");
-        assertThat(teams.listed("blue").get("tables").toString()).isEqualTo("[\"blue\"]");
+        assertThat(teams.listed("blue").get("tables").toString())
+                .startsWith("[\"blue\"")
+                .doesNotContain("red");
     }
 
     @Test
@@ -137,6 +154,8 @@ class SeveralJobsTest {
         List<String> metrics = call(0, "/metrics", "").body().lines().toList();
         assertThat(metrics)
                 .doesNotHaveDuplicates()
+                .noneMatch(line -> line.matches(".*job_name.*job_name.*"))
+                .anyMatch(line -> line.startsWith("tidetable_table_rows{job_name=\"red\",table=\"red\"}"))
                 .contains("tidetable_partitions{job_name=\"red\"} 8.0")
                 .anyMatch(line -> line.startsWith("tidetable_node_memory_limit_bytes{job_name=\"blue\"} 1.07"))
                 .anyMatch(line -> line.startsWith("tidetable_node_memory_limit_bytes 2.14"));
@@ -255,6 +274,9 @@ class SeveralJobsTest {
         assertThat(call(0, "/v1/tables/red/rows/fi", "{\"set\": {\"sum\": 1}}", login)
                         .statusCode())
                 .isEqualTo(403);
+        assertThat(call(1, "/v1/read", "{\"keys\": [{\"table\": \"red\", \"key\": \"ahead\"}]}", login)
+                        .body())
+                .contains("\"sum\":5");
         String event = "{\"key\": \"fi\", \"amount\": 1}";
         assertThat(call(0, "/v1/sources/events/events?stream=t&offset=0&job=red", event, login)
                         .statusCode())
@@ -262,6 +284,58 @@ class SeveralJobsTest {
         assertThat(call(0, "/v1/sources/events/events?stream=t&offset=0&job=blue", event, login)
                         .statusCode())
                 .isEqualTo(403);
+    }
+
+    @Test
+    @Order(Order.DEFAULT + 1)
+    void aRemovedJobComesBackFromABackupAndItsFollowerLoadsItAgain() {
+        Map<String, Long> rows = Teams.sums(client, "red");
+        teams.run("backup", folder.resolve("backup")).json();
+        Teams.add(client.job("red"), "after the backup", 1);
+        await().atMost(Teams.PATIENCE)
+                .until(() -> Teams.sums(client, "blue_copy").containsKey("after the backup"));
+        teams.run("job", "remove", "red").json();
+        assertThat(teams.processesOf("red")).isEmpty();
+
+        teams.run("restore", folder.resolve("backup"), "--job", "red").json();
+
+        assertThat(client.session().get("red", "ahead").row()).hasToString("{\"sum\":5}");
+        assertThat(Teams.sums(client, "red")).isEqualTo(rows);
+        await().atMost(Teams.PATIENCE).until(() -> Teams.sums(client, "blue_copy"), rows::equals);
+    }
+
+    @Test
+    @Order(Order.DEFAULT + 2)
+    void aRollbackEndsTheProcessOfALoopingFold() {
+        teams.deploy("blue", "--param", "trouble=loop").json();
+        List<ProcessHandle> before = teams.processesOf("blue");
+        var _ = Teams.add(client.job("blue"), "loop", 0, List.of(TeamJob.POISON), 1);
+        await().atMost(Teams.PATIENCE).until(() -> teams.run("status").out().contains(TeamJob.POISON));
+        Teams.add(client.job("red"), "meanwhile", 1);
+
+        teams.run("job", "rollback", "blue").json();
+
+        await().atMost(Teams.PATIENCE).until(() -> !before.stream().allMatch(ProcessHandle::isAlive));
+    }
+
+    @Test
+    @Order(Order.DEFAULT + 3)
+    void noChildOutlivesItsNodeNotEvenAStoppedOne() throws Exception {
+        LocalNode node = teams.cluster().node("n2");
+        List<ProcessHandle> children = await().until(() -> Teams.childrenOf(node), running -> running.size() == 2);
+        // The process of red has been running for long enough to have asked the kernel.
+        ProcessHandle red = teams.processesOf("red").stream()
+                .filter(children::contains)
+                .findFirst()
+                .orElseThrow();
+        assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + red.pid())
+                        .start()
+                        .waitFor())
+                .isZero();
+
+        node.kill();
+
+        Teams.awaitEnd(children);
     }
 
     private static String[] session(HttpResponse<String> answer) {

@@ -9,12 +9,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Sums amounts by key into the table that {@code table} names. With {@code reports} it publishes that table, and sends each event
  * to an output, both kept for so many seconds. With {@code follows} it takes both of the job of that name.
  * With {@code trouble} it goes
- * wrong on the key "poison": it loops, fills the heap or ends its process. With {@code crash_while} it ends its process whenever it
+ * wrong on the key "poison": it loops, fills the heap or ends its process. The trouble "thread" starts one that never ends. With {@code crash_while} it ends its process whenever it
  * is loaded while that file exists.
  */
 public final class TeamJob implements Job {
@@ -29,6 +30,8 @@ public final class TeamJob implements Job {
         String marker = job.parameter("crash_while", "");
         if (!marker.isEmpty() && Files.exists(Path.of(marker)))
             Runtime.getRuntime().halt(1);
+
+        if (trouble.equals("thread")) Thread.ofPlatform().start(() -> LockSupport.parkNanos(Long.MAX_VALUE));
 
         var events = job.source(job.parameter("source", "events"));
         var key = events.key("key");

@@ -3,7 +3,6 @@ package io.tidetable.tools.backup;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
-import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.node.feeds.FeedStream;
 import io.tidetable.node.feeds.Repacker;
@@ -22,7 +21,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -42,15 +40,6 @@ public record UnfedRecords(Tidetable follower, Feed feed, Path folder) {
                 .filter(feed -> !feed.fillsCopy())
                 .map(feed -> new UnfedRecords(follower, feed, folder))
                 .toList();
-    }
-
-    /** Where the feed stands in that snapshot of the follower. */
-    public Optional<FeedPosition> positionIn(Snapshot snapshot) {
-        int source = snapshot.catalog().sourceIndex(feed.source());
-        return snapshot.streams().stream()
-                .filter(at -> at.source() == source && at.stream().equals(Feed.STREAM))
-                .findFirst()
-                .flatMap(at -> FeedPosition.of(at.state().bytes()));
     }
 
     /** Writes the records after that position, up to that epoch of the upstream. It leaves no file if the output has lost some. */

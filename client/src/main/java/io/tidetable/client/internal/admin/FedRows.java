@@ -6,11 +6,11 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.internal.jobs.JobClients;
+import io.tidetable.client.internal.net.Call;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.erasure.KeyHolder;
 import io.tidetable.wire.jobs.Feed;
-import io.tidetable.wire.jobs.FeedPosition;
 import io.tidetable.wire.jobs.Feeds;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.NamedJob;
@@ -74,15 +74,14 @@ final class FedRows {
             if (!upstream.erasure(erasure.number()).waitsFor().isEmpty()) return false;
             awaitFed(follower, upstream, upstream.session().sync());
             return true;
-        } catch (RefusedException downOrBehind) {
+        } catch (RefusedException e) {
+            if (!Call.passes(e.reason())) throw e;
             return false;
         }
     }
 
     private static boolean hasPassed(Feed feed, Tidetable follower, Tidetable upstream, long epoch) {
-        return FeedPosition.of(Futures.await(follower.stream(feed.source(), Feed.STREAM))
-                        .state()
-                        .bytes())
+        return follower.withSnapshot(snapshot -> snapshot.positionOf(feed))
                 .filter(at ->
                         at.whole() && at.origin().cluster() == upstream.map().cluster())
                 .map(at -> upstream.readOutput(feed.output(), OutputCursor.parse(at.cursor()), 1, Duration.ZERO))
