@@ -28,6 +28,12 @@ final class LineageSender {
     private final ChunkBatch.@Nullable Builder[] gathered;
     private long gatheredBytes;
 
+    /**
+     * The latest chunk that would fill a sending by itself. A hot key's task ends its round, and the round's blocks must not
+     * queue behind that task's lineage.
+     */
+    private List<ChunkBatch> oversize = List.of();
+
     LineageSender(Context context, HistoryReplicator replicator, int groups) {
         this.context = context;
         this.replicator = replicator;
@@ -37,18 +43,28 @@ final class LineageSender {
 
     /** On a worker. */
     synchronized void add(int group, HistoryChunk chunk) {
+        long sendingBytes = (long) CHUNKS_PER_SENDING * context.tuning().chunkBytes();
+        if (chunk.bytes() >= sendingBytes) {
+            sendFromWorker(oversize);
+            oversize = List.of(ChunkBatch.of(List.of(chunk)));
+            return;
+        }
         ChunkBatch.Builder batch = gathered[group];
         if (batch == null) gathered[group] = batch = new ChunkBatch.Builder(ChunkId.Kind.LINEAGE);
         batch.add(chunk);
         gatheredBytes += chunk.bytes();
-        if (gatheredBytes < (long) CHUNKS_PER_SENDING * context.tuning().chunkBytes()) return;
-        List<ChunkBatch> batches = take();
-        context.host().execute(() -> send(batches));
+        if (gatheredBytes >= sendingBytes) sendFromWorker(take());
+    }
+
+    private void sendFromWorker(List<ChunkBatch> batches) {
+        if (!batches.isEmpty()) context.host().execute(() -> send(batches));
     }
 
     /** Between rounds: sends all that has been added. */
-    void flush() {
+    synchronized void flush() {
         send(take());
+        send(oversize);
+        oversize = List.of();
     }
 
     /** After the last round. It never calls back if a member is lost first. */
