@@ -77,7 +77,7 @@ public record SourceSettings(
             ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false",
             ConsumerConfig.ENABLE_METRICS_PUSH_CONFIG, "false",
             ConsumerConfig.METRIC_REPORTER_CLASSES_CONFIG, "",
-            ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "4000",
+            ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "400",
             ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "50",
             ConsumerConfig.RECEIVE_BUFFER_CONFIG, "-1");
 

@@ -60,6 +60,11 @@ final class PartitionStream {
     /** As of the last batch that the producer was given. Null while the partition is not being read. */
     private @Nullable PartitionState handed;
 
+/** As of the records that wait in the decoder's batch, if that is this partition's. */
+private @Nullable PartitionState decoded;
+
+private @Nullable ConsumerRecord<?, ?> lastDecoded;
+
     /** What the producer has been given. */
     private long sentBytes;
 
@@ -142,33 +147,43 @@ final class PartitionStream {
     }
 
     /**
-     * Sends the records, and covers every offset before {@code next}. Waits while too much is uncommitted.
-     *
-     * @return false if it gave up waiting, so that the records from {@link #handed} on must be fetched again
-     */
-    boolean send(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, OffsetAndMetadata next, RecordDecoder events)
-            throws InterruptedException {
-        Position from = handed();
-        if (from == null) return true;
-        int first = 0;
-        for (int end = 1; end <= records.size(); end++) {
-            ConsumerRecord<ByteBuffer, ByteBuffer> record = records.get(end - 1);
-            events.add(record);
-            if (events.batch().sizeBytes() < BATCH_BYTES) continue;
-            if (!handUnlessStalled(
-                    events, records.subList(first, end), from.advance(record.offset() + 1, record.leaderEpoch())))
-                return false;
-            first = end;
-        }
-        return handUnlessStalled(
-                events, records.subList(first, records.size()), from.advance(next.offset(), next.leaderEpoch()));
-    }
+ * Adds the records to the batch, which then covers every offset before {@code next}. A full batch is sent. The caller must
+ * {@link #flush} the rest before it uses the decoder for anything else.
+ *
+ * @return as {@link #flush} does
+ */
+boolean add(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, OffsetAndMetadata next, RecordDecoder events) throws InterruptedException {
+int first = 0;
+for (int end = 1; end <= records.size(); end++) {
+ConsumerRecord<ByteBuffer, ByteBuffer> record = records.get(end - 1);
+events.add(record);
+if (events.batch().sizeBytes() < BATCH_BYTES) continue;
+onDecoded(records.subList(first, end), record.offset() + 1, record.leaderEpoch());
+if (!flush(events)) return false;
+first = end;
+}
+onDecoded(records.subList(first, records.size()), next.offset(), next.leaderEpoch());
+return true;
+}
 
-    /** @param records those that the events were decoded from */
-    private boolean handUnlessStalled(
-            RecordDecoder events, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, Position next)
-            throws InterruptedException {
-        Producer sender = Objects.requireNonNull(producer);
+private void onDecoded(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, long next, Optional<Integer> leaderEpoch) {
+PartitionState before = Objects.requireNonNull(decoded != null ? decoded : handed);
+decoded = before.after(records, before.next().advance(next, leaderEpoch));
+if (!records.isEmpty()) lastDecoded = records.getLast();
+}
+
+/**
+ * Sends what has been added. Waits while too much is uncommitted.
+ *
+ * @return false if it gave up waiting, so that the records from {@link #handed} on must be fetched again
+ */
+boolean flush(RecordDecoder events) throws InterruptedException {
+PartitionState after = decoded;
+ConsumerRecord<?, ?> last = lastDecoded;
+decoded = null;
+lastDecoded = null;
+if (after == null) return true;
+Producer sender = Objects.requireNonNull(producer);
         // The thread never waits for a backfill, since it may have live partitions to read too.
         boolean fits = bulk
                 ? sender.hasRoomFor(events.batch())
@@ -178,8 +193,7 @@ final class PartitionStream {
             events.clear();
             return false;
         }
-        PartitionState after = Objects.requireNonNull(handed).after(records, next);
-        if (!records.isEmpty()) check.onRead(after.tail(), records.getLast());
+        if (last != null) check.onRead(after.tail(), last);
         hand(events, after);
         return true;
     }
@@ -259,6 +273,8 @@ final class PartitionStream {
         if (producer != null) producer.abort();
         producer = null;
         handed = null;
+decoded = null;
+lastDecoded = null;
         jump = null;
         position = null;
         resumeNanos = System.nanoTime() + pause.toNanos();
