@@ -125,7 +125,7 @@ final class Feed implements AutoCloseable {
         if (known == null) return unknownAgeNanos(now);
         boolean sound = isSound();
         return known.values().stream()
-                .filter(progress -> !(sound && progress.isBackfilling()))
+                .filter(progress -> !(sound && isBackfilling(progress, now)))
                 .mapToLong(progress -> progress.backlogNanos(now))
                 .reduce(undescribedNanos(now), Math::max);
     }
@@ -137,7 +137,12 @@ final class Feed implements AutoCloseable {
                 && (reading == null || reading.problems().findAny().isEmpty());
     }
 
-    private boolean isStarting() {
+    /** P6 counts a stream that is pushed back on for running ahead of the watermark, in a backfill too. */
+private boolean isBackfilling(Progress progress, long now) {
+return progress.isBackfilling() && !(task.inEventTime() && progress.stalled(now));
+}
+
+private boolean isStarting() {
         return starting && trouble == null && doubt == null;
     }
 
@@ -165,7 +170,7 @@ final class Feed implements AutoCloseable {
         long unsentNanos = undescribedNanos(now);
         boolean sound = isSound();
         for (Map.Entry<TopicPartition, Progress> own : partitions.entrySet()) {
-            if (sound && own.getValue().isBackfilling()) continue;
+            if (sound && isBackfilling(own.getValue(), now)) continue;
             List<Sources.Step> steps = new ArrayList<>();
             unsentNanos = Math.max(unsentNanos, own.getValue().lag(now, steps));
             if (!steps.isEmpty())
