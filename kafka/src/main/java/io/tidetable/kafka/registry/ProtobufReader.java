@@ -25,7 +25,7 @@ import java.util.function.Supplier;
 final class ProtobufReader implements RegistryValues.ValueReader {
     private static final List<Integer> FIRST_MESSAGE = List.of(0);
     private static final int MAX_NESTING = 100;
-    private static final Runnable LEFT_OUT = () -> {};
+    
 
     /**
      * @param set gives the event what the value holds
@@ -81,7 +81,7 @@ final class ProtobufReader implements RegistryValues.ValueReader {
             needed.put(field.getTag(), binding.value);
             steps.add(() -> (binding.value.present ? binding.set : absent).run());
         }
-        return new Binding<>(new ProtoValue.Message(needed), () -> steps.forEach(Runnable::run), LEFT_OUT);
+        return new Binding<>(new ProtoValue.Message(needed), () -> steps.forEach(Runnable::run), ProtobufReader::leaveOut);
     }
 
     /** A field of proto2 may declare its own default. */
@@ -108,7 +108,7 @@ final class ProtobufReader implements RegistryValues.ValueReader {
     private static Binding<?> scalar(String type, Target target) {
         return switch (type) {
             case "bool" -> number(WIRETYPE_VARINT, bits -> target.setBoolean(bits != 0));
-            case "int32" -> number(WIRETYPE_VARINT, bits -> target.setInteger((int) bits));
+            case "int32" -> number(WIRETYPE_VARINT, bits -> target.setInteger(int32(bits)));
             case "int64" -> number(WIRETYPE_VARINT, target::setInteger);
             case "uint32" -> number(WIRETYPE_VARINT, bits -> target.setInteger(Integer.toUnsignedLong((int) bits)));
             case "uint64" -> number(WIRETYPE_VARINT, target::setUnsigned);
@@ -125,7 +125,13 @@ final class ProtobufReader implements RegistryValues.ValueReader {
         };
     }
 
-    private static Binding<?> number(int wireType, LongConsumer taker) {
+    private static void leaveOut() {}
+
+private static long int32(long bits) {
+return (int) bits;
+}
+
+private static Binding<?> number(int wireType, LongConsumer taker) {
         var value = new ProtoValue.Bits(wireType);
         Runnable set = () -> taker.accept(value.bits);
         return new Binding<>(value, set, set);
@@ -137,7 +143,7 @@ final class ProtobufReader implements RegistryValues.ValueReader {
                 ? () -> target.setText(value.bytes, 0, value.bytes.length)
                 : () -> target.setBytes(value.bytes, 0, value.bytes.length);
         FieldType type = target.field().type();
-        return new Binding<>(value, set, type == FieldType.STRING || type == FieldType.BYTES ? set : LEFT_OUT);
+        return new Binding<>(value, set, type == FieldType.STRING || type == FieldType.BYTES ? set : ProtobufReader::leaveOut);
     }
 
     private static Binding<?> constant(EnumElement type, Target target) {
@@ -146,7 +152,7 @@ final class ProtobufReader implements RegistryValues.ValueReader {
                 .forEach(each -> byNumber.putIfAbsent(each.getTag(), target.constant(type.getName(), each.getName())));
         return number(WIRETYPE_VARINT, bits -> {
             Runnable constant = byNumber.get((int) bits);
-            if (constant == null || target.field().type() == FieldType.INTEGER) target.setInteger((int) bits);
+            if (constant == null || target.field().type() == FieldType.INTEGER) target.setInteger(int32(bits));
             else constant.run();
         });
     }
@@ -154,7 +160,7 @@ final class ProtobufReader implements RegistryValues.ValueReader {
     private static Binding<?> vector(String element, Target target) {
         if (!element.matches("float|double")) return refusal(() -> target.wrongType("a list of type " + element));
         var vector = target.new Vector();
-        return new Binding<>(new ProtoValue.Reals(vector, element.equals("double")), vector::set, LEFT_OUT);
+        return new Binding<>(new ProtoValue.Reals(vector, element.equals("double")), vector::set, ProtobufReader::leaveOut);
     }
 
     /** A wrapper gives its value, and a timestamp or a duration gives milliseconds. */
@@ -162,7 +168,7 @@ final class ProtobufReader implements RegistryValues.ValueReader {
         if (type.name().matches("google\\.protobuf\\.(Double|Float|U?Int(32|64)|Bool|String|Bytes)Value")) {
             Binding<?> inner = scalar(
                     ((MessageElement) type.element()).getFields().getFirst().getType(), target);
-            return new Binding<>(new ProtoValue.Message(new TreeMap<>(Map.of(1, inner.value))), inner.set, LEFT_OUT);
+            return new Binding<>(new ProtoValue.Message(new TreeMap<>(Map.of(1, inner.value))), inner.set, ProtobufReader::leaveOut);
         }
         if (!type.name().matches("google\\.protobuf\\.(Timestamp|Duration)"))
             return refusal(() -> target.wrongType("a message"));
@@ -170,7 +176,7 @@ final class ProtobufReader implements RegistryValues.ValueReader {
         var nanos = new ProtoValue.Bits(WIRETYPE_VARINT);
         Runnable set =
                 () -> target.setInteger(Math.addExact(Math.multiplyExact(seconds.bits, 1000), nanos.bits / 1_000_000));
-        return new Binding<>(new ProtoValue.Message(new TreeMap<>(Map.of(1, seconds, 2, nanos))), set, LEFT_OUT);
+        return new Binding<>(new ProtoValue.Message(new TreeMap<>(Map.of(1, seconds, 2, nanos))), set, ProtobufReader::leaveOut);
     }
 
     private static Binding<?> refusal(Supplier<RefusedException> why) {
@@ -179,6 +185,6 @@ final class ProtobufReader implements RegistryValues.ValueReader {
                 () -> {
                     throw why.get();
                 },
-                LEFT_OUT);
+                ProtobufReader::leaveOut);
     }
 }
