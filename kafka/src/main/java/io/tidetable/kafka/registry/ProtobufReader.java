@@ -25,7 +25,6 @@ import java.util.function.Supplier;
 final class ProtobufReader implements RegistryValues.ValueReader {
     private static final List<Integer> FIRST_MESSAGE = List.of(0);
     private static final int MAX_NESTING = 100;
-    
 
     /**
      * @param set gives the event what the value holds
@@ -81,7 +80,8 @@ final class ProtobufReader implements RegistryValues.ValueReader {
             needed.put(field.getTag(), binding.value);
             steps.add(() -> (binding.value.present ? binding.set : absent).run());
         }
-        return new Binding<>(new ProtoValue.Message(needed), () -> steps.forEach(Runnable::run), ProtobufReader::leaveOut);
+        return new Binding<>(
+                new ProtoValue.Message(needed), () -> steps.forEach(Runnable::run), ProtobufReader::leaveOut);
     }
 
     /** A field of proto2 may declare its own default. */
@@ -127,11 +127,11 @@ final class ProtobufReader implements RegistryValues.ValueReader {
 
     private static void leaveOut() {}
 
-private static long int32(long bits) {
-return (int) bits;
-}
+    private static long int32(long bits) {
+        return (int) bits;
+    }
 
-private static Binding<?> number(int wireType, LongConsumer taker) {
+    private static Binding<?> number(int wireType, LongConsumer taker) {
         var value = new ProtoValue.Bits(wireType);
         Runnable set = () -> taker.accept(value.bits);
         return new Binding<>(value, set, set);
@@ -143,7 +143,8 @@ private static Binding<?> number(int wireType, LongConsumer taker) {
                 ? () -> target.setText(value.bytes, 0, value.bytes.length)
                 : () -> target.setBytes(value.bytes, 0, value.bytes.length);
         FieldType type = target.field().type();
-        return new Binding<>(value, set, type == FieldType.STRING || type == FieldType.BYTES ? set : ProtobufReader::leaveOut);
+        return new Binding<>(
+                value, set, type == FieldType.STRING || type == FieldType.BYTES ? set : ProtobufReader::leaveOut);
     }
 
     private static Binding<?> constant(EnumElement type, Target target) {
@@ -160,7 +161,8 @@ private static Binding<?> number(int wireType, LongConsumer taker) {
     private static Binding<?> vector(String element, Target target) {
         if (!element.matches("float|double")) return refusal(() -> target.wrongType("a list of type " + element));
         var vector = target.new Vector();
-        return new Binding<>(new ProtoValue.Reals(vector, element.equals("double")), vector::set, ProtobufReader::leaveOut);
+        return new Binding<>(
+                new ProtoValue.Reals(vector, element.equals("double")), vector::set, ProtobufReader::leaveOut);
     }
 
     /** A wrapper gives its value, and a timestamp or a duration gives milliseconds. */
@@ -168,7 +170,8 @@ private static Binding<?> number(int wireType, LongConsumer taker) {
         if (type.name().matches("google\\.protobuf\\.(Double|Float|U?Int(32|64)|Bool|String|Bytes)Value")) {
             Binding<?> inner = scalar(
                     ((MessageElement) type.element()).getFields().getFirst().getType(), target);
-            return new Binding<>(new ProtoValue.Message(new TreeMap<>(Map.of(1, inner.value))), inner.set, ProtobufReader::leaveOut);
+            return new Binding<>(
+                    new ProtoValue.Message(new TreeMap<>(Map.of(1, inner.value))), inner.set, ProtobufReader::leaveOut);
         }
         if (!type.name().matches("google\\.protobuf\\.(Timestamp|Duration)"))
             return refusal(() -> target.wrongType("a message"));
@@ -176,7 +179,8 @@ private static Binding<?> number(int wireType, LongConsumer taker) {
         var nanos = new ProtoValue.Bits(WIRETYPE_VARINT);
         Runnable set =
                 () -> target.setInteger(Math.addExact(Math.multiplyExact(seconds.bits, 1000), nanos.bits / 1_000_000));
-        return new Binding<>(new ProtoValue.Message(new TreeMap<>(Map.of(1, seconds, 2, nanos))), set, ProtobufReader::leaveOut);
+        return new Binding<>(
+                new ProtoValue.Message(new TreeMap<>(Map.of(1, seconds, 2, nanos))), set, ProtobufReader::leaveOut);
     }
 
     private static Binding<?> refusal(Supplier<RefusedException> why) {

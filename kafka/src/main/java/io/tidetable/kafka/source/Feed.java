@@ -138,11 +138,11 @@ final class Feed implements AutoCloseable {
     }
 
     /** P6 counts a stream that is pushed back on for running ahead of the watermark, in a backfill too. */
-private boolean isBackfilling(Progress progress, long now) {
-return progress.isBackfilling() && !(task.inEventTime() && progress.stalled(now));
-}
+    private boolean isBackfilling(Progress progress, long now) {
+        return progress.isBackfilling() && !(task.inEventTime() && progress.stalled(now));
+    }
 
-private boolean isStarting() {
+    private boolean isStarting() {
         return starting && trouble == null && doubt == null;
     }
 

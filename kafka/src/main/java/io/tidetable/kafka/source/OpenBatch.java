@@ -27,7 +27,8 @@ final class OpenBatch {
         return unsent;
     }
 
-    void add(PartitionStream stream, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, OffsetAndMetadata next) throws InterruptedException {
+    void add(PartitionStream stream, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, OffsetAndMetadata next)
+            throws InterruptedException {
         if (!stream.equals(owner)) flush();
         owner = stream;
         if (!stream.add(records, next, events)) giveUp(stream);

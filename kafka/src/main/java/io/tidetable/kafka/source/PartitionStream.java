@@ -60,10 +60,10 @@ final class PartitionStream {
     /** As of the last batch that the producer was given. Null while the partition is not being read. */
     private @Nullable PartitionState handed;
 
-/** As of the records that wait in the decoder's batch, if that is this partition's. */
-private @Nullable PartitionState decoded;
+    /** As of the records that wait in the decoder's batch, if that is this partition's. */
+    private @Nullable PartitionState decoded;
 
-private @Nullable ConsumerRecord<?, ?> lastDecoded;
+    private @Nullable ConsumerRecord<?, ?> lastDecoded;
 
     /** What the producer has been given. */
     private long sentBytes;
@@ -147,43 +147,45 @@ private @Nullable ConsumerRecord<?, ?> lastDecoded;
     }
 
     /**
- * Adds the records to the batch, which then covers every offset before {@code next}. A full batch is sent. The caller must
- * {@link #flush} the rest before it uses the decoder for anything else.
- *
- * @return as {@link #flush} does
- */
-boolean add(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, OffsetAndMetadata next, RecordDecoder events) throws InterruptedException {
-int first = 0;
-for (int end = 1; end <= records.size(); end++) {
-ConsumerRecord<ByteBuffer, ByteBuffer> record = records.get(end - 1);
-events.add(record);
-if (events.batch().sizeBytes() < BATCH_BYTES) continue;
-onDecoded(records.subList(first, end), record.offset() + 1, record.leaderEpoch());
-if (!flush(events)) return false;
-first = end;
-}
-onDecoded(records.subList(first, records.size()), next.offset(), next.leaderEpoch());
-return true;
-}
+     * Adds the records to the batch, which then covers every offset before {@code next}. A full batch is sent. The caller must
+     * {@link #flush} the rest before it uses the decoder for anything else.
+     *
+     * @return as {@link #flush} does
+     */
+    boolean add(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, OffsetAndMetadata next, RecordDecoder events)
+            throws InterruptedException {
+        int first = 0;
+        for (int end = 1; end <= records.size(); end++) {
+            ConsumerRecord<ByteBuffer, ByteBuffer> record = records.get(end - 1);
+            events.add(record);
+            if (events.batch().sizeBytes() < BATCH_BYTES) continue;
+            onDecoded(records.subList(first, end), record.offset() + 1, record.leaderEpoch());
+            if (!flush(events)) return false;
+            first = end;
+        }
+        onDecoded(records.subList(first, records.size()), next.offset(), next.leaderEpoch());
+        return true;
+    }
 
-private void onDecoded(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, long next, Optional<Integer> leaderEpoch) {
-PartitionState before = Objects.requireNonNull(decoded != null ? decoded : handed);
-decoded = before.after(records, before.next().advance(next, leaderEpoch));
-if (!records.isEmpty()) lastDecoded = records.getLast();
-}
+    private void onDecoded(
+            List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, long next, Optional<Integer> leaderEpoch) {
+        PartitionState before = Objects.requireNonNull(decoded != null ? decoded : handed);
+        decoded = before.after(records, before.next().advance(next, leaderEpoch));
+        if (!records.isEmpty()) lastDecoded = records.getLast();
+    }
 
-/**
- * Sends what has been added. Waits while too much is uncommitted.
- *
- * @return false if it gave up waiting, so that the records from {@link #handed} on must be fetched again
- */
-boolean flush(RecordDecoder events) throws InterruptedException {
-PartitionState after = decoded;
-ConsumerRecord<?, ?> last = lastDecoded;
-decoded = null;
-lastDecoded = null;
-if (after == null) return true;
-Producer sender = Objects.requireNonNull(producer);
+    /**
+     * Sends what has been added. Waits while too much is uncommitted.
+     *
+     * @return false if it gave up waiting, so that the records from {@link #handed} on must be fetched again
+     */
+    boolean flush(RecordDecoder events) throws InterruptedException {
+        PartitionState after = decoded;
+        ConsumerRecord<?, ?> last = lastDecoded;
+        decoded = null;
+        lastDecoded = null;
+        if (after == null) return true;
+        Producer sender = Objects.requireNonNull(producer);
         // The thread never waits for a backfill, since it may have live partitions to read too.
         boolean fits = bulk
                 ? sender.hasRoomFor(events.batch())
@@ -273,8 +275,8 @@ Producer sender = Objects.requireNonNull(producer);
         if (producer != null) producer.abort();
         producer = null;
         handed = null;
-decoded = null;
-lastDecoded = null;
+        decoded = null;
+        lastDecoded = null;
         jump = null;
         position = null;
         resumeNanos = System.nanoTime() + pause.toNanos();

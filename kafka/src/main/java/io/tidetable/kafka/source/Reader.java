@@ -1,8 +1,5 @@
 package io.tidetable.kafka.source;
 
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import java.util.HashSet;
-import java.util.Set;
 import io.tidetable.kafka.common.KnownBrokers;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.common.Topic;
@@ -10,12 +7,15 @@ import io.tidetable.kafka.record.RecordDecoder;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -32,7 +32,7 @@ final class Reader implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(Reader.class);
     private static final Duration POLL = Duration.ofMillis(25);
     private static final int RECORDS_PER_TURN = 4000;
-private static final Duration RETRY = Duration.ofSeconds(1);
+    private static final Duration RETRY = Duration.ofSeconds(1);
     private static final Duration RETRY_MISSING = Duration.ofSeconds(5);
 
     /** A consumer that sees no records for this long, though the partition's leader is known to have some, is made anew. */
@@ -132,7 +132,7 @@ private static final Duration RETRY = Duration.ofSeconds(1);
             } else consumer.pause(List.of(stream.partition));
         }
         Set<TopicPartition> fetched;
-try {
+        try {
             for (PartitionStream stream : ready) stopIfReplaced(consumer, watch, stream);
             fetched = pollSeveral(consumer, watch, ready);
         } catch (OffsetOutOfRangeException e) {
@@ -145,8 +145,7 @@ try {
         boolean allCaughtUp = true;
         for (PartitionStream stream : ready) {
             boolean caughtUp = consumer.currentLag(stream.partition).orElse(-1) == 0;
-            if (caughtUp)
-                stream.onCaughtUp(fetched.contains(stream.partition) ? Duration.ZERO : gathering);
+            if (caughtUp) stream.onCaughtUp(fetched.contains(stream.partition) ? Duration.ZERO : gathering);
             if (caughtUp || !fetched.isEmpty()) problem = null;
             allCaughtUp &= caughtUp;
         }
@@ -154,48 +153,62 @@ try {
     }
 
     /**
- * Polls are small, so that their records are still in the processor's cache when they are decoded. Several go into one batch.
- *
- * @param ready loses each stream whose records were not sent
- * @return the partitions that had records
- */
-private Set<TopicPartition> pollSeveral(KafkaConsumer<ByteBuffer, ByteBuffer> consumer, TopicIdCheck watch, List<PartitionStream> ready) throws InterruptedException {
-Set<TopicPartition> fetched = new HashSet<>();
-var batch = new OpenBatch(events, stream -> seekToHanded(consumer, stream));
-try {
-for (int count = 0; count < RECORDS_PER_TURN && batch.unsent().isEmpty(); ) {
-watch.renew();
-ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(count == 0 ? POLL : Duration.ZERO);
-if (!records.nextOffsets().isEmpty()) watch.requireSameTopic();
-for (var next : records.nextOffsets().entrySet())
-take(consumer, stream(next.getKey()), new ArrayList<>(records.records(next.getKey())), next.getValue(), batch);
-if (records.isEmpty()) break;
-fetched.addAll(records.partitions());
-count += records.count();
-}
-} catch (OffsetOutOfRangeException e) { batch.flush();
-throw e;
-}
-batch.flush();
-ready.removeAll(batch.unsent());
-return fetched;
-}
+     * Polls are small, so that their records are still in the processor's cache when they are decoded. Several go into one batch.
+     *
+     * @param ready loses each stream whose records were not sent
+     * @return the partitions that had records
+     */
+    private Set<TopicPartition> pollSeveral(
+            KafkaConsumer<ByteBuffer, ByteBuffer> consumer, TopicIdCheck watch, List<PartitionStream> ready)
+            throws InterruptedException {
+        Set<TopicPartition> fetched = new HashSet<>();
+        var batch = new OpenBatch(events, stream -> seekToHanded(consumer, stream));
+        try {
+            for (int count = 0; count < RECORDS_PER_TURN && batch.unsent().isEmpty(); ) {
+                watch.renew();
+                ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(count == 0 ? POLL : Duration.ZERO);
+                if (!records.nextOffsets().isEmpty()) watch.requireSameTopic();
+                for (var next : records.nextOffsets().entrySet())
+                    take(
+                            consumer,
+                            stream(next.getKey()),
+                            new ArrayList<>(records.records(next.getKey())),
+                            next.getValue(),
+                            batch);
+                if (records.isEmpty()) break;
+                fetched.addAll(records.partitions());
+                count += records.count();
+            }
+        } catch (OffsetOutOfRangeException e) {
+            batch.flush();
+            throw e;
+        }
+        batch.flush();
+        ready.removeAll(batch.unsent());
+        return fetched;
+    }
 
-private void take(KafkaConsumer<?, ?> consumer, PartitionStream stream, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, OffsetAndMetadata next, OpenBatch batch) throws InterruptedException {
-Position at = stream.handed();
-if (at == null || batch.unsent().contains(stream)) return;
-if (stream.check.state() == LogCheck.State.DIFFERENT) {
-batch.leaveOut(stream);
-onLostTrack(stream, at.offset());
-return;
-}
-LogCheck.Verdict verdict = stream.check.judge(records, next.offset());
-if (verdict == LogCheck.Verdict.APPLY) batch.add(stream, records, next);
-else batch.leaveOut(stream);
-if (verdict == LogCheck.Verdict.GO_BACK) seekToHanded(consumer, stream);
-}
+    private void take(
+            KafkaConsumer<?, ?> consumer,
+            PartitionStream stream,
+            List<ConsumerRecord<ByteBuffer, ByteBuffer>> records,
+            OffsetAndMetadata next,
+            OpenBatch batch)
+            throws InterruptedException {
+        Position at = stream.handed();
+        if (at == null || batch.unsent().contains(stream)) return;
+        if (stream.check.state() == LogCheck.State.DIFFERENT) {
+            batch.leaveOut(stream);
+            onLostTrack(stream, at.offset());
+            return;
+        }
+        LogCheck.Verdict verdict = stream.check.judge(records, next.offset());
+        if (verdict == LogCheck.Verdict.APPLY) batch.add(stream, records, next);
+        else batch.leaveOut(stream);
+        if (verdict == LogCheck.Verdict.GO_BACK) seekToHanded(consumer, stream);
+    }
 
-/** A leader that is cut off from Kafka's controller goes on saying that it has no new records, and a consumer stays with it. */
+    /** A leader that is cut off from Kafka's controller goes on saying that it has no new records, and a consumer stays with it. */
     private void requireProgress(List<PartitionStream> caughtUp) {
         long now = System.nanoTime();
         // While this thread waited for the cluster, the consumer could learn nothing.
