@@ -556,9 +556,9 @@ public sealed interface Request {
     /** Requests that the process which is asked answers by itself, without the protocol. */
     sealed interface ForProcess extends Request {}
 
-    /** Loads a new job in a process of its own. It needs the admin right. Answered by {@link Reply.CheckedJob}. */
+    /** Loads a new job in a process of its own with that memory. It needs the admin right. Answered by {@link Reply.CheckedJob}. */
     @Tag(0x6a16)
-    record CheckJob(long id, JobSpec job) implements ForProcess {}
+    record CheckJob(long id, JobSpec job, long memoryBytes) implements ForProcess {}
 
     /** It needs the admin right. Answered by {@link Reply.Room}. */
     @Tag(0x6a17)

@@ -327,8 +327,7 @@ public final class IngestService {
     }
 
     private boolean isKeptOut(StreamId stream) {
-        if (paused) return !SinkState.isStream(stream.name());
-        if (onlyFeeds && !FeedGate.passes(stream)) return true;
+        if ((paused || onlyFeeds) && !FeedGate.passes(stream)) return true;
         return !full.isEmpty() && !stream.freesMemory(state.job().catalog());
     }
 

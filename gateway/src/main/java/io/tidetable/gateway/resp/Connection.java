@@ -107,8 +107,6 @@ final class Connection {
         if (seat != null) seat.leave();
         seat = sessions.join(login, name, channel.eventLoop());
         // Catching up starts now, so that a pooled connection has usually finished before its first read.
-        if (login.account().may(Right.READ)) {
-            var _ = seat.forReads();
-        }
+        if (login.account().maySomewhere(Right.READ)) seat.catchUpAhead();
     }
 }

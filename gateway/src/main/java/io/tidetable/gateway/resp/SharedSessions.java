@@ -11,7 +11,9 @@ import io.tidetable.gateway.pipeline.Login;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.net.auth.Account;
 import io.tidetable.net.auth.Right;
+import io.tidetable.wire.jobs.NamedJob;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -114,7 +116,7 @@ final class SharedSessions {
                     : null;
         }
 
-        /** A connection catches up in a named job when it first reads there, so that no job waits for another. */
+        /** A connection catches up in each job by itself, so that no job waits for another. */
         CompletableFuture<Seat> inJobOf(String table) {
             Tidetable main = client();
             if (main != null && main.hasTable(table)) return CompletableFuture.completedFuture(this);
@@ -128,6 +130,19 @@ final class SharedSessions {
                                 job.jobId(),
                                 _ -> new Seat(name, shared, login, loop, () -> CompletableFuture.completedFuture(job)));
                     }));
+        }
+
+        /** Starts catching up in main, and in the named jobs that the account has used on this thread. */
+        void catchUpAhead() {
+            var _ = forReads();
+            Tidetable main = client();
+            if (main == null) return;
+            for (NamedJob job : main.map().jobs().jobs()) {
+                List<String> tables = job.names().tables();
+                if (!tables.isEmpty() && main.connectedJobOf(tables.getFirst()) != null) {
+                    var _ = inJobOf(tables.getFirst()).thenCompose(Seat::forReads);
+                }
+            }
         }
 
         CompletableFuture<Open> forUpdates() {

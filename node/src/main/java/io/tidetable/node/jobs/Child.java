@@ -103,7 +103,7 @@ final class Child {
         // A job that fills its heap would otherwise have the collector take a quarter of the machine.
         arguments.add("-XX:ConcGCThreads=" + task.workers());
         Collections.addAll(arguments, MAIN_CLASS, "job-process", name);
-        Process process = JavaCommand.with(task.job().resources().memoryBytes() / 2, arguments)
+        Process process = JavaCommand.with(task.job().resources().memoryBytes(), arguments)
                 .directory(folder.toFile())
                 .redirectErrorStream(true)
                 .start();

@@ -44,7 +44,7 @@ final class CrashGuard implements LoadGuard {
 
     @Override
     public void beforeDescribing(JobSpec job) {
-        if (!deployed.contains(fingerprint(job))) trials.run(job, false);
+        if (!deployed.contains(fingerprint(job))) trials.run(job, false, Long.MAX_VALUE);
     }
 
     @Override

@@ -18,14 +18,17 @@ final class JavaCommand {
 
     private JavaCommand() {}
 
-    /** @param arguments further JVM options, the main class and its arguments */
-    static ProcessBuilder with(long heapBytes, List<String> arguments) {
+    /**
+     * @param memoryBytes the heap gets half of this, and no more than this process has
+     * @param arguments further JVM options, the main class and its arguments
+     */
+    static ProcessBuilder with(long memoryBytes, List<String> arguments) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(NOT_INHERITED.asMatchPredicate().negate())
                 .forEach(command::add);
-        command.add("-Xmx" + (Math.min(heapBytes, Runtime.getRuntime().maxMemory()) >> 20) + "m");
+        command.add("-Xmx" + (Math.min(memoryBytes / 2, Runtime.getRuntime().maxMemory()) >> 20) + "m");
         command.addAll(arguments);
         var builder = new ProcessBuilder(command);
         // The input arguments include these.

@@ -34,11 +34,11 @@ public final class JobTrial {
      * @param isNew whether to check the job against its Kafka topics too, as a running job does for its later versions
      * @throws IllegalArgumentException with the cause, if the job cannot be deployed
      */
-    static Catalog run(JobSpec job, Path folder, boolean isNew) {
+    static Catalog run(JobSpec job, Path folder, boolean isNew, long memoryBytes) {
         try {
             Path answer = Files.createTempFile(folder, "trial", null);
             try {
-                return switch (verdict(job, answer, isNew)) {
+                return switch (verdict(job, answer, isNew, memoryBytes)) {
                     case Loads(Catalog catalog) -> catalog;
                     case Fails(String cause) -> throw new IllegalArgumentException(cause);
                 };
@@ -53,9 +53,10 @@ public final class JobTrial {
         }
     }
 
-    private static Verdict verdict(JobSpec job, Path answer, boolean isNew) throws IOException, InterruptedException {
+    private static Verdict verdict(JobSpec job, Path answer, boolean isNew, long memoryBytes)
+            throws IOException, InterruptedException {
         Process process = JavaCommand.with(
-                        Long.MAX_VALUE,
+                        memoryBytes,
                         List.of(
                                 "-Xms16m",
                                 "-XX:TieredStopAtLevel=1",

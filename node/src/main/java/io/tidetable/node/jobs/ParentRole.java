@@ -95,7 +95,7 @@ public final class ParentRole implements ProcessRole {
 
     private Reply check(Request.CheckJob check) {
         try {
-            Catalog catalog = trials.run(check.job(), true);
+            Catalog catalog = trials.run(check.job(), true, check.memoryBytes());
             FeedSources.requireUpstreams(
                     catalog.feeds().followed(), catalog, node.clients().apply(node.address()));
             return new Reply.CheckedJob(check.id(), catalog.names());

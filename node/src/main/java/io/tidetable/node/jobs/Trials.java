@@ -31,7 +31,8 @@ final class Trials {
     }
 
     /** As {@link JobTrial#run}. */
-    Catalog run(JobSpec job, boolean isNew) {
-        return Futures.await(CompletableFuture.supplyAsync(() -> JobTrial.run(job, folder, isNew), threads));
+    Catalog run(JobSpec job, boolean isNew, long memoryBytes) {
+        return Futures.await(
+                CompletableFuture.supplyAsync(() -> JobTrial.run(job, folder, isNew, memoryBytes), threads));
     }
 }

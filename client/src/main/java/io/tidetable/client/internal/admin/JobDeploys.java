@@ -102,16 +102,20 @@ public final class JobDeploys implements Jobs {
             throw RefusedException.invalid("there is no job '" + name + "' yet, so it has no parameter to drop");
         JobSpec first = deployment.job();
         ClientAdmin.checkSize(first);
-        var check = new NodeCall<>(dispatcher, Reply.CheckedJob.class, id -> new Request.CheckJob(id, first));
-        JobNames names = dispatcher
-                .await(() -> dispatcher.submit(check.taking(CHECK_LIMIT.dividedBy(2)), CHECK_LIMIT, false))
-                .names();
         List<Reply.Room> rooms = rooms().stream().map(Futures::await).toList();
         var usual = new JobResources(
                 Math.max(USUAL_PARTITIONS, MIN_PARTITIONS_PER_NODE * rooms.size()),
                 Math.max(JobResources.MIN_MEMORY_BYTES, least(rooms, Reply.Room::limitBytes) / USUAL_MEMORY_DIVISOR),
                 JobResources.UNSET);
-        var job = new NewJob(name, asked.orElse(usual), names);
+        JobResources resources = asked.orElse(usual);
+        Optional<String> problem = resources.problem();
+        if (problem.isPresent()) throw RefusedException.invalid(problem.get());
+        var check = new NodeCall<>(
+                dispatcher, Reply.CheckedJob.class, id -> new Request.CheckJob(id, first, resources.memoryBytes()));
+        JobNames names = dispatcher
+                .await(() -> dispatcher.submit(check.taking(CHECK_LIMIT.dividedBy(2)), CHECK_LIMIT, false))
+                .names();
+        var job = new NewJob(name, resources, names);
         admin.change(id -> new Request.AddJob(id, job, first, least(rooms, Reply.Room::spareBytes)), CHECK_LIMIT);
         awaitStart(name);
     }

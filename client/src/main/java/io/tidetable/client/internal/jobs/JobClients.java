@@ -146,9 +146,9 @@ public final class JobClients {
         byNumber.keySet().forEach(this::drop);
     }
 
-    /** An operator's client starts without one. */
+    /** The name may have gone to a new job. A client inside a node hears of that from the node. */
     private CompletableFuture<?> anyMap() {
-        return dispatcher.view().isConnected()
+        return dispatcher.view().isConnected() && dispatcher.options().home() != null
                 ? CompletableFuture.completedFuture(null)
                 : dispatcher.submit(MapCall.any(dispatcher));
     }
