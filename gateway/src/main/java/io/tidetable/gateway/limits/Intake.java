@@ -1,5 +1,6 @@
 package io.tidetable.gateway.limits;
 
+import io.tidetable.net.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Intake extends ChannelDuplexHandler {
     private static final int SLICE_BYTES = 2048;
+    private static final int MAX_DEFERRED_READS = 4;
 
     /** The event that ends the input when requests were dropped. Its bytes follow the last answer. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -23,6 +25,15 @@ public final class Intake extends ChannelDuplexHandler {
 
     private final ArrayDeque<ByteBuf> held = new ArrayDeque<>();
     private final Budget budget;
+    private final Rounds rounds;
+    private boolean awaitsRound;
+    /** The bytes that have been read wait for the next round. */
+    private boolean defers;
+    /** The socket is not read until the next round. */
+    private boolean rests;
+    /** This turn has brought so many bytes that more company would save nothing. */
+    private boolean inBulk;
+
     private long charged;
     private boolean paused;
     private boolean repliesStuck;
@@ -34,7 +45,8 @@ public final class Intake extends ChannelDuplexHandler {
 
     private boolean endPassedOn;
 
-    public Intake(Budget budget) {
+    public Intake(Budget budget, Rounds rounds) {
+        this.rounds = rounds;
         this.budget = budget;
     }
 
@@ -46,6 +58,9 @@ public final class Intake extends ChannelDuplexHandler {
             return;
         }
         held.add(bytes);
+        inBulk |= bytes.readableBytes() >= SLICE_BYTES || held.size() > MAX_DEFERRED_READS;
+        defers = !inBulk && !rounds.admit();
+        if (defers) awaitRound(context);
         if (repliesStuck) {
             budget.take(bytes.capacity());
             charged += bytes.capacity();
@@ -65,7 +80,9 @@ public final class Intake extends ChannelDuplexHandler {
 
     /** Decoders are told instead when the bytes that are fed to them end, which may be later. */
     @Override
-    public void channelReadComplete(ChannelHandlerContext context) {}
+    public void channelReadComplete(ChannelHandlerContext context) {
+        inBulk = false;
+    }
 
     /** Decoders ask for more whenever they lack a whole message, paused or not. */
     @Override
@@ -84,6 +101,13 @@ public final class Intake extends ChannelDuplexHandler {
         if (paused == pause) return;
         paused = pause;
         feed(context);
+    }
+
+    /** For a client that sends without waiting for its answers: its next requests gather in the socket, and are read in one call. */
+    public void restUntilNextRound(ChannelHandlerContext context) {
+        if (rests || inBulk || !rounds.areOn()) return;
+        rests = true;
+        awaitRound(context);
     }
 
     public void setRepliesStuck(ChannelHandlerContext context, boolean stuck) {
@@ -106,8 +130,23 @@ public final class Intake extends ChannelDuplexHandler {
         feed(context);
     }
 
+    private void awaitRound(ChannelHandlerContext context) {
+        if (awaitsRound) return;
+        awaitsRound = true;
+        rounds.beforeNext(() -> {
+            awaitsRound = rests = false;
+            feed(context);
+            if (defers)
+                Transport.submit(context.executor(), () -> {
+                    rounds.admit();
+                    defers = false;
+                    feed(context);
+                });
+        });
+    }
+
     private boolean wantsBytes() {
-        return !paused || farewell != null || (repliesStuck && !budget.isSpent());
+        return !(paused || rests) || farewell != null || (repliesStuck && !budget.isSpent());
     }
 
     private void giveBack(long bytes) {
@@ -118,7 +157,7 @@ public final class Intake extends ChannelDuplexHandler {
     private void feed(ChannelHandlerContext context) {
         if (feeding) return;
         feeding = true;
-        while (!paused && !held.isEmpty()) {
+        while (!paused && !defers && !held.isEmpty()) {
             ByteBuf first = held.getFirst();
             boolean whole = first.readableBytes() <= SLICE_BYTES;
             if (whole && charged > 0) giveBack(Math.min(charged, first.capacity()));

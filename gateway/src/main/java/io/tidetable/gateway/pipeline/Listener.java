@@ -1,5 +1,8 @@
 package io.tidetable.gateway.pipeline;
 
+import java.util.concurrent.ConcurrentHashMap;
+import io.netty.channel.EventLoop;
+import io.tidetable.gateway.limits.Rounds;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -50,6 +53,7 @@ public final class Listener {
     private final ChannelGroup ports = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final ChannelGroup served = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final Map<String, Budget> connectionsByPort = new ConcurrentSkipListMap<>();
+    private final Map<EventLoop, Rounds> rounds = new ConcurrentHashMap<>();
     private final int maxConnections;
 
     public Listener(
@@ -91,7 +95,7 @@ public final class Listener {
                 .channel(sockets.server())
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
-                .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(64, 2048, READ_BYTES))
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(2048, 2048, READ_BYTES))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -134,7 +138,7 @@ public final class Listener {
     private void serve(Channel channel, Protocol protocol, List<ChannelHandler> decoders, RequestMeters meters) {
         served.add(channel);
         ChannelPipeline handlers = channel.pipeline();
-        Intake intake = new Intake(budgets.pipelined());
+        Intake intake = new Intake(budgets.pipelined(), rounds.computeIfAbsent(channel.eventLoop(), loop -> new Rounds(loop, gathering.turnsOf(loop), gathering::turnNanos)));
         tls.ifPresent(context -> handlers.addLast(context.newHandler(channel.alloc())));
         handlers.addLast(new UnreadReplies(budgets.unread(), intake, protocol), intake);
         decoders.forEach(handlers::addLast);

@@ -95,6 +95,10 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
         if (started.isEmpty() && waiting.isEmpty()) wideReads.forget();
         Slot slot = new Slot((Call) call);
         slot.heldBytes = readAhead.add(slot.call, slot.footprint);
+        if (slot.call.requests() > 1 || !started.isEmpty()) {
+            ChannelHandlerContext gate = context.pipeline().context(intake);
+            if (gate != null) intake.restUntilNextRound(gate);
+        }
         waiting.add(slot);
         advance(context);
         if (slot.equals(waiting.peekLast())) slot.call.mustWait();

@@ -1,5 +1,7 @@
 package io.tidetable.gateway.limits;
 
+import java.util.concurrent.TimeUnit;
+import io.tidetable.net.transport.Turns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -15,7 +17,21 @@ import org.junit.jupiter.api.Test;
 
 class IntakeTest {
     private final List<Object> seen = new ArrayList<>();
-    private final Intake intake = new Intake(new Budget(0));
+    private final EmbeddedChannel channel = new EmbeddedChannel();
+    private long turnNanos;
+    private long turnBeganNanos = System.nanoTime();
+    private final Turns turns = new Turns() {
+        @Override
+        public long begin() {
+            return turnBeganNanos;
+        }
+
+        @Override
+        public void atEnd(Runnable task) {
+            task.run();
+        }
+    };
+    private final Intake intake = new Intake(new Budget(0), new Rounds(channel.eventLoop(), turns, () -> turnNanos));
 
     private final class Socket extends ChannelOutboundHandlerAdapter {
         @Override
@@ -39,8 +55,29 @@ class IntakeTest {
     }
 
     @Test
+    void whileTheNodeGathersSmallRequestsWaitForTheNextRoundButTheFirstAndLargeOnesDoNot() {
+        turnNanos = TimeUnit.HOURS.toNanos(1);
+        channel.pipeline().addLast(intake);
+        assertThat(channel.writeInbound(Unpooled.wrappedBuffer(new byte[10]))).isTrue();
+        turnBeganNanos++;
+        channel.writeInbound(Unpooled.wrappedBuffer(new byte[10]));
+        assertThat(channel.inboundMessages()).hasSize(1);
+        channel.writeInbound(Unpooled.wrappedBuffer(new byte[2048]));
+        assertThat(channel.inboundMessages()).hasSize(3);
+
+        channel.writeInbound(Unpooled.wrappedBuffer(new byte[10]));
+        intake.restUntilNextRound(channel.pipeline().context(intake));
+        assertThat(channel.inboundMessages()).hasSize(3);
+        channel.advanceTimeBy(3, TimeUnit.HOURS);
+        channel.runPendingTasks();
+        channel.runPendingTasks();
+        assertThat(channel.inboundMessages()).hasSize(4);
+        assertThat(channel.config().isAutoRead()).isTrue();
+    }
+
+    @Test
     void aSocketThatEndedDuringAPauseIsNotReadAgainAndItsEndFollowsItsBytes() {
-        var channel = new EmbeddedChannel(new Socket(), intake, new Decoder());
+        channel.pipeline().addLast(new Socket(), intake, new Decoder());
         ChannelHandlerContext gate = channel.pipeline().context(intake);
         intake.setPaused(gate, true);
         channel.writeInbound(Unpooled.wrappedBuffer(new byte[10]));

@@ -1,5 +1,7 @@
 package io.tidetable.gateway.pipeline;
 
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.tidetable.gateway.limits.Rounds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -37,7 +39,7 @@ class PipelineTest {
             new Budget(0),
             new Budgets(() -> JobDirectory.EMPTY).jobs());
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    private final Intake intake = new Intake(budgets.pipelined());
+    private final Intake intake = new Intake(budgets.pipelined(), new Rounds(ImmediateEventExecutor.INSTANCE, new AtOnce(), () -> 0));
     private final EmbeddedChannel channel = new EmbeddedChannel(
             intake,
             new Pipeline(
