@@ -13,6 +13,7 @@ final class Libc {
     static final int DISCARD = 4;
     static final int USE_HUGE_PAGES = 14;
     static final int POPULATE = 23;
+    static final int COLLAPSE = 25;
 
     private static final MethodHandle ALLOCATE =
             bind("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));

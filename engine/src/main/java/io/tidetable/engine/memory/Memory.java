@@ -57,6 +57,11 @@ public final class Memory {
         return large;
     }
 
+    /** Only a hint. Linux follows it from version 6.1 on, unless the system denies huge pages. */
+    public static void moveToHugePages(long address, long bytes) {
+        Libc.advise(address, bytes, Libc.COLLAPSE);
+    }
+
     public static long getLong(long at) {
         return UNSAFE.getLong(at);
     }

@@ -24,7 +24,7 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
     private volatile MemoryLimits limits;
     private final JvmMemory jvm = new JvmMemory();
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
-            2, Thread.ofPlatform().name("memory-", 1).daemon().factory());
+            3, Thread.ofPlatform().name("memory-", 1).daemon().factory());
     private volatile Optional<OffHeapEngine> engine = Optional.empty();
     private volatile long reservedBytes;
     private volatile MemoryLimits.Use use = jvm.use(0, 0);
@@ -36,6 +36,7 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
         this.limits = limits;
         jvm.aimHeapAt(limits.usualHeapBytes(use.mostHeap()));
         every(PERIOD, this::measure);
+        every(PERIOD, new HeapPages()::follow);
         every(GIVE_BACK_PERIOD, this::giveBack);
         gauge(meters, "pressure.ratio", "How full memory is; input is pushed back on at 1", this::pressure);
         gauge(meters, "limit.bytes", "The limit for the whole process", () -> this.limits.processBytes());
