@@ -2,7 +2,7 @@
 
 ## The problem
 
-A profile of pipelined Redis reads showed 56 ns for a look-up in a 16 KB array, and 18 µs to decode one small request. Only misses of the address cache explain such figures.
+A profile of pipelined Redis reads showed 56 ns for a look-up in a 16 KB array, and 18 µs to decode one small request. Misses of the address cache were the likeliest cause.
 The same cluster under G1 on huge pages served 467,000 reads a second on one core, against 262,000 under ZGC (one run each, on a crowded machine).
 
 ZGC's heap is shared memory, and by default Linux gives that no huge pages by itself. Earlier work concluded that this needs another collector or a setting of the system.

@@ -1,7 +1,6 @@
 package io.tidetable.bench.gateway;
 
 import io.netty.buffer.ByteBuf;
-import io.tidetable.bench.Json;
 import io.tidetable.bench.load.Target;
 import io.tidetable.client.Credentials;
 import io.tidetable.gateway.request.Answer;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Reads by GET, as one client: it sends back the session's token of the newest epoch that it has seen. */
 public final class HttpDialect implements Dialect {
@@ -70,7 +70,7 @@ public final class HttpDialect implements Dialect {
 
     private static Map<String, String> fields(String body) {
         Map<String, String> fields = new HashMap<>();
-        Json.MAPPER
+        JsonMapper.shared()
                 .readTree(body)
                 .path("row")
                 .forEachEntry(

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection of a {@link PortClient}. Replies come in the order of the reads. */
 final class PortConnection extends ByteToMessageDecoder {
-    private static final Exception FAILED = new IOException("the read was refused, or its connection has closed");
+    private static final String FAILED = "the read was refused, or its connection has closed";
 
     private final Dialect dialect;
     private final Function<Side, Schema> tables;
@@ -55,13 +55,13 @@ final class PortConnection extends ByteToMessageDecoder {
     @Override
     protected void handlerRemoved0(ChannelHandlerContext context) {
         channel = null;
-        while (!sent.isEmpty()) sent.remove().answer().completeExceptionally(FAILED);
+        while (!sent.isEmpty()) sent.remove().answer().completeExceptionally(new IOException(FAILED));
     }
 
     /** Sends the first so many reads in one packet. */
     void send(Queue<PortClient.Asked> reads, int count) {
         if (channel == null) {
-            for (int i = 0; i < count; i++) reads.remove().answer().completeExceptionally(FAILED);
+            for (int i = 0; i < count; i++) reads.remove().answer().completeExceptionally(new IOException(FAILED));
             return;
         }
         ByteBuf requests = channel.alloc().ioBuffer();
@@ -89,7 +89,8 @@ final class PortConnection extends ByteToMessageDecoder {
         PortClient.Asked read = sent.element();
         Optional<ReadResult> result = dialect.answer(reply, read.checked()).map(answer -> resultOf(answer, read));
         sent.remove();
-        result.ifPresentOrElse(read.answer()::complete, () -> read.answer().completeExceptionally(FAILED));
+        result.ifPresentOrElse(
+                read.answer()::complete, () -> read.answer().completeExceptionally(new IOException(FAILED)));
         if (sent.isEmpty()) onIdle.accept(this);
     }
 

@@ -1,10 +1,10 @@
 package io.tidetable.gateway.limits;
 
-import io.tidetable.net.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.tidetable.net.transport.Transport;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 

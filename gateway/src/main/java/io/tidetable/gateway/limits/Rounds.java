@@ -1,11 +1,12 @@
 package io.tidetable.gateway.limits;
 
+import io.netty.util.concurrent.EventExecutor;
+import io.tidetable.net.transport.Turns;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.concurrent.TimeUnit;
-import io.tidetable.net.transport.Turns;
-import io.netty.util.concurrent.EventExecutor;
+import java.util.function.LongSupplier;
+
 /**
  * Gathers small requests for clients that cannot do so themselves. While a node's threads sleep between their turns, its Java
  * clients hold their calls for some milliseconds. A stock client does not, so the thread takes that client's requests only in one

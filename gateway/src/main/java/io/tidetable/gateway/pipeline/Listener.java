@@ -1,8 +1,5 @@
 package io.tidetable.gateway.pipeline;
 
-import java.util.concurrent.ConcurrentHashMap;
-import io.netty.channel.EventLoop;
-import io.tidetable.gateway.limits.Rounds;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -16,6 +13,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -25,6 +23,7 @@ import io.tidetable.gateway.limits.Budget;
 import io.tidetable.gateway.limits.Budgets;
 import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.gateway.limits.Intake;
+import io.tidetable.gateway.limits.Rounds;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.gateway.request.Latencies;
 import io.tidetable.gateway.request.RequestMeters;
@@ -36,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 
@@ -138,7 +138,10 @@ public final class Listener {
     private void serve(Channel channel, Protocol protocol, List<ChannelHandler> decoders, RequestMeters meters) {
         served.add(channel);
         ChannelPipeline handlers = channel.pipeline();
-        Intake intake = new Intake(budgets.pipelined(), rounds.computeIfAbsent(channel.eventLoop(), loop -> new Rounds(loop, gathering.turnsOf(loop), gathering::turnNanos)));
+        Intake intake = new Intake(
+                budgets.pipelined(),
+                rounds.computeIfAbsent(
+                        channel.eventLoop(), loop -> new Rounds(loop, gathering.turnsOf(loop), gathering::turnNanos)));
         tls.ifPresent(context -> handlers.addLast(context.newHandler(channel.alloc())));
         handlers.addLast(new UnreadReplies(budgets.unread(), intake, protocol), intake);
         decoders.forEach(handlers::addLast);

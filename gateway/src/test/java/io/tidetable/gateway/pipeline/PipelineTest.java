@@ -1,17 +1,17 @@
 package io.tidetable.gateway.pipeline;
 
-import io.netty.util.concurrent.ImmediateEventExecutor;
-import io.tidetable.gateway.limits.Rounds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.tidetable.gateway.limits.Budget;
 import io.tidetable.gateway.limits.Budgets;
 import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.gateway.limits.Intake;
+import io.tidetable.gateway.limits.Rounds;
 import io.tidetable.gateway.request.Answer;
 import io.tidetable.gateway.request.Call;
 import io.tidetable.gateway.request.Failure;
@@ -39,7 +39,8 @@ class PipelineTest {
             new Budget(0),
             new Budgets(() -> JobDirectory.EMPTY).jobs());
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    private final Intake intake = new Intake(budgets.pipelined(), new Rounds(ImmediateEventExecutor.INSTANCE, new AtOnce(), () -> 0));
+    private final Intake intake =
+            new Intake(budgets.pipelined(), new Rounds(ImmediateEventExecutor.INSTANCE, new AtOnce(), () -> 0));
     private final EmbeddedChannel channel = new EmbeddedChannel(
             intake,
             new Pipeline(
