@@ -41,24 +41,25 @@ final class RecordFile {
      */
     List<byte[]> read() throws IOException {
         if (Files.notExists(path)) return List.of();
-        ByteBuffer all = ByteBuffer.wrap(Files.readAllBytes(path));
+        byte[] all = Files.readAllBytes(path);
         List<byte[]> records = new ArrayList<>();
         int at = 0;
         for (int end; (end = endOfRecord(all, at)) > 0; at = end)
-            records.add(Arrays.copyOfRange(all.array(), at + HEADER_BYTES, end));
-        if (records.isEmpty() || IntStream.range(at, all.limit()).anyMatch(later -> endOfRecord(all, later) > 0))
+            records.add(Arrays.copyOfRange(all, at + HEADER_BYTES, end));
+        if (records.isEmpty() || IntStream.range(at, all.length).anyMatch(later -> endOfRecord(all, later) > 0))
             throw new IOException(path + " is damaged at byte " + at + ", or was written by a newer release");
         return records;
     }
 
     /** 0 unless a whole record starts there. */
-    private static int endOfRecord(ByteBuffer all, int at) {
+    private static int endOfRecord(byte[] all, int at) {
+        ByteBuffer in = ByteBuffer.wrap(all);
         int from = at + HEADER_BYTES;
-        if (from > all.limit() || all.getInt(at) != FORMAT) return 0;
-        int length = all.getInt(at + Integer.BYTES);
+        if (from > all.length || in.getInt(at) != FORMAT) return 0;
+        int length = in.getInt(at + Integer.BYTES);
         boolean whole = length >= 0
-                && length <= all.limit() - from
-                && all.getInt(from - Integer.BYTES) == checksum(all.array(), from, length);
+                && length <= all.length - from
+                && in.getInt(from - Integer.BYTES) == checksum(all, from, length);
         return whole ? from + length : 0;
     }
 
