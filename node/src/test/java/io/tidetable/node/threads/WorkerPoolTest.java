@@ -23,7 +23,6 @@ import org.junit.jupiter.api.condition.OS;
 @Timeout(30)
 class WorkerPoolTest {
     private static final int NICENESS = 16;
-    private static final int POLICY = 38;
 
     private final ProtocolThread host = new ProtocolThread(_ -> {}, _ -> 0, new Gathering(Duration.ZERO));
     private final AtomicBoolean crowded = new AtomicBoolean();
