@@ -131,7 +131,7 @@ final class FeedPump implements AutoCloseable {
             Reply.ClusterMap map = upstream.map();
             if (!originOf(map).equals(at.origin())) throw new Stuck("its job now publishes other fields");
             epochs.add(page, new Repacker(feed, Repacker.recordFields(feed, map.catalog()), stream.fields())::ofRecord);
-            for (Optional<WholeEpochs.Cut> cut; (cut = epochs.next()).isPresent(); ) at = send(cut.get(), at, stream);
+            for (WholeEpochs.Cut cut : epochs.takeBatches()) at = send(cut, at, stream);
             // "The oldest" moves on as records expire, so a feed that starts on an empty output saves a real place at
             // once.
             if (epochs.isEmpty() && at.cursor().equals(OLDEST))

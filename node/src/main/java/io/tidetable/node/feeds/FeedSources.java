@@ -88,7 +88,7 @@ public final class FeedSources implements Sources, AutoCloseable {
                         valueOf(feed.skipParameter(), plan.parameters()),
                         Duration.ofMillis(plan.intervalMillis())))
                 .toList();
-        for (FeedPump.Task task : pumps.keySet())
+        for (FeedPump.Task task : List.copyOf(pumps.keySet()))
             if (!tasks.contains(task)) pumps.remove(task).close();
         for (FeedPump.Task task : tasks) pumps.computeIfAbsent(task, _ -> new FeedPump(task, ownJob, cluster));
     }

@@ -42,8 +42,14 @@ final class WholeEpochs {
         read = page.next();
     }
 
-    /** Empty while the records that wait neither end an epoch nor fill a batch. */
-    Optional<Cut> next() {
+    /** The records that neither end an epoch nor fill a batch go on waiting. */
+    List<Cut> takeBatches() {
+        List<Cut> cuts = new ArrayList<>();
+        for (Optional<Cut> cut = next(); cut.isPresent(); cut = next()) cuts.add(cut.get());
+        return cuts;
+    }
+
+    private Optional<Cut> next() {
         int count = 0;
         int ofWholeEpochs = 0;
         long bytes = 0;

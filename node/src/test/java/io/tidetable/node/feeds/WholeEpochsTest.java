@@ -40,8 +40,7 @@ class WholeEpochsTest {
                         new OutputPage(all.subList(read, end), Optional.empty(), cursorAt(end, all), 0, false),
                         record -> record);
                 read = end;
-                for (Optional<WholeEpochs.Cut> next; (next = epochs.next()).isPresent(); ) {
-                    WholeEpochs.Cut cut = next.get();
+                for (WholeEpochs.Cut cut : epochs.takeBatches()) {
                     long firstEpoch = all.get(sent).epoch();
                     for (byte[] event : cut.events())
                         assertThat(event).isEqualTo(all.get(sent++).fields().packed());

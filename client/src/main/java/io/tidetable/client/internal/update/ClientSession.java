@@ -47,7 +47,7 @@ public final class ClientSession implements Session {
     private final ReadLists lists;
     private final Dispatcher dispatcher;
     private final Routing routing;
-    private final Positions positions;
+    private final JobPositions positions;
     private final SessionState state;
     private final AtomicInteger callsUnderWay;
     /** Null unless the caller has set one. */
@@ -58,13 +58,13 @@ public final class ClientSession implements Session {
     private final @Nullable Writer writer;
 
     public ClientSession(ReadLists lists, Routing routing) {
-        this(lists, routing, new Positions(), new AtomicInteger(), null, false, null);
+        this(lists, routing, new JobPositions(), new AtomicInteger(), null, false, null);
     }
 
     private ClientSession(
             ReadLists lists,
             Routing routing,
-            Positions positions,
+            JobPositions positions,
             AtomicInteger callsUnderWay,
             @Nullable Duration ownTimeout,
             boolean overlay,

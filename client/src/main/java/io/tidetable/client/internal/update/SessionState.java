@@ -25,7 +25,7 @@ final class SessionState {
     private Token known = Token.EMPTY;
     private volatile int syncs;
 
-    /** How many of the session's {@link Positions#syncs} have been made in this job. */
+    /** How many of the session's {@link JobPositions#syncs} have been made in this job. */
     int syncs() {
         return syncs;
     }

@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * <p>Its token is the {@link Token} of main, which names the cluster, and then a dot and a token for each named job. Those
  * have the job's number in place of the cluster's id.
  */
-final class Positions {
+final class JobPositions {
     /** Tokens are not signed, so a caller could otherwise make a shared session grow without end. A token may name this many jobs that are newer than the client's map. */
     private static final int UNHEARD_JOBS = 1000;
 
