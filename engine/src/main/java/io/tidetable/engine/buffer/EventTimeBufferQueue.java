@@ -150,8 +150,9 @@ public final class EventTimeBufferQueue {
     }
 
     private static byte[] pack(List<Part> pages, List<Held> records) {
-        ByteBuffer out = ByteBuffer.allocate((pages.size() + records.size()) * HEADER_BYTES
-                + records.stream().mapToInt(Held::length).sum());
+        int bytes = (pages.size() + records.size()) * HEADER_BYTES;
+        for (Held held : records) bytes += held.length;
+        ByteBuffer out = ByteBuffer.allocate(bytes);
         for (Part page : pages) out.putLong(page.earliest).putInt(-page.number);
         for (Held held : records) out.putLong(held.time).putInt(held.length).put(held.bytes, held.from, held.length);
         return out.array();

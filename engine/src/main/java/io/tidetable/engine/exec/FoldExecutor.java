@@ -258,9 +258,11 @@ final class FoldExecutor {
 
     private void record(TaskState task, Plan.Stage stage, int from, int end) {
         if (task.replaying) return;
-        long start = System.nanoTime();
+        // Reading the clock would cost as much as packing a record.
+        boolean timed = end - from > 1;
+        long start = timed ? System.nanoTime() : 0;
         recorded.add(stage, batch, from, end);
-        task.busyNanos -= System.nanoTime() - start;
+        if (timed) task.busyNanos -= System.nanoTime() - start;
     }
 
     /** Folds a record twice, to no effect, and reports it if the two wrote different values (R15). */

@@ -1,5 +1,6 @@
 package io.tidetable.engine.store;
 
+import io.tidetable.engine.memory.Longs;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.TableReader;
 import io.tidetable.engine.memory.Buffer;
@@ -283,6 +284,15 @@ public final class Partition implements Rows {
         long bytes = 0;
         for (int table = 0; table < tables.length; table++) bytes += rowBytes(table);
         return bytes;
+    }
+
+    /** Fetches the rows of some keys together, so that their cache misses overlap. For the writer. */
+    public void warmRows(int table, List<byte[]> keys) {
+        VersionedTable rows = existing(table);
+        if (rows == null) return;
+        Longs entries = new Longs();
+        for (byte[] key : keys) entries.add(KeyIndex.entry((int) Partitioning.hash(key, 0, key.length), 0));
+        rows.warmRows(entries);
     }
 
     /** For the writer. */

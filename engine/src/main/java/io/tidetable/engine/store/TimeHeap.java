@@ -1,5 +1,6 @@
 package io.tidetable.engine.store;
 
+import io.tidetable.engine.store.row.KeyIndex;
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
@@ -51,6 +52,18 @@ final class TimeHeap {
         }
         put(place, time, hash);
         if (size + 2 * PAGE_ENTRIES <= pages.size() * PAGE_ENTRIES) pool.free(pages.removeLast(), PAGE_BYTES);
+    }
+
+    /** Adds an index entry with the hash of each time up to that one, until there are so many. */
+    void collect(long latest, int most, Longs entries) {
+        collect(0, latest, most, entries);
+    }
+
+    private void collect(int place, long latest, int most, Longs entries) {
+        if (place >= size || entries.size() == most || time(at(place)) > latest) return;
+        entries.add(KeyIndex.entry(hash(at(place)), 0));
+        collect(2 * place + 1, latest, most, entries);
+        collect(2 * place + 2, latest, most, entries);
     }
 
     /** Also frees its memory. */

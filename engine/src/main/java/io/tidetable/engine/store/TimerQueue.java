@@ -20,6 +20,8 @@ public final class TimerQueue {
     /** Hints that are no longer needed may outnumber the rows by this many before they are all made anew. */
     private static final int SPARE_HINTS = 256;
 
+    private static final int CACHED_ROWS = 2048;
+
     /** Where the timer lies among a row's fields. */
     final int offset;
 
@@ -73,6 +75,13 @@ public final class TimerQueue {
     /** Whether a timer may be due at that time. */
     public boolean hasDue(long time) {
         return hints.size() > 0 && hints.firstTime() <= time;
+    }
+
+    /** Fetches the rows that may be due by then together, as many as stay in the cache. */
+    public void warmDue(long time) {
+        hints.collect(time, CACHED_ROWS, entries);
+        table.warmRows(entries);
+        entries.truncate(0);
     }
 
     /** No timer is due before this. */

@@ -225,7 +225,7 @@ final class VersionedTable {
     private void moveOutPinned(Replaced replaced, Retention retention) {
         Longs saved = takeSaved(replaced);
         for (int i = 0; i < saved.size(); i++) {
-            if (i % ProbeBatch.SIZE == 0) warmChains(saved, i);
+            if (i % ProbeBatch.SIZE == 0) warmChains(saved, i, Version.HEADER_BYTES);
             long entry = saved.get(i);
             if (!stays(entry, replaced.epoch, retention)) continue;
             int moved = intoSlot(headOf(entry), (int) entry);
@@ -235,17 +235,21 @@ final class VersionedTable {
     }
 
     /** Brings the next batch's index slots and newest versions into the cache. One by one, they cost as much as a fold. */
-    private void warmChains(Longs entries, int from) {
+    private void warmChains(Longs entries, int from, int mostBytes) {
         Warmer warmer = Scratch.emptied().warmer;
-        int count = Math.min(ProbeBatch.SIZE, entries.size() - from);
-        for (int i = 0; i < count; i++) warmer.set(i, index.homeSlot(KeyIndex.hash(entries.get(from + i))));
-        warmer.load(count, KeyIndex.USUAL_PROBE_BYTES);
-        int found = 0;
-        for (int i = 0; i < count; i++) {
-            int head = index.guess(KeyIndex.hash(entries.get(from + i)));
-            if (head != 0) warmer.set(found++, heap.address(head));
+        int end = Math.min(from + ProbeBatch.SIZE, entries.size());
+        for (int i = from; i < end; i++) warmer.add(index.homeSlot(KeyIndex.hash(entries.get(i))), KeyIndex.USUAL_PROBE_BYTES);
+        warmer.load();
+        for (int i = from; i < end; i++) {
+            int head = index.guess(KeyIndex.hash(entries.get(i)));
+            if (head != 0) warmer.add(heap.address(head), Math.min(mostBytes, heap.capacity(head)));
         }
-        warmer.load(found, Version.HEADER_BYTES);
+        warmer.load();
+    }
+
+    /** The same for the whole rows of all the entries, of which only the hashes count. */
+    void warmRows(Longs entries) {
+        for (int from = 0; from < entries.size(); from += ProbeBatch.SIZE) warmChains(entries, from, Integer.MAX_VALUE);
     }
 
     private Longs takeSaved(Replaced replaced) {

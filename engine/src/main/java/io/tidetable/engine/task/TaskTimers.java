@@ -70,6 +70,7 @@ public final class TaskTimers {
         TimerQueue queue = queue(timer);
         if (!queue.hasDue(time)) return;
         renew(queue.latelyAdded());
+        queue.warmDue(time);
         TimerQueue.Due keep = (key, length, set) -> due.add(new Firing(timer, Memory.read(key, length), set));
         boolean clockTick = timer.builtIn() && !timer.inEventTime();
         while (queue.hasDue(time)

@@ -1,5 +1,6 @@
 package io.tidetable.engine.time;
 
+import io.tidetable.engine.store.ProbeBatch;
 import io.tidetable.engine.buffer.EventTimeBufferQueue;
 import io.tidetable.engine.buffer.EventTimeBufferQueue.Held;
 import io.tidetable.engine.deadletter.DeadLetters;
@@ -74,7 +75,9 @@ final class Sequencer {
         // Each record that the task has held is one more to fold, and may set a timer.
         timers.renew(2 * task.records);
         boolean inBudget = true;
-        for (Firing taken : due) {
+        for (int i = 0; i < due.size(); i++) {
+            if (i % ProbeBatch.SIZE == 0) warm(task, due.subList(i, Math.min(due.size(), i + ProbeBatch.SIZE)));
+            Firing taken = due.get(i);
             inBudget = inBudget && catchUp(task, timers, taken.key(), now);
             long left = timers.putBack(taken, made.row(task, taken.timer().table(), taken.key()));
             if (left != 0 && left <= now) timers.epoch.leftOver(now - Math.max(0, left));
@@ -83,6 +86,13 @@ final class Sequencer {
         for (Timing.Waiting waiting : sequence.stages())
             timers.epoch.waitingBytes.add(
                     task.partition.rowBytes(waiting.release().table()));
+    }
+
+    /** The keys are folded one by one, so their rows are fetched beforehand. */
+    private void warm(TaskState task, List<Firing> firings) {
+        List<byte[]> keys = firings.stream().map(Firing::key).toList();
+        task.partition.warmRows(sequence.table(), keys);
+        for (Timing.Waiting waiting : sequence.stages()) task.partition.warmRows(waiting.release().table(), keys);
     }
 
     /** Returns false if the budget ran out first. A timer goes before a record of the same time. */
