@@ -194,8 +194,8 @@ final class FoldExecutor {
                 fold(task, stage, from, end);
             } else {
                 // First, since keeping a dead letter changes it.
-                record(task, stage, from, end);
-                for (int i = from; i < end; i++) applyBuiltIn(task, stage, round, i);
+                record(task, from, from, end);
+                for (int i = from; i < end; i++) applyBuiltIn(task, round, from, i);
             }
             if (!task.replaying) startNanos = count(stage, round, end - from, startNanos);
         }
@@ -222,8 +222,8 @@ final class FoldExecutor {
         boolean ranked = shuffle.order.needed;
         int id = stage.id();
         int keySlot = stage.key();
-        long stride = batch.slotBytes;
-        long slots = batch.slots(from);
+        long stride = record.slotBytes;
+        long slots = batch.slots(from, from);
         long probe = probes.probe(from);
         for (int i = from; i < end; i++, slots += stride, probe += ProbeBatch.PROBE_BYTES) {
             if (ranked) shuffle.order.nextRecord();
@@ -241,12 +241,12 @@ final class FoldExecutor {
                 DeadLetters.throwIfMachineFault(failure);
                 watchdog.notDeterministic(version, activity.describe(), stage, task.epoch);
             } else {
-                record(task, stage, unrecorded, i);
+                record(task, from, unrecorded, i);
                 unrecorded = i + 1;
                 reject(task, stage, record, failure);
             }
         }
-        record(task, stage, unrecorded, end);
+        record(task, from, unrecorded, end);
     }
 
     /** A fold may wrap a stack overflow in an exception of its own, so any failure in a replay gets this second try. */
@@ -256,12 +256,12 @@ final class FoldExecutor {
         return DeepStack.attempt(() -> context.attempt(record, row, probe, seed));
     }
 
-    private void record(TaskState task, Plan.Stage stage, int from, int end) {
+    private void record(TaskState task, int run, int from, int end) {
         if (task.replaying) return;
         // Reading the clock would cost as much as packing a record.
         boolean timed = end - from > 1;
         long start = timed ? System.nanoTime() : 0;
-        recorded.add(stage, batch, from, end);
+        recorded.add(batch, run, from, end);
         if (timed) task.busyNanos -= System.nanoTime() - start;
     }
 
@@ -290,8 +290,9 @@ final class FoldExecutor {
         shuffle.rollBack();
     }
 
-    private void applyBuiltIn(TaskState task, Plan.Stage stage, int round, int index) {
-        Slots record = batch.view(stage).point(batch.slots(index));
+    private void applyBuiltIn(TaskState task, int round, int run, int index) {
+        Plan.Stage stage = batch.stage(run);
+        Slots record = batch.view(stage).point(batch.slots(run, index));
         task.records++;
         shuffle.order.nextRecord();
         if (stage.id() == Plan.DEAD_LETTER_STAGE) {

@@ -1,6 +1,7 @@
 package io.tidetable.engine.input;
 
 import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Space;
@@ -9,6 +10,7 @@ import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.shuffle.HotKeys;
 import io.tidetable.engine.store.ProbeBatch;
 import io.tidetable.engine.tuple.Columns;
+import io.tidetable.engine.tuple.FieldLoop;
 import io.tidetable.engine.tuple.RecordStore;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.codec.MalformedException;
@@ -17,8 +19,6 @@ import java.lang.foreign.MemorySegment;
 /** The next few hundred records of a partition's input, decoded and hashed, so that their rows can be fetched together. */
 public final class RecordBatch {
     public final ProbeBatch probes = new ProbeBatch();
-    /** How far apart the records' slots lie. */
-    public final int slotBytes;
 
     public int size;
 
@@ -28,12 +28,12 @@ public final class RecordBatch {
     private final Plan.Stage[] stages;
     private final Slots[] views;
     private final MemorySegment slots;
-    private final long firstSlots;
 
-    // For each record that starts a run of one stage's, that stage and where the run ends.
+    // For each record that starts a run of one stage's, that stage, where the run ends, and where its slots lie.
     private final int[] runStages = new int[ProbeBatch.SIZE];
     private final int[] runEnds = new int[ProbeBatch.SIZE];
 
+    private final long[] runSlots = new long[ProbeBatch.SIZE + 1];
     private final HotKeys hotKeys;
     /** For the runs of bytes that a {@link RecordedInput} holds in two parts. */
     private final Space joined = new Space();
@@ -55,12 +55,12 @@ public final class RecordBatch {
         this.hotKeys = hotKeys;
         stages = plan.stages().toArray(Plan.Stage[]::new);
         views = plan.stages().stream().map(stage -> new Slots(stage.input())).toArray(Slots[]::new);
-        slotBytes = plan.stages().stream()
+        int slotBytes = plan.stages().stream()
                 .mapToInt(stage -> stage.input().slotBytes())
                 .max()
                 .orElseThrow();
         slots = Memory.allocate((long) ProbeBatch.SIZE * slotBytes);
-        firstSlots = slots.address();
+        runSlots[0] = slots.address();
     }
 
     /** The input's packed records may also be a {@link RecordedInput}. It must stay as it is meanwhile. */
@@ -81,10 +81,10 @@ public final class RecordBatch {
         for (size = 0; at < end && size + recordsAhead() <= ProbeBatch.SIZE; ) {
             int from = size;
             runStages[from] = (int) Varints.getSmall(at);
-            size = runEnds[from] = inColumns ? readColumns(from) : decodeRun(from);
+            size = inColumns ? readColumns(from) : decodeRun(from);
             if (at > end) throw new MalformedException("a record of a task's input is cut short");
             hash(from, size);
-            mixed |= stage(from).table() != stage(0).table();
+            endRun(from);
         }
         while (size < ProbeBatch.SIZE && nextMerged < merged.size()) takeMerged();
         return size > 0;
@@ -99,11 +99,16 @@ public final class RecordBatch {
         for (; size < ProbeBatch.SIZE && nextMerged < merged.size(); size++, nextMerged++) {
             long entry = merged.get(nextMerged);
             if (RecordStore.stage(entry) != id) break;
-            Memory.appendWords(RecordStore.slots(entry), slots(size), bytes);
+            Memory.appendWords(RecordStore.slots(entry), slots(from, size), bytes);
             probes.set(size, table, RecordStore.hash(entry));
         }
+        endRun(from);
+    }
+
+    private void endRun(int from) {
         runEnds[from] = size;
-        mixed |= table != stage(0).table();
+        runSlots[size] = slots(from, size);
+        mixed |= stage(from).table() != stage(0).table();
     }
 
     /** How many records must be taken together next. */
@@ -125,18 +130,20 @@ public final class RecordBatch {
         return views[stage.id()];
     }
 
-    public long slots(int index) {
-        return firstSlots + (long) index * slotBytes;
+    /** The slots of a record in the run that starts at {@code from}. Those of the next record follow them. */
+    public long slots(int from, int index) {
+        return runSlots[from] + (long) (index - from) * views[runStages[from]].slotBytes;
     }
 
     /** Counts the ordered records. A leader that is rare in this batch makes way for a key that is not. */
     public void vote() {
         int challenger = size / 2;
-        Plan.Stage stage = stage(0);
+        int run = 0;
         for (int from = 0; from < size; from = runEnds[from]) {
-            if (from <= challenger) stage = stage(from);
+            if (from <= challenger) run = from;
             if (stage(from).merge() == null) hotKeys.count(stage(from).table(), runEnds[from] - from);
         }
+        Plan.Stage stage = stage(run);
         if (stage.key() < 0 || stage.merge() != null) return;
         long hash = ProbeBatch.hash(probes.probe(challenger));
         int matches = leaderRecords == 0 ? 0 : matches(leaderHash);
@@ -144,7 +151,7 @@ public final class RecordBatch {
         if (matches > size / 4 || (leaderRecords > 0 && hash == leaderHash)) return;
         int challenge = matches(hash);
         if (challenge <= Math.max(1, leaderRecords)) return;
-        Slots record = view(stage).point(slots(challenger));
+        Slots record = view(stage).point(slots(run, challenger));
         leaderHash = hash;
         leaderRecords = challenge;
         leaderTable = stage.table();
@@ -159,11 +166,15 @@ public final class RecordBatch {
     /** Decodes records for as long as they are of one stage, and returns the index after them. */
     private int decodeRun(int from) {
         int id = runStages[from];
-        Slots record = views[id];
+        FieldLoop decoding = stage(from).input().decoding();
+        long stride = views[id].slotBytes;
+        long record = runSlots[from];
         long next = at;
         int index = from;
         do {
-            next = record.point(slots(index++)).decode(Varints.afterSmall(next), end);
+            next = decoding.run(Varints.afterSmall(next), end, record);
+            record += stride;
+            index++;
         } while (index < ProbeBatch.SIZE && next < end && Varints.getSmall(next) == id);
         at = next;
         return index;
@@ -171,16 +182,26 @@ public final class RecordBatch {
 
     private int readColumns(int from) {
         int count = recordsAhead();
-        at = Columns.read(stage(from).input(), Varints.afterSmall(at) + 1, slots(from), slotBytes, count, joined);
+        at = Columns.read(
+                stage(from).input(),
+                Varints.afterSmall(at) + 1,
+                runSlots[from],
+                views[runStages[from]].slotBytes,
+                count,
+                joined);
         return from + count;
     }
 
     private void hash(int from, int to) {
-        Slots record = views[runStages[from]];
         int key = stage(from).key();
         int table = stage(from).table();
-        for (int i = from; i < to; i++)
-            probes.set(i, table, key < 0 ? 0 : record.point(slots(i)).hash(key));
+        long stride = views[runStages[from]].slotBytes;
+        long slot = runSlots[from] + key;
+        for (long probe = probes.probe(from), last = probes.probe(to);
+                probe != last;
+                probe += ProbeBatch.PROBE_BYTES, slot += stride)
+            ProbeBatch.aim(
+                    probe, table, key < 0 ? 0 : KeyHash.of(Memory.getLong(slot + Slots.ADDRESS), Memory.getInt(slot)));
     }
 
     private int matches(long hash) {

@@ -82,24 +82,24 @@ public final class RecordedInput {
         out.add(part, 0, part.length);
     }
 
-    /** Adds the batch's records between those places. No run spans two batches of a replay, which therefore fills its batches too. */
-    public void add(Plan.Stage stage, RecordBatch batch, int from, int end) {
+    /** Adds the records between those places, of the batch's run that starts at {@code run}. No run spans two batches of a replay, which therefore fills its batches too. */
+    public void add(RecordBatch batch, int run, int from, int end) {
         for (int first = from, to; first < end; first = to) {
             to = Math.min(end, (first / RUN_RECORDS + 1) * RUN_RECORDS);
-            addRun(stage, batch.slots(first), batch.slotBytes, to - first);
+            addRun(batch.stage(run), batch.slots(run, first), to - first);
         }
     }
 
     public void add(Plan.Stage stage, Slots record) {
-        addRun(stage, record.slots(), record.shape().slotBytes(), 1);
+        addRun(stage, record.slots(), 1);
     }
 
-    private void addRun(Plan.Stage stage, long slots, int stride, int count) {
+    private void addRun(Plan.Stage stage, long slots, int count) {
         if (!hasRuns) out.add(MARK, 0, MARK_BYTES);
         hasRuns = true;
         out.addSmall(stage.id());
         out.addSmall(count);
-        Columns.write(stage.input(), slots, stride, count, out);
+        Columns.write(stage.input(), slots, stage.input().slotBytes(), count, out);
     }
 
     /** What has been added since the last call. */

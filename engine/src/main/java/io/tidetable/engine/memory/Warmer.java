@@ -11,6 +11,7 @@ import java.lang.foreign.MemorySegment;
  */
 public final class Warmer {
     private static final int LINE = 64;
+    public static final int RANGE_BYTES = 5 * LINE;
 
     /** The most loads for one place, and how many a turn of the loop makes. */
     private static final int LOADS = 4;
@@ -91,16 +92,16 @@ public final class Warmer {
     }
 
     /**
-     * Loads the first five lines of some ranges, none of them empty. The processor foresees the rest of a long one.
+     * Loads {@link #RANGE_BYTES} from that offset in each of some ranges, none of them empty.
      *
      * @param ranges from {@code first} up to {@code limit}, three numbers for each: its array, its start and its end
      */
-    public void load(byte[][] arrays, int[] ranges, int first, int limit) {
+    public void load(byte[][] arrays, int[] ranges, int first, int limit, int offset) {
         byte a = 0, b = 0, c = 0, d = 0, e = 0;
         for (long at = first; at != limit; at += 3) {
             byte[] bytes = arrays[ranges[(int) at]];
-            int from = ranges[(int) at + 1];
             int last = ranges[(int) at + 2] - 1;
+            int from = Math.min(last, ranges[(int) at + 1] + offset);
             a = bytes[from];
             b = bytes[Math.min(last, from + LINE)];
             c = bytes[Math.min(last, from + 2 * LINE)];

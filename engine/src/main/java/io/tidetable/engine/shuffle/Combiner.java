@@ -21,6 +21,8 @@ public final class Combiner {
 
     private static final long ADDRESS = (1L << 48) - 1;
 
+    private static final int CACHED_ENTRIES = 256;
+
     private record Views(Plan.Stage stage, int key, KeyedFlow.Merge merge, Slots into, Slots from) {}
 
     /** Records that wait for {@link #mergeStaged}, since the fold that emitted them may still throw. */
@@ -37,6 +39,7 @@ public final class Combiner {
     /** Each slot holds 16 bits of a hash, and the address of an entry in {@link #merged}. */
     private final Buffer index = new Buffer();
 
+    private final int[] probes = new int[ProbeBatch.SIZE];
     private long slots;
     private int mask;
 
@@ -61,8 +64,10 @@ public final class Combiner {
         for (int from = 0; from < staged.size(); from += ProbeBatch.SIZE) {
             int to = Math.min(staged.size(), from + ProbeBatch.SIZE);
             if (from > 0) activity.progress();
-            if (merged.size() > ProbeBatch.SIZE * 4) warm(from, to);
-            for (int i = from; i < to; i++) merge(staged.entry(i));
+            // Beforehand, since the probes would not outlast it.
+            while (merged.size() + to - from > mask / 2) grow();
+            probe(from, to);
+            for (int i = from; i < to; i++) merge(staged.entry(i), probes[i - from]);
         }
         staged.clear();
     }
@@ -82,13 +87,13 @@ public final class Combiner {
         merged.clear();
     }
 
-    private void merge(long entry) {
+    private void merge(long entry, int probe) {
         long hash = RecordStore.hash(entry);
         long weight = RecordStore.weight(entry);
         int stage = RecordStore.stage(entry);
         Views of = views[stage];
         of.from.point(RecordStore.slots(entry));
-        long vacant = merge(of, stage, hash, weight);
+        long vacant = merge(of, stage, hash, weight, probe);
         if (vacant == 0) return;
         merged.add(stage, of.from, hash, weight);
         index(vacant, hash);
@@ -102,7 +107,7 @@ public final class Combiner {
         Views of = views[stage];
         long after = of.from.home().decode(Varints.afterSmall(tag), end);
         long hash = of.from.hash(of.key);
-        long vacant = merge(of, stage, hash, weight);
+        long vacant = merge(of, stage, hash, weight, (int) hash);
         if (vacant == 0) return after;
         merged.addSlots(stage, of.from, hash, weight);
         index(vacant, hash);
@@ -110,9 +115,9 @@ public final class Combiner {
     }
 
     /** Merges the record that {@code of.from} shows, and returns 0. If its key is new, returns the index's slot for it instead. */
-    private long merge(Views of, int stage, long hash, long weight) {
+    private long merge(Views of, int stage, long hash, long weight, int firstProbe) {
         Slots record = of.from;
-        int probe = (int) hash;
+        int probe = firstProbe;
         long found;
         while ((found = Memory.getLong(slot(probe))) != 0 && !holds(found, hash, stage, record, of.key)) probe++;
         if (found == 0) return slot(probe);
@@ -142,21 +147,28 @@ public final class Combiner {
         return hash >>> 24 << 48;
     }
 
-    private void warm(int from, int to) {
-        for (int i = from; i < to; i++) {
-            long slot = slot((int) RecordStore.hash(staged.entry(i)));
-            warmer.set(i - from, slot);
-            warmer.add(slot, Memory.TWO_WORDS);
-        }
+    /** Finds for each staged record the first slot that is empty or has its tag, and fetches the entries there. */
+    private void probe(int from, int to) {
+        boolean cold = merged.size() > CACHED_ENTRIES;
+        for (int i = from; cold && i < to; i++)
+            warmer.add(slot((int) RecordStore.hash(staged.entry(i))), 3 * Long.BYTES);
         warmer.load();
         int found = 0;
-        for (int i = 0; i < to - from; i++) {
-            long guess = Memory.getLong(warmer.get(i)) & ADDRESS;
-            warmer.set(found, guess);
-            // Without a branch, which the processor could not predict.
-            found += (int) (-guess >>> 63);
+        for (int i = from; i < to; i++) {
+            long hash = RecordStore.hash(staged.entry(i));
+            int probe = (int) hash;
+            long guess = Memory.getLong(slot(probe));
+            while (isOfAnotherTag(guess, hash)) guess = Memory.getLong(slot(++probe));
+            probes[i - from] = probe;
+            warmer.set(found, guess & ADDRESS);
+            found += (int) (-(guess & ADDRESS) >>> 63);
         }
-        warmer.load(found, (int) (merged.bytes() / merged.size()) + Memory.TWO_WORDS);
+        if (cold) warmer.load(found, (int) (merged.bytes() / merged.size()) + Long.BYTES);
+    }
+
+    /** With no branch on whether the slot is empty, which the processor could not predict. */
+    private static boolean isOfAnotherTag(long found, long hash) {
+        return (-(found & ADDRESS) & -((found ^ tag(hash)) >>> 48)) < 0;
     }
 
     private long slot(int probe) {

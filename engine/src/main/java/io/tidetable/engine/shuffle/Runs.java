@@ -9,6 +9,9 @@ import java.util.List;
 /** Where each bucket's records lie in an {@link Inbox}. Runs are numbered by bucket, and within a bucket in the order of the blocks. */
 public final class Runs {
 
+    /** The processor foresees the rest of a longer run. */
+    private static final int MAX_WARMED_BYTES = 1024;
+
     private static final int BLOCK = 0, FROM = 1, END = 2, INTS = 3;
 
     private final byte[][] blocks;
@@ -32,9 +35,12 @@ public final class Runs {
     /** Adds a bucket's records to a buffer. They are a little of each block, so all are fetched before any is copied. */
     public void concatenate(int bucket, Buffer out, Warmer warmer) {
         int limit = first(bucket + 1);
-        warmer.load(blocks, places, INTS * first(bucket), INTS * limit);
+
         int bytes = 0;
         for (int run = first(bucket); run < limit; run++) bytes = Math.addExact(bytes, end(run) - from(run));
+        int warmed = Math.min(MAX_WARMED_BYTES, bytes / Math.max(1, limit - first(bucket)));
+        for (int offset = 0; offset < warmed + warmed / 2; offset += Warmer.RANGE_BYTES)
+            warmer.load(blocks, places, INTS * first(bucket), INTS * limit, offset);
         long to = out.reserve(bytes);
         for (int run = first(bucket); run < limit; run++) {
             Memory.write(blocks[blockOf(run)], from(run), to, end(run) - from(run));

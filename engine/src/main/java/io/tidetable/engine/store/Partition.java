@@ -1,10 +1,10 @@
 package io.tidetable.engine.store;
 
-import io.tidetable.engine.memory.Longs;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.TableReader;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Gate;
+import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.store.row.Chains;
 import io.tidetable.engine.store.row.KeyIndex;
 import io.tidetable.engine.store.row.Retention;

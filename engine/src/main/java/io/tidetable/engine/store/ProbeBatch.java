@@ -67,7 +67,10 @@ public final class ProbeBatch {
 
     /** Returns the probe. */
     public long set(int index, int table, long hash) {
-        long probe = probe(index);
+        return aim(probe(index), table, hash);
+    }
+
+    public static long aim(long probe, int table, long hash) {
         Memory.putLong(probe, hash);
         Memory.putLong(probe + TABLE, table);
         return probe;

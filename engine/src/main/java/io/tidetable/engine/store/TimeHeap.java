@@ -1,9 +1,9 @@
 package io.tidetable.engine.store;
 
-import io.tidetable.engine.store.row.KeyIndex;
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.store.row.KeyIndex;
 
 /** A binary heap of times, each with a key's hash, ordered by both. It lies in the rows' pool, so that it counts as their memory. */
 final class TimeHeap {

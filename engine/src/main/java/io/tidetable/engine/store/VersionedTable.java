@@ -238,7 +238,8 @@ final class VersionedTable {
     private void warmChains(Longs entries, int from, int mostBytes) {
         Warmer warmer = Scratch.emptied().warmer;
         int end = Math.min(from + ProbeBatch.SIZE, entries.size());
-        for (int i = from; i < end; i++) warmer.add(index.homeSlot(KeyIndex.hash(entries.get(i))), KeyIndex.USUAL_PROBE_BYTES);
+        for (int i = from; i < end; i++)
+            warmer.add(index.homeSlot(KeyIndex.hash(entries.get(i))), KeyIndex.USUAL_PROBE_BYTES);
         warmer.load();
         for (int i = from; i < end; i++) {
             int head = index.guess(KeyIndex.hash(entries.get(i)));

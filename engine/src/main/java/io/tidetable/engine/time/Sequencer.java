@@ -1,6 +1,5 @@
 package io.tidetable.engine.time;
 
-import io.tidetable.engine.store.ProbeBatch;
 import io.tidetable.engine.buffer.EventTimeBufferQueue;
 import io.tidetable.engine.buffer.EventTimeBufferQueue.Held;
 import io.tidetable.engine.deadletter.DeadLetters;
@@ -9,6 +8,7 @@ import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.plan.EventTimeBuffer;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.plan.Timing;
+import io.tidetable.engine.store.ProbeBatch;
 import io.tidetable.engine.store.RowEditor;
 import io.tidetable.engine.task.Firing;
 import io.tidetable.engine.task.TaskState;
@@ -92,7 +92,8 @@ final class Sequencer {
     private void warm(TaskState task, List<Firing> firings) {
         List<byte[]> keys = firings.stream().map(Firing::key).toList();
         task.partition.warmRows(sequence.table(), keys);
-        for (Timing.Waiting waiting : sequence.stages()) task.partition.warmRows(waiting.release().table(), keys);
+        for (Timing.Waiting waiting : sequence.stages())
+            task.partition.warmRows(waiting.release().table(), keys);
     }
 
     /** Returns false if the budget ran out first. A timer goes before a record of the same time. */

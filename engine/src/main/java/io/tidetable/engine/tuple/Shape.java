@@ -153,7 +153,8 @@ public final class Shape {
                 .toList();
     }
 
-    FieldLoop decoding() {
+    /** The loop of {@link Slots#decode}. */
+    public FieldLoop decoding() {
         if (decoding == null) decoding = Decoding.of(this);
         return decoding;
     }

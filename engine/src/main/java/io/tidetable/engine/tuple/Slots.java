@@ -29,7 +29,7 @@ public final class Slots implements RawTuple {
     private static final long OWNED = 1L << 32;
 
     final Shape shape;
-    final int slotBytes;
+    public final int slotBytes;
     public final int mostPackedBytes;
 
     private final int firstId;

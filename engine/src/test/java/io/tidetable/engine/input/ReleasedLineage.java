@@ -29,7 +29,7 @@ public final class ReleasedLineage {
                 Plan.Stage stage = batch.stage(from);
                 for (int i = from; i < batch.runEnd(from); i++) {
                     out.addVarint(stage.id());
-                    batch.view(stage).point(batch.slots(i)).encode(out);
+                    batch.view(stage).point(batch.slots(from, i)).encode(out);
                 }
             }
         }
