@@ -35,7 +35,7 @@ public final class Gateway implements AutoCloseable {
                 .withHome(config.node())
                 .withGather(Duration.ZERO);
         clients =
-                new Clients(config.tls().map(tls -> plain.withTls(tls.client())).orElse(plain), config.sockets());
+                new Clients(config.tls().map(tls -> plain.withTls(tls.client())).orElse(plain), config.sockets(), config.gathering());
         listener = new Listener(
                 config.loops(),
                 config.gathering(),

@@ -1,5 +1,7 @@
 package io.tidetable.gateway.pipeline;
 
+import io.tidetable.net.transport.Gathering;
+import java.util.Objects;
 import io.netty.channel.EventLoop;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Credentials;
@@ -29,10 +31,12 @@ public final class Clients {
 
     private final ClientOptions options;
     private final Sockets sockets;
+    private final Gathering gathering;
     private final Map<Key, CompletableFuture<Tidetable>> clients = new ConcurrentHashMap<>();
     private final Map<Key, Operator> operators = new ConcurrentHashMap<>();
 
-    public Clients(ClientOptions options, Sockets sockets) {
+    public Clients(ClientOptions options, Sockets sockets, Gathering gathering) {
+        this.gathering = gathering;
         this.sockets = sockets;
         this.options = options;
     }
@@ -60,8 +64,8 @@ public final class Clients {
     }
 
     private ClientOptions options(Key key) {
-        HomeNode home = options.home();
-        return (key.readsAll || home == null ? options : options.withHome(home.bySocketAt(home.address())))
+        HomeNode home = Objects.requireNonNull(options.home()).withWhenIdle(gathering.turnsOf(key.loop)::whenIdle);
+        return options.withHome(key.readsAll ? home : home.bySocketAt(home.address()))
                 .withCredentials(key.credentials.account(), key.credentials.secret())
                 .withEventLoops(key.loop, sockets.client());
     }

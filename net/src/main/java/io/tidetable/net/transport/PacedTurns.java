@@ -11,6 +11,8 @@ import java.util.function.LongSupplier;
  * of one turn until its next, and requests and answers gather in the sockets, as a network card coalesces interrupts.
  */
 final class PacedTurns implements Turns {
+    private static final long MAX_PUT_OFF_NANOS = 600_000;
+
     private final SingleThreadEventLoop loop;
     private final LongSupplier turnNanos;
     private final Queue<Runnable> lastTasks = new ArrayDeque<>();
@@ -37,6 +39,17 @@ final class PacedTurns implements Turns {
     public void atEnd(Runnable task) {
         begin();
         lastTasks.add(task);
+    }
+
+    @Override
+    public void whenIdle(Runnable task) {
+        runOrLookAgain(task, begin());
+    }
+
+    /** A task that is queued at a turn's end runs after the loop's next look at its sockets. */
+    private void runOrLookAgain(Runnable task, long sinceNanos) {
+        if (!inTurn || turnNanos.getAsLong() > 0 || System.nanoTime() - sinceNanos > MAX_PUT_OFF_NANOS) loop.execute(task);
+        else atEnd(() -> loop.execute(() -> runOrLookAgain(task, sinceNanos)));
     }
 
     private void end() {

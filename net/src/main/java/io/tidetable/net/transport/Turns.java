@@ -7,4 +7,9 @@ public interface Turns {
 
     /** Runs the task after this turn's other work, and before any sleep. */
     void atEnd(Runnable task);
+
+    /** Runs the task once the thread finds no more reads in its sockets, or has been busy for a moment. The thread never waits for that. */
+    default void whenIdle(Runnable task) {
+        atEnd(task);
+    }
 }

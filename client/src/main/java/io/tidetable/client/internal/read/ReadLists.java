@@ -1,5 +1,8 @@
 package io.tidetable.client.internal.read;
 
+import java.util.concurrent.Executor;
+import io.tidetable.client.HomeNode;
+import java.util.Objects;
 import io.tidetable.client.ReadSet;
 import io.tidetable.client.Schema;
 import io.tidetable.client.internal.net.Dispatcher;
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadLists {
     private final Dispatcher dispatcher;
+    private final Executor sender;
     private final Runnable sendAll = this::sendAll;
     private final Queue<OwnerList> unsent = new ArrayDeque<>();
 
@@ -26,6 +30,8 @@ public final class ReadLists {
 
     public ReadLists(Dispatcher dispatcher) {
         this.dispatcher = dispatcher;
+        HomeNode home = dispatcher.options().home();
+        sender = Objects.requireNonNullElse(home == null ? null : home.whenIdle(), dispatcher.loop());
     }
 
     public Dispatcher dispatcher() {
@@ -60,7 +66,7 @@ public final class ReadLists {
                 return;
             }
             open[owner] = list = new OwnerList(dispatcher, current, owner, asker.writer());
-            if (unsent.isEmpty()) dispatcher.loop().execute(sendAll);
+            if (unsent.isEmpty()) sender.execute(sendAll);
             unsent.add(list);
         }
         list.add(asker, ticket, schema);
