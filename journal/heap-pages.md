@@ -28,4 +28,4 @@ Two of five nodes asked, in one cluster at 0.5x with Redis readers. Figures are 
 
 That is about 0.25 cores for five nodes. The client loops gain least, since half of their time is the kernel's.
 
-The kernel copies each part once. While five heaps grew quickly, that took 0.1 to 0.2 cores. It ends when a heap has its usual 2 GiB.
+The kernel copies each part once. While five heaps grew quickly, that took 0.1 to 0.45 cores. It ends when a heap has its usual 2 GiB.

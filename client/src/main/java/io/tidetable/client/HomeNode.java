@@ -1,10 +1,10 @@
 package io.tidetable.client;
 
-import java.util.concurrent.Executor;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.jobs.JobDirectory;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +24,13 @@ public record HomeNode(
         Supplier<Duration> cutOffFor,
         IntSupplier catalogVersion,
         Supplier<JobDirectory> jobs,
- @Nullable Executor whenIdle) {
-    public HomeNode(String address, Reads reads, Supplier<Duration> cutOffFor, IntSupplier catalogVersion, Supplier<JobDirectory> jobs) {
+        @Nullable Executor whenIdle) {
+    public HomeNode(
+            String address,
+            Reads reads,
+            Supplier<Duration> cutOffFor,
+            IntSupplier catalogVersion,
+            Supplier<JobDirectory> jobs) {
         this(address, reads, cutOffFor, catalogVersion, jobs, null);
     }
 

@@ -34,8 +34,10 @@ public final class Gateway implements AutoCloseable {
         ClientOptions plain = ClientOptions.of(List.of(config.node().address()))
                 .withHome(config.node())
                 .withGather(Duration.ZERO);
-        clients =
-                new Clients(config.tls().map(tls -> plain.withTls(tls.client())).orElse(plain), config.sockets(), config.gathering());
+        clients = new Clients(
+                config.tls().map(tls -> plain.withTls(tls.client())).orElse(plain),
+                config.sockets(),
+                config.gathering());
         listener = new Listener(
                 config.loops(),
                 config.gathering(),

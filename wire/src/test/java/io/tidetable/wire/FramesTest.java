@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.frame.ReadFrames;
+import io.tidetable.wire.frame.ReadList;
 import io.tidetable.wire.frame.RowFrames;
+import io.tidetable.wire.frame.RowList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -82,6 +85,61 @@ class FramesTest {
             assertThat(Unpooled.wrappedBuffer(replies.bytes(), 0, replies.end()))
                     .isEqualTo(expected);
         }
+    }
+
+    @Test
+    void aDamagedListGivesOnlyLegalReadsOrIsMalformed() {
+        var list = new ReadList();
+        int malformed = 0;
+        for (int trial = 0; trial < 5000; trial++) {
+            byte[] reads = new byte[100 * (ReadList.MAX_HEAD_BYTES + 3)];
+            int end = 0;
+            for (int i = 0; i < 100; i++) end = ReadList.putHead(reads, end, 0, Long.MAX_VALUE >> i, i % 2 == 0, 3) + 3;
+            if (trial > 0) reads[random.nextInt(end)] = (byte) random.nextInt();
+            list.open(new Request.ReadRows(
+                    1,
+                    2,
+                    ReadOptions.PLAIN,
+                    List.of(new Request.ReadTarget(1, Projection.ALL)),
+                    Arrays.copyOf(reads, end)));
+            try {
+                while (list.advance()) {
+                    for (int i = 0; i < list.size(); i++) {
+                        Request.Read read = list.request(i);
+                        assertThat(read.key().length).isBetween(1, Math.min(Limits.KEY_BYTES, end - list.keyStart(i)));
+                        if (trial == 0)
+                            assertSame(
+                                    read,
+                                    new Request.Read(
+                                            read.id(),
+                                            2,
+                                            1,
+                                            new byte[3],
+                                            Long.MAX_VALUE >> read.id(),
+                                            read.id() % 2 == 0,
+                                            0));
+                    }
+                }
+            } catch (MalformedException refused) {
+                malformed++;
+            }
+        }
+        assertThat(malformed).isBetween(1000, 4000);
+    }
+
+    @Test
+    void aListOfRowsDeclinesThoseThatAreSkippedOrTooLargeOrOfAnotherEpoch() {
+        var rows = new RowList();
+        rows.begin(7, false, 1);
+        assertThat(rows.add(1, false, 0)).isTrue();
+        assertThat(rows.add(2, true, RowList.MAX_BYTES)).isFalse();
+        assertThat(rows.add(3, true, 0)).isTrue();
+        rows.begin(8, false, 1);
+        assertThat(rows.add(4, true, 0)).isFalse();
+
+        assertThat(rows.toReply(1).epoch()).isEqualTo(7);
+        assertThat(rows.toReply(1).rows())
+                .containsExactly(RowList.DECLINED, RowList.MISSING, RowList.DECLINED, RowList.FOUND);
     }
 
     private boolean add(byte[] frame) {

@@ -266,9 +266,9 @@ final class Exchange implements Call {
 
     private String tokens() {
         if (!head.headers().contains(SESSION)) return "";
-        return head.headers().getAll(SESSION).stream()
-                .filter(token -> !token.isBlank())
-                .collect(Collectors.joining(","));
+        List<String> tokens = head.headers().getAll(SESSION);
+        if (tokens.size() == 1) return tokens.getFirst().strip();
+        return tokens.stream().filter(token -> !token.isBlank()).collect(Collectors.joining(","));
     }
 
     private void end() {

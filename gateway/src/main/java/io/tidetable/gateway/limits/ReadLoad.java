@@ -12,7 +12,9 @@ public final class ReadLoad {
     /** A row counts as one request in flight. Narrower rows count as one for so many bytes. */
     private static final int BYTES_PER_WEIGHT = 4 << 10;
 
-    private static final int ROW_OVERHEAD_BYTES = 64;
+    /** So that the rows of all requests in flight stay within what one client may have under way. */
+    private static final int MIN_ROW_BYTES = 512;
+
     private static final long UNKNOWN = Long.MAX_VALUE / 2;
 
     private final @Nullable Tidetable client;
@@ -35,7 +37,7 @@ public final class ReadLoad {
         for (; counted < reads.size(); counted++) {
             Selection selection = reads.selection(counted);
             mayBeWide |= !isNarrow(selection);
-            bytes += Math.min(BYTES_PER_WEIGHT, ROW_OVERHEAD_BYTES + reads.keyLength(counted) + rowBytes(selection));
+            bytes += Math.clamp(reads.keyLength(counted) + rowBytes(selection), MIN_ROW_BYTES, BYTES_PER_WEIGHT);
         }
     }
 

@@ -1,7 +1,5 @@
 package io.tidetable.gateway.pipeline;
 
-import io.tidetable.net.transport.Gathering;
-import java.util.Objects;
 import io.netty.channel.EventLoop;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Credentials;
@@ -11,9 +9,11 @@ import io.tidetable.client.Operator;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
 import io.tidetable.net.auth.Right;
+import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.Sockets;
 import io.tidetable.wire.Refusal;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;

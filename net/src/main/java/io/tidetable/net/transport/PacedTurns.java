@@ -48,7 +48,8 @@ final class PacedTurns implements Turns {
 
     /** A task that is queued at a turn's end runs after the loop's next look at its sockets. */
     private void runOrLookAgain(Runnable task, long sinceNanos) {
-        if (!inTurn || turnNanos.getAsLong() > 0 || System.nanoTime() - sinceNanos > MAX_PUT_OFF_NANOS) loop.execute(task);
+        if (!inTurn || turnNanos.getAsLong() > 0 || System.nanoTime() - sinceNanos > MAX_PUT_OFF_NANOS)
+            loop.execute(task);
         else atEnd(() -> loop.execute(() -> runOrLookAgain(task, sinceNanos)));
     }
 

@@ -24,6 +24,20 @@ class PacedTurnsTest {
     }
 
     @Test
+    void aTaskThatWaitsForIdlenessRunsOnAThreadThatIsNeverIdleToo() throws InterruptedException {
+        Turns unpaced = new PacedTurns(loop, () -> 0);
+        loop.execute(() -> {
+            stayBusy(unpaced);
+            unpaced.whenIdle(() -> seen.add("sent"));
+        });
+        assertThat(seen.take()).isEqualTo("sent");
+    }
+
+    private void stayBusy(Turns unpaced) {
+        if (!loop.isShuttingDown()) unpaced.atEnd(() -> loop.execute(() -> stayBusy(unpaced)));
+    }
+
+    @Test
     void aTurnEndsAfterTheTasksThatItQueuedThoughNoFurtherRequestComes() throws InterruptedException {
         for (int turn = 0; turn < 2; turn++) {
             loop.execute(() -> {

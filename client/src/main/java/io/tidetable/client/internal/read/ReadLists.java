@@ -1,8 +1,6 @@
 package io.tidetable.client.internal.read;
 
-import java.util.concurrent.Executor;
 import io.tidetable.client.HomeNode;
-import java.util.Objects;
 import io.tidetable.client.ReadSet;
 import io.tidetable.client.Schema;
 import io.tidetable.client.internal.net.Dispatcher;
@@ -10,7 +8,9 @@ import io.tidetable.client.internal.net.Topology;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdate;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
