@@ -1,18 +1,21 @@
 package io.tidetable.core;
 
+import io.tidetable.core.history.CatchUp;
 import io.tidetable.core.history.DiskPurge;
 import io.tidetable.core.history.HistoryReplicator;
 import io.tidetable.core.history.Scrub;
 import io.tidetable.core.member.Context;
 
-/** Drops the history that this disk no longer needs, and checks the rest. Nothing waits for it. */
+/** Drops the history that this disk no longer needs, fetches what it has missed, and checks the rest. Nothing waits for it. */
 final class UpkeepRole implements Role {
     final Scrub scrub;
     private final HistoryReplicator replicator;
     private final DiskPurge purge;
+    private final CatchUp catchUp;
 
     UpkeepRole(Context context, ReplicaRole rows, UpdateRole log) {
         replicator = rows.replicator;
+        catchUp = new CatchUp(context, replicator, rows.replicas::isLevel);
         scrub = new Scrub(context, rows.audit, log.copies::snapshot);
         purge = new DiskPurge(context, replicator, log.copies::purge);
     }
@@ -26,5 +29,6 @@ final class UpkeepRole implements Role {
     public void beat() {
         scrub.beat();
         purge.beat();
+        catchUp.beat();
     }
 }

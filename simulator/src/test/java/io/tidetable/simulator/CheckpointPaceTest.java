@@ -1,5 +1,6 @@
 package io.tidetable.simulator;
 
+import io.tidetable.simulator.world.Server;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,13 +24,20 @@ class CheckpointPaceTest extends Script {
         loadAndAwaitCheckpoints();
     }
 
-    /** The versions that a repair's checkpoints keep can fill a node, and all input then waits for their end. */
+    /** Repairs would wait for a node that may come back. */
+private void loseForGood(Server node) {
+node.kill();
+within(3, () -> state.member(node.name) == null);
+ask(leader(), new Request.Retire(0, node.name));
+}
+
+/** The versions that a repair's checkpoints keep can fill a node, and all input then waits for their end. */
     @Test
     void aRepairGoesAtFullPaceWhileMemoryIsShort() {
         loadAndAwaitCheckpoints();
         world.servers.forEach(server -> server.handicaps.memoryPressure = 0.95);
 
-        follower().kill();
+        loseForGood(follower());
         within(3, () -> IntStream.range(0, state.partitions()).anyMatch(state::needsRepair));
 
         within(15, () -> IntStream.range(0, state.partitions()).noneMatch(state::needsRepair));
@@ -44,7 +52,7 @@ class CheckpointPaceTest extends Script {
         ask(leader(), move(0));
         world.timeline.runFor(2 * SECOND);
 
-        follower().kill();
+        loseForGood(follower());
         within(3, () -> IntStream.range(0, state.partitions()).anyMatch(state::needsRepair));
 
         within(4, () -> IntStream.range(0, state.partitions()).noneMatch(state::needsRepair));

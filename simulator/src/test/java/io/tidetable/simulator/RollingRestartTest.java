@@ -1,5 +1,7 @@
 package io.tidetable.simulator;
 
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Proposal;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -90,7 +92,9 @@ class RollingRestartTest extends Script {
 
             @Override
             public void committed(byte[] record) {
-                if (epoch != state.committed()) committedNanos = world.now();
+                // The record of the drain itself comes between a commit and the first moves.
+boolean drains = Proposal.CODEC.decode(record).decisions().stream().anyMatch(Decision.Decommission.class::isInstance);
+if (epoch != state.committed() || drains) committedNanos = world.now();
                 if (routingVersion != state.routingVersion()) afterCommitNanos.add(world.now() - committedNanos);
                 epoch = state.committed();
                 routingVersion = state.routingVersion();

@@ -227,6 +227,7 @@ final class Controller {
                 if (activations.isEmpty()) activationsDueNanos = context.now() + GATHERING.toNanos();
                 activations.addAll(activated.segments());
             }
+            case ToController.CaughtUp report -> balancer.caughtUp(from, report);
             case ToController.CopiesDamaged report -> damaged.reported(report);
             case ToController.Checkpointed done -> checkpoints.add(done.checkpoint());
             case ToController.Purged done -> checkpoints.add(new Decision.Purged(from.name(), done.epoch()));

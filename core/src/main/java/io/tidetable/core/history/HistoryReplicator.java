@@ -33,7 +33,7 @@ public final class HistoryReplicator {
     private final Context context;
     private final ClusterState state;
     private final ChunkStore store;
-    private final FencedReplicaCopies fencedReplicaCopies;
+    private final AbsenteeCopies absenteeCopies;
     private final DiskWatch lineageDisk;
     private final DiskWatch checkpointDisk;
     private final Map<Long, Call> calls = new LinkedHashMap<>();
@@ -47,7 +47,7 @@ public final class HistoryReplicator {
         this.context = context;
         state = context.state();
         store = context.ports().chunks();
-        fencedReplicaCopies = new FencedReplicaCopies(context, this::store);
+        absenteeCopies = new AbsenteeCopies(context, this::store);
         lineageDisk = new DiskWatch(context);
         checkpointDisk = new DiskWatch(context);
         cleanedFor = new Checkpoints[state.partitions()];
@@ -71,11 +71,11 @@ public final class HistoryReplicator {
         }
         Runnable oneSynced = afterAll(byPeer.size() + 1, synced);
         byPeer.forEach((peer, share) -> store(peer, share, oneSynced));
-        fencedReplicaCopies.send(batches);
+        absenteeCopies.send(batches);
         oneSynced.run();
     }
 
-    private void store(Peer peer, List<ChunkBatch> batches, Runnable synced) {
+    void store(Peer peer, List<ChunkBatch> batches, Runnable synced) {
         TrafficClass trafficClass = isLineage(batches) ? TrafficClass.EPOCH : TrafficClass.BULK;
         List<List<ChunkBatch>> messages =
                 peer.equals(context.self()) ? List.of(batches) : Batches.of(batches, ChunkBatch::bytes, MESSAGE_BYTES);

@@ -249,6 +249,15 @@ public sealed interface ToController extends Message {
 
     record DamagedCopy(int partition, long term) {}
 
+    /**
+     * Of the partitions whose places the sender is to get back. It repeats this until it has them.
+     *
+     * @param whole a bit for each whose whole history is on its disk
+     * @param level a bit for each of those whose rows it has in memory too
+     */
+    @Tag(0x7a18)
+    record CaughtUp(byte[] whole, byte[] level) implements ToController {}
+
     /** A client's request, passed on. */
     @Tag(0x2aa5)
     record Forward(long ticket, String account, Request.ForController request) implements ToController {}

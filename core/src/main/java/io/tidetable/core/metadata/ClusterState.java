@@ -302,6 +302,11 @@ public final class ClusterState implements ControlLog.Machine {
         return fencedWithHistory(node) && nodes.silent.contains(node);
     }
 
+    /** The removed incarnations whose nodes are expected back with their disks, or are back and catching up. */
+    public Set<Peer> awaited() {
+        return nodes.awaited;
+    }
+
     /** The members that epochs wait for, and that clients are told of. One that is spared may be silent, and has nothing to give to an epoch. */
     public Collection<Member> participants() {
         if (nodes.fenced.isEmpty()) return members();
@@ -395,16 +400,29 @@ public final class ClusterState implements ControlLog.Machine {
         return partitions.temporaryReplicas.of(partition, nodes);
     }
 
+    /** The {@link #temporaryReplicas}, and those of the nodes that are {@link #awaited}. */
+    public List<TemporaryReplica> claims(int partition) {
+        return partitions.temporaryReplicas.claims(partition, nodes);
+    }
+
+    /** Whether the node is to get its place in the partition's replica set back. */
+    public boolean hasClaim(int partition, Peer node) {
+        for (TemporaryReplica claim : claims(partition)) if (claim.standsInFor(node)) return true;
+        return false;
+    }
+
     /** The partitions that may have temporary replicas. */
     public Set<Integer> withTemporaryReplicas() {
         return partitions.temporaryReplicas.partitions();
     }
 
-    /** R14: whether some of the partition's history is on fewer than three disks that count, so that it needs a new base. */
+    /** R14: whether some of the partition's history is on fewer than three disks that count, so that it needs a new base. A third copy is left to an {@link #awaited} node. */
     public boolean needsRepair(int partition) {
         Placement placement = placement(partition);
-        return !placement.fullyCopied()
-                && placement.inSync().size() + temporaryReplicas(partition).size() < ReplicaSet.SIZE;
+        if (placement.fullyCopied()) return false;
+        int living = temporaryReplicas(partition).size();
+        int awaited = Math.min(1, claims(partition).size() - living);
+        return placement.inSync().size() + living + awaited < ReplicaSet.SIZE;
     }
 
     public Purges purges() {

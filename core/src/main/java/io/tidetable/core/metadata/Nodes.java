@@ -32,6 +32,9 @@ final class Nodes {
     /** Those of them that were fenced for silence. It only saves a wait, so an image leaves it out. */
     final Set<String> silent = new HashSet<>();
 
+    /** The removed incarnations whose nodes are expected back with their disks. */
+    final Set<Peer> awaited = new LinkedHashSet<>();
+
     void copy(Nodes other) {
         other.members.values().forEach(this::add);
         absent.putAll(other.absent);
@@ -40,6 +43,7 @@ final class Nodes {
         decommissioned.addAll(other.decommissioned);
         fenced.addAll(other.fenced);
         fencedWithHistory.addAll(other.fencedWithHistory);
+        awaited.addAll(other.awaited);
     }
 
     void restore(StateImage image) {
@@ -53,6 +57,7 @@ final class Nodes {
         replace(decommissioned, image.decommissioned());
         replace(fenced, image.fenced());
         replace(fencedWithHistory, image.fencedWithHistory());
+        replace(awaited, image.awaited());
         silent.clear();
     }
 
@@ -87,6 +92,11 @@ final class Nodes {
     void fence(String node, boolean aside) {
         include(fenced, node, aside);
         fencedWithHistory.remove(node);
+    }
+
+    void await(Peer node, boolean expected) {
+        if (expected) awaited.add(node);
+        else awaited.remove(node);
     }
 
     void fenceKeepingHistory(String node, boolean wasSilent) {

@@ -49,7 +49,8 @@ record StateImage(
         @Since(Format.V6) List<OutputClock.Hold> outputHolds,
         List<UncountedEpochs.Gap> uncounted,
         @Since(Format.V6) NamedJobs namedJobs,
-        @Since(Format.V6) PreviousJob previousJob) {
+        @Since(Format.V6) PreviousJob previousJob,
+        @Since(Format.V6) List<Peer> awaited) {
     /** The last of the formats in which the image counted its own growth. It now grows as any stored record does. */
     static final int FORMAT = 8;
 
@@ -93,7 +94,8 @@ record StateImage(
                 state.outputHolds,
                 state.uncounted.gaps(),
                 state.namedJobs,
-                state.previousJob);
+                state.previousJob,
+                List.copyOf(state.nodes.awaited));
     }
 
     void restore(ClusterState state) {

@@ -7,38 +7,46 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** The part of {@link ClusterState} that says who stands in for whom. It follows from the terms, and has no decisions of its own. */
 final class TemporaryReplicas {
     private final Map<Integer, List<TemporaryReplica>> byPartition = new TreeMap<>();
 
-    /** A fenced replica that has since been removed or replaced is left out. */
+    /** Those whose absentee still counts as a copy. */
     List<TemporaryReplica> of(int partition, Nodes nodes) {
-        List<TemporaryReplica> recorded = byPartition.get(partition);
-        if (recorded == null) return List.of();
-        return recorded.stream()
-                .filter(temporaryReplica -> nodes.keepsHistory(temporaryReplica.fencedReplica()))
-                .toList();
+        return select(partition, nodes::keepsHistory);
     }
 
-    /** Pairs each in-sync member that is fenced with a newcomer. A pair ends when its temporary replica leaves or its fenced replica returns. */
+    /** Those whose absentee is to get its place back. One that restarts is among them, though its disk is not trusted (R13). */
+    List<TemporaryReplica> claims(int partition, Nodes nodes) {
+        return select(partition, absentee -> nodes.keepsHistory(absentee) || nodes.awaited.contains(absentee));
+    }
+
+    private List<TemporaryReplica> select(int partition, Predicate<Peer> absentees) {
+        List<TemporaryReplica> recorded = byPartition.get(partition);
+        if (recorded == null) return List.of();
+        return recorded.stream().filter(pair -> absentees.test(pair.absentee())).toList();
+    }
+
+    /** Pairs each in-sync member that is fenced or awaited with a newcomer. A pair ends when its temporary replica leaves or its absentee returns. */
     void assign(int partition, Placement old, List<Peer> replicaSet, Nodes nodes) {
-        if (byPartition.isEmpty() && nodes.fencedWithHistory.isEmpty()) return;
-        List<TemporaryReplica> before = of(partition, nodes);
+        if (byPartition.isEmpty() && nodes.fencedWithHistory.isEmpty() && nodes.awaited.isEmpty()) return;
+        List<TemporaryReplica> before = claims(partition, nodes);
         List<TemporaryReplica> after = new ArrayList<>(before);
-        after.removeIf(
-                pair -> !replicaSet.contains(pair.temporaryReplica()) || replicaSet.contains(pair.fencedReplica()));
+        after.removeIf(pair -> !replicaSet.contains(pair.temporaryReplica()));
         List<Peer> newcomers = new ArrayList<>(replicaSet);
         newcomers.removeAll(old.assigned().peers());
-        before.forEach(pair -> newcomers.remove(pair.fencedReplica()));
+        before.forEach(pair -> newcomers.removeIf(pair::standsInFor));
         Iterator<Peer> newcomer = newcomers.iterator();
-        for (Peer peer : old.assigned().peers()) {
-            boolean fencedWithHistory = nodes.fencedWithHistory.contains(peer.name()) && nodes.keepsHistory(peer);
-            if (fencedWithHistory
-                    && !replicaSet.contains(peer)
-                    && old.inSync().contains(peer.name())
-                    && newcomer.hasNext()) after.add(new TemporaryReplica(partition, peer, newcomer.next()));
+        for (int place = 0; place < old.assigned().peers().size(); place++) {
+            Peer peer = old.assigned().peers().get(place);
+            boolean expectedBack = nodes.awaited.contains(peer)
+                    || (nodes.fencedWithHistory.contains(peer.name()) && nodes.keepsHistory(peer));
+            if (expectedBack && !replicaSet.contains(peer) && old.inSync().contains(peer.name()) && newcomer.hasNext())
+                after.add(new TemporaryReplica(partition, peer, newcomer.next(), place));
         }
+        after.removeIf(pair -> replicaSet.stream().anyMatch(pair::standsInFor));
         // An owner cannot give its place back, so its replica set is repaired.
         after.removeIf(pair -> pair.temporaryReplica().equals(replicaSet.getFirst()));
         put(partition, after);

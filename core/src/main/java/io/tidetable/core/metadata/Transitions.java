@@ -53,6 +53,7 @@ final class Transitions {
             case Decision.Fence fence -> state.nodes.fence(fence.node(), fence.fenced());
             case Decision.FenceKeepingHistory fenceKeepingHistory ->
                 state.nodes.fenceKeepingHistory(fenceKeepingHistory.node(), fenceKeepingHistory.silent());
+            case Decision.Await await -> state.nodes.await(await.peer(), await.awaited());
             case Decision.Retire retire -> state.nodes.retired.add(retire.node());
             case Decision.Assign assign -> assign(assign.partition(), peers(assign.replicaSet()));
             case Decision.AssignAll group -> {

@@ -12,10 +12,13 @@ enum Duty {
     STANDBY,
     NONE;
 
-    static Duty of(Context context, int partition) {
+    /** @param hasRows whether they are in memory already. A fenced node keeps those as standbys, so that it can take its places back at once. */
+    static Duty of(Context context, int partition, boolean hasRows) {
         Placement placement = context.state().placement(partition);
         if (placement.assigned().ownedBy(context.self())) return OWNER;
         if (placement.loadedOn(context.self())) return TRANSFER_TARGET;
-        return context.tuning().standbys() && placement.hasStandby(context.self()) ? STANDBY : NONE;
+        boolean wanted = placement.hasStandby(context.self())
+                || (hasRows && context.state().hasClaim(partition, context.self()));
+        return context.tuning().standbys() && wanted ? STANDBY : NONE;
     }
 }

@@ -34,7 +34,7 @@ final class Lifecycle {
     /** Gives the replica that the partition is to have from now on, and plans its load or its next fold. */
     @Nullable
     Replica next(int partition, @Nullable Replica current) {
-        Duty duty = current == null ? Duty.of(context, partition) : current.duty(context);
+        Duty duty = current == null ? Duty.of(context, partition, false) : current.duty(context);
         Replica replica = current;
         if (replica == null && duty == Duty.NONE) return null;
         if (replica == null) replica = new Replica(context, partition);

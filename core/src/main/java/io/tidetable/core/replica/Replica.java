@@ -115,7 +115,7 @@ public final class Replica {
     @SuppressWarnings("ReferenceEquality")
     Duty duty(Context context) {
         Placement placement = context.state().placement(partition);
-        if (placement != dutyIn) duty = Duty.of(context, partition);
+        if (placement != dutyIn) duty = Duty.of(context, partition, readable);
         dutyIn = placement;
         return duty;
     }

@@ -284,12 +284,20 @@ public final class Replicas {
     /** The partitions that this node is the transfer target of, and follows closely enough to take over. */
     public List<Integer> warm() {
         if (!programs.ready()) return List.of();
-        long lately = state.recent(3).getFirst().epoch();
         return notable.stream()
                 .filter(r -> r.duty(context) == Duty.TRANSFER_TARGET)
-                .filter(r -> r.readable && !r.spoiled && r.readableThrough() >= lately)
+                .filter(r -> r.readable && isLevel(r.partition()))
                 .map(Replica::partition)
                 .toList();
+    }
+
+    /** Whether this node has the partition's rows, and follows closely enough to take over. */
+    public boolean isLevel(int partition) {
+        Replica replica = replicas[partition];
+        return replica != null
+                && replica.readable
+                && !replica.spoiled
+                && replica.readableThrough() >= state.recent(3).getFirst().epoch();
     }
 
     public List<String> problems() {

@@ -37,6 +37,7 @@ public final class Admissions {
     private final ClusterState state;
     private final HeartbeatTracker tracker;
     private final Fencing fencing;
+    private final Absences absences;
     private final Map<String, ToController.Join> joining = new TreeMap<>();
     private final Set<String> retiring = new TreeSet<>();
 
@@ -54,6 +55,7 @@ public final class Admissions {
         this.context = context;
         this.tracker = tracker;
         state = context.state();
+        absences = new Absences(context);
         invitedNanos = Lease.never(context.now());
         noteSuccessor(context.self());
     }
@@ -142,11 +144,13 @@ public final class Admissions {
             LOG.info("admitting {}", member.peer());
             decisions.add(new Decision.Admit(member));
             if (join.diskFull()) decisions.add(fencing.diskFailed(member.name()));
+            if (join.diskFull() || join.cluster() == 0) decisions.addAll(absences.end(member.name()));
         }
         joining.clear();
 
         retiring.removeIf(node -> state.retired().contains(node) || retireOrDrain(node, decisions));
         if (reviewDue) decisions.addAll(fencing.review(remove(decisions, canWait)));
+        if (reviewDue) decisions.addAll(absences.review());
         reviewDue = false;
         return decisions;
     }
@@ -180,6 +184,7 @@ public final class Admissions {
             // But an epoch that waits for a recovery may wait for this member too, since a load asks every member.
             if (member.draining() && state.layout().settled() && canWait.test(peer)) continue;
             context.remove(peer, gone ? "its process is gone" : "it is retired").ifPresent(decisions::add);
+            if (gone) absences.begin(member).ifPresent(decisions::add);
         }
         return leaving;
     }

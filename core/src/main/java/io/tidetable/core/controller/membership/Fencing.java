@@ -37,10 +37,10 @@ public final class Fencing {
     private static final Logger LOG = LoggerFactory.getLogger(Fencing.class);
 
     /** A stopped node is removed after this many stall limits, unless that would let the cluster go on sooner. */
-    private static final int REMOVE_STALLS = 5;
+    static final int REMOVE_STALLS = 5;
 
     /** A node that is alive has its history re-replicated once it has been fenced for this many. */
-    private static final int REPLACE_STALLS = 20;
+    static final int REPLACE_STALLS = 20;
 
     private static final int PROBATION_STALLS = 4;
 

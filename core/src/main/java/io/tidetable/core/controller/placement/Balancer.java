@@ -2,7 +2,6 @@ package io.tidetable.core.controller.placement;
 
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.health.HeartbeatTracker;
-import io.tidetable.core.controller.health.StalledLinks;
 import io.tidetable.core.controller.health.TaskTimes;
 import io.tidetable.core.message.RowBudget;
 import io.tidetable.core.message.ToController;
@@ -43,6 +42,7 @@ public final class Balancer {
     private final HeartbeatTracker tracker;
     private final TaskTimes tasks;
     private final PartitionCosts costs;
+    private final Returns returns;
     private final Map<Integer, Long> namedNanos = new HashMap<>();
     private @Nullable PlacesSeen level;
     private boolean levelling;
@@ -55,6 +55,7 @@ public final class Balancer {
         this.tracker = tracker;
         this.tasks = tasks;
         this.costs = costs;
+        returns = new Returns(state);
         lookedNanos = context.now();
         roomNanos = lookedNanos;
     }
@@ -81,10 +82,10 @@ public final class Balancer {
         // A transfer target holds back checkpoints, so its move is ended even where no new move is possible.
         promote(heartbeats, fit, moves);
         if (fit.size() >= ReplicaSet.SIZE) {
-            boolean returning = givePlacesBack(room, moves);
+            if (room) returns.plan(moves);
             // A node that is only fenced is expected back, and would undo whatever was levelled without it.
             boolean forLoad = context.tuning().balance()
-                    && !returning
+                    && !returns.anyOwed()
                     && state.fenced().stream().noneMatch(state::fencedWithHistory);
             // All input waits for a full node. It can hand on only to followers, so nodes with room need places first.
             Set<String> relieved = context.tuning().balance() ? Set.copyOf(full) : Set.of();
@@ -95,16 +96,8 @@ public final class Balancer {
         return List.copyOf(moves.values());
     }
 
-    /** A few at a time, since each new term holds up its partition's updates. Returns whether any were owed. */
-    private boolean givePlacesBack(boolean room, Map<Integer, Decision> moves) {
-        var succession = new Succession(
-                state, context.tuning().followerSpread(), context.tuning().standbys(), StalledLinks.NONE);
-        List<Integer> owed = state.withTemporaryReplicas().stream()
-                .filter(succession::owesPlace)
-                .limit(FollowerMoves.mostAtOnce(state))
-                .toList();
-        if (room) owed.forEach(p -> moves.computeIfAbsent(p, _ -> new Decision.Assign(p, succession.replicaSet(p))));
-        return !owed.isEmpty();
+    public void caughtUp(Peer node, ToController.CaughtUp report) {
+        returns.reported(node, report);
     }
 
     private void moveFollowers(List<Member> fit, boolean forLoad, Map<Integer, Decision> moves) {
@@ -166,7 +159,8 @@ public final class Balancer {
             long since = namedNanos.computeIfAbsent(partition, _ -> context.now());
             if (ready != null && ready.contains(partition)) {
                 List<String> replicaSet = new ArrayList<>(placement.assigned().names());
-                Collections.swap(replicaSet, 0, replicaSet.indexOf(placement.transferTarget()));
+                // The former owner has the rows, so it becomes the standby.
+                Collections.rotate(replicaSet.subList(0, replicaSet.indexOf(placement.transferTarget()) + 1), 1);
                 moves.put(partition, new Decision.Assign(partition, replicaSet));
             } else if (ready == null
                     || context.now() - since > context.tuning().stallAfter().toNanos() * 20) {

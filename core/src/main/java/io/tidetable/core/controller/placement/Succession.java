@@ -41,17 +41,12 @@ final class Succession {
         return replicaSet.term() == 0;
     }
 
-    /** Whether a node that was fenced can have its place in the partition's replica set back. */
-    boolean owesPlace(int partition) {
-        return state.temporaryReplicas(partition).stream().anyMatch(this::returns);
-    }
-
     private boolean survives(Peer peer) {
         return state.isMember(peer) && usable.contains(peer.name());
     }
 
     private boolean returns(TemporaryReplica temporaryReplica) {
-        return !state.fenced().contains(temporaryReplica.fencedReplica().name());
+        return !state.fenced().contains(temporaryReplica.absentee().name());
     }
 
     List<String> replicaSet(int partition) {
@@ -80,7 +75,7 @@ final class Succession {
         for (TemporaryReplica temporaryReplica : state.temporaryReplicas(partition)) {
             if (!returns(temporaryReplica)) continue;
             replicaSet.remove(temporaryReplica.temporaryReplica().name());
-            replicaSet.add(temporaryReplica.fencedReplica().name());
+            replicaSet.add(temporaryReplica.absentee().name());
         }
         return replicaSet;
     }

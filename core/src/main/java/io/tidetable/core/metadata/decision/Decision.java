@@ -36,6 +36,10 @@ public sealed interface Decision {
     @Tag(0x9364)
     record Remove(Peer peer) implements Disruptive {}
 
+    /** Goes with a {@link Remove}: the node is expected back with its disk, so repairs wait for it. Or it ends that wait. */
+    @Tag(0x7a17)
+    record Await(Peer peer, boolean awaited) implements Decision {}
+
     /** Drains the node's present incarnation, which is about to stop. */
     @Tag(0x89d8)
     record Drain(String node, boolean draining) implements Decision {}

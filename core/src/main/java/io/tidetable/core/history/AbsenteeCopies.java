@@ -2,6 +2,7 @@ package io.tidetable.core.history;
 
 import io.tidetable.core.member.Context;
 import io.tidetable.core.metadata.TemporaryReplica;
+import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.storage.ChunkBatch;
 import java.util.ArrayList;
@@ -11,10 +12,10 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Sends new chunks to the nodes that are fenced too, as a fourth copy that nothing waits for. A node that has kept up
- * with them is whole when it returns, and needs no repair. One that falls far behind is sent no more, and is repaired.
+ * Sends new chunks to the nodes that are to get their places back too, as a fourth copy that nothing waits for. A node that has kept up
+ * with them is whole when it returns,  and its rows are level. One that falls far behind is sent no more, and has to {@link CatchUp catch up}.
  */
-final class FencedReplicaCopies {
+final class AbsenteeCopies {
     private static final int MAX_UNCONFIRMED_CHUNKS = 64;
 
     interface Sender {
@@ -25,7 +26,7 @@ final class FencedReplicaCopies {
     private final Sender sender;
     private final Map<Peer, Long> unconfirmedBytes = new HashMap<>();
 
-    FencedReplicaCopies(Context context, Sender sender) {
+    AbsenteeCopies(Context context, Sender sender) {
         this.context = context;
         this.sender = sender;
     }
@@ -37,9 +38,12 @@ final class FencedReplicaCopies {
         for (ChunkBatch batch : batches) {
             Map<Peer, ChunkBatch.Builder> shares = new LinkedHashMap<>();
             for (int chunk = 0; chunk < batch.size(); chunk++) {
-                for (TemporaryReplica temporaryReplica : context.state().temporaryReplicas(batch.partition(chunk)))
-                    shares.computeIfAbsent(temporaryReplica.fencedReplica(), _ -> new ChunkBatch.Builder(batch.kind()))
-                            .add(batch.chunk(chunk));
+                for (TemporaryReplica claim : context.state().claims(batch.partition(chunk))) {
+                    Member absentee = context.state().member(claim.absentee().name());
+                    if (absentee != null)
+                        shares.computeIfAbsent(absentee.peer(), _ -> new ChunkBatch.Builder(batch.kind()))
+                                .add(batch.chunk(chunk));
+                }
             }
             shares.forEach((peer, share) ->
                     byPeer.computeIfAbsent(peer, _ -> new ArrayList<>()).add(share.build()));
@@ -47,11 +51,11 @@ final class FencedReplicaCopies {
         byPeer.forEach(this::send);
     }
 
-    private void send(Peer fencedReplica, List<ChunkBatch> batches) {
+    private void send(Peer absentee, List<ChunkBatch> batches) {
         long limit = (long) MAX_UNCONFIRMED_CHUNKS * context.tuning().chunkBytes();
-        if (unconfirmedBytes.getOrDefault(fencedReplica, 0L) > limit) return;
+        if (unconfirmedBytes.getOrDefault(absentee, 0L) > limit) return;
         long bytes = batches.stream().mapToLong(ChunkBatch::bytes).sum();
-        unconfirmedBytes.merge(fencedReplica, bytes, Long::sum);
-        sender.store(fencedReplica, batches, () -> unconfirmedBytes.merge(fencedReplica, -bytes, Long::sum));
+        unconfirmedBytes.merge(absentee, bytes, Long::sum);
+        sender.store(absentee, batches, () -> unconfirmedBytes.merge(absentee, -bytes, Long::sum));
     }
 }

@@ -1,0 +1,73 @@
+package io.tidetable.core.controller.membership;
+
+import io.tidetable.core.controller.context.LeaderContext;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Member;
+import io.tidetable.core.spi.cluster.Peer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides for how long repairs wait for a node whose process has ended. Most such nodes are back within seconds, with their disks. */
+final class Absences {
+    private static final Logger LOG = LoggerFactory.getLogger(Absences.class);
+
+    private final LeaderContext context;
+    private final ClusterState state;
+    private final Map<Peer, Long> sinceNanos = new HashMap<>();
+
+    Absences(LeaderContext context) {
+        this.context = context;
+        state = context.state();
+    }
+
+    /** What goes with the removal of a member whose process is gone. */
+    Optional<Decision> begin(Member member) {
+        boolean unwanted = state.decommissioned(member)
+                || state.retired().contains(member.name())
+                || (state.fenced().contains(member.name()) && !state.fencedWithHistory(member.name()));
+        return unwanted ? Optional.empty() : Optional.of(new Decision.Await(member.peer(), true));
+    }
+
+    /** What goes with the admission of a node whose disk is empty or failing. */
+    List<Decision> end(String node) {
+        return ending(peer -> peer.name().equals(node));
+    }
+
+    /** The waits that are over. */
+    List<Decision> review() {
+        sinceNanos.keySet().retainAll(state.awaited());
+        return ending(this::isOver);
+    }
+
+    private List<Decision> ending(Predicate<Peer> which) {
+        return state.awaited().stream()
+                .filter(which)
+                .<Decision>map(peer -> new Decision.Await(peer, false))
+                .toList();
+    }
+
+    private boolean isOver(Peer absentee) {
+        if (state.retired().contains(absentee.name()) || (state.layout().settled() && !hasClaims(absentee)))
+            return true;
+        Member back = state.member(absentee.name());
+        long stalls = back != null && state.fit(back) ? Fencing.REPLACE_STALLS : Fencing.REMOVE_STALLS;
+        long since = sinceNanos.computeIfAbsent(absentee, _ -> context.now());
+        if (context.now() - since < stalls * context.tuning().stallAfter().toNanos()) return false;
+        LOG.warn(
+                "replacing {}: it has not come back and caught up, so its history is copied to other nodes",
+                absentee.name());
+        return true;
+    }
+
+    private boolean hasClaims(Peer absentee) {
+        return state.withTemporaryReplicas().stream()
+                .anyMatch(partition -> state.claims(partition).stream()
+                        .anyMatch(claim -> claim.absentee().equals(absentee)));
+    }
+}
