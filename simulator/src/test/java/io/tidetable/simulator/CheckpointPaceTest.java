@@ -1,10 +1,10 @@
 package io.tidetable.simulator;
 
-import io.tidetable.simulator.world.Server;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.job.Ledger;
+import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.ByteArrayOutputStream;
@@ -25,13 +25,13 @@ class CheckpointPaceTest extends Script {
     }
 
     /** Repairs would wait for a node that may come back. */
-private void loseForGood(Server node) {
-node.kill();
-within(3, () -> state.member(node.name) == null);
-ask(leader(), new Request.Retire(0, node.name));
-}
+    private void loseForGood(Server node) {
+        node.kill();
+        within(3, () -> state.member(node.name) == null);
+        ask(leader(), new Request.Retire(0, node.name));
+    }
 
-/** The versions that a repair's checkpoints keep can fill a node, and all input then waits for their end. */
+    /** The versions that a repair's checkpoints keep can fill a node, and all input then waits for their end. */
     @Test
     void aRepairGoesAtFullPaceWhileMemoryIsShort() {
         loadAndAwaitCheckpoints();

@@ -198,6 +198,25 @@ class FencingTest extends SettlingScript {
     }
 
     @Test
+    void whileAllHaveTooMuchWorkOneThatCollectsGarbageIsNotFenced() {
+        world.dice.endLongDelays();
+        world.servers.forEach(server -> server.handicaps.workSlowdown = 500);
+        world.timeline.runFor(5 * SECOND);
+        stutter(100, 1000, 10);
+        pause(List.of(node), 1500 * MILLI);
+        world.timeline.runFor(SECOND);
+        assertNobodyBlamed();
+        world.servers.forEach(server -> server.handicaps.workSlowdown = 1);
+    }
+
+    @Test
+    void aDiskThatIsTooSlowForUpdatesIsFencedWithinTenSeconds() {
+        node.handicaps.diskDelayNanos = 50 * MILLI;
+        within(9, () -> places() == 0 && state.layout().settled());
+        node.handicaps.diskDelayNanos = 0;
+    }
+
+    @Test
     void aControllerThatHearsNobodyBlamesNobody() {
         followers(6).forEach(server -> server.incarnation().holdUp(20 * SECOND));
         world.timeline.runFor(30 * SECOND);

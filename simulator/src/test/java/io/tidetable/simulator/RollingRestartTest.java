@@ -1,13 +1,13 @@
 package io.tidetable.simulator;
 
-import io.tidetable.core.metadata.decision.Decision;
-import io.tidetable.core.metadata.decision.Proposal;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Proposal;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
 import io.tidetable.wire.Reply;
@@ -93,8 +93,9 @@ class RollingRestartTest extends Script {
             @Override
             public void committed(byte[] record) {
                 // The record of the drain itself comes between a commit and the first moves.
-boolean drains = Proposal.CODEC.decode(record).decisions().stream().anyMatch(Decision.Decommission.class::isInstance);
-if (epoch != state.committed() || drains) committedNanos = world.now();
+                boolean drains = Proposal.CODEC.decode(record).decisions().stream()
+                        .anyMatch(Decision.Decommission.class::isInstance);
+                if (epoch != state.committed() || drains) committedNanos = world.now();
                 if (routingVersion != state.routingVersion()) afterCommitNanos.add(world.now() - committedNanos);
                 epoch = state.committed();
                 routingVersion = state.routingVersion();

@@ -1,6 +1,5 @@
 package io.tidetable.simulator;
 
-import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -42,6 +42,9 @@ public final class FailureDetector {
     /** A node near a limit would go and return by turns, so one that is fenced must stay under this share of it. */
     private static final double RETURN_SHARE = 0.5;
 
+    /** Under overload a healthy node collects garbage, queues its writes and answers late, so it gets this many allowances. */
+    private static final int OVERLOAD_ALLOWANCES = 5;
+
     private static final HealthSignal[] SIGNS = HealthSignal.values();
 
     private static final class Watch {
@@ -140,6 +143,7 @@ public final class FailureDetector {
         long[] working = worst(signal, member -> !state.spares(member.name()));
         double allowed = (double) signal.allowedNanos(tuning, state.intervalNanos());
         if (working.length == 0) return allowed;
+        if (signal.comesWithOverload() && overloaded()) allowed *= OVERLOAD_ALLOWANCES;
         // Where most nodes are short of processor time, any of them may be kept silent for as long again.
         if (signal == HealthSignal.SILENCE) allowed += 2 * median(worst(HealthSignal.DELAYS, _ -> true));
         int budget = Math.max(2, watches.size() / 3) - (watches.size() - working.length);
@@ -152,6 +156,12 @@ public final class FailureDetector {
         double longest = MAX_STALLS * (double) tuning.stallAfter().toNanos();
         if (signal != HealthSignal.SILENCE) longest = Math.max(longest, 2 * median(working));
         return Math.max(allowed, Math.max(Math.min(doubt, MAX_DOUBT * allowed), Math.min(common, longest)));
+    }
+
+    /** Whether most nodes' tasks are late. One slow node does not cause that, and fencing a node would add to it. */
+    private boolean overloaded() {
+        return median(worst(HealthSignal.TASKS, _ -> true))
+                > HealthSignal.TASKS.allowedNanos(tuning, state.intervalNanos());
     }
 
     /** In rising order. */

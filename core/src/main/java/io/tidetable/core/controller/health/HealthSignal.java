@@ -26,7 +26,8 @@ public enum HealthSignal {
     /** Its own share of the last epoch's time; see {@link TaskTimes}. */
     TASKS("its tasks are late", false);
 
-    private static final long SLOW_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** An update is to be answered within this time, and waits for a sync on each of three disks. */
+    private static final long SLOW_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** Pauses count once they take this share of a node's time, which is enough to show in a 99th percentile. */
     private static final double PAUSED_SHARE = 0.04;
@@ -59,6 +60,11 @@ public enum HealthSignal {
             case SYNCS -> SLOW_SYNC_NANOS;
             case TASKS -> intervalNanos / 3;
         };
+    }
+
+    /** Whether a node that is merely given too much work shows this sign. */
+    boolean comesWithOverload() {
+        return this == SILENCE || this == PAUSES || this == SYNCS;
     }
 
     /** How many times worse than the others a node must be. */
