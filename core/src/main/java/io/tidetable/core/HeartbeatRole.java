@@ -7,12 +7,10 @@ import java.util.function.Supplier;
 
 /** Keeps this node in touch with the controller, and with the members that it may suddenly need. */
 final class HeartbeatRole implements Role {
-    private static final int SMALL_CLUSTER = 10;
 
     private final Context context;
     private final Spread spread;
     private final Supplier<ToController.Heartbeat> heartbeats;
-    private final long longestGapNanos;
     private long beats;
     private long sentNanos;
     private long greetedTakeover;
@@ -21,10 +19,8 @@ final class HeartbeatRole implements Role {
         this.context = context;
         this.spread = spread;
         this.heartbeats = heartbeats;
-        long beat = Roles.BEAT.toNanos();
-        longestGapNanos = Math.clamp(context.tuning().suspectAfter().toNanos() / 3, beat, 3 * beat);
-        sentNanos = context.now() - longestGapNanos;
-        context.host().after(beat, this::fillGap);
+        sentNanos = context.now() - longestGapNanos();
+context.host().after(Roles.BEAT.toNanos(), this::fillGap);
     }
 
     /** This role comes last, so readers are served by the new state before the controller is told so. */
@@ -49,7 +45,12 @@ final class HeartbeatRole implements Role {
         if (sparing()) context.tellController(new ToController.Alongside(next()));
     }
 
-    private void fillGap() {
+    private long longestGapNanos() {
+return context.tuning().heartbeatGapNanos(context.state().members().size());
+}
+
+private void fillGap() {
+long longestGapNanos = longestGapNanos();
         if (sparing() && context.now() - sentNanos >= longestGapNanos) context.tellController(next());
         long leftNanos = sentNanos + longestGapNanos - context.now();
         context.host().after(leftNanos > 0 ? leftNanos : longestGapNanos, this::fillGap);
@@ -74,7 +75,7 @@ final class HeartbeatRole implements Role {
      * messages, and alone only to fill a gap. Not the voters', on which every lease rests.
      */
     private boolean sparing() {
-        return context.state().members().size() > SMALL_CLUSTER
+        return longestGapNanos() > Roles.BEAT.toNanos()
                 && !context.ports()
                         .controlLog()
                         .voters()

@@ -1,5 +1,6 @@
 package io.tidetable.simulator;
 
+import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,7 +53,9 @@ class UnloadableJobTest extends Script {
 
         commitAnEvent();
         within(30, () -> world.servers.stream().allMatch(Server::ready));
-        assertThat(status().problems()).noneMatch(problem -> problem.contains(PROBLEM));
+// The status has the problems of the last heartbeat.
+world.timeline.runFor(200 * MILLI);
+assertThat(status().problems()).noneMatch(problem -> problem.contains(PROBLEM));
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.tidetable.core.config;
 
+import java.util.concurrent.TimeUnit;
 import java.time.Duration;
 
 /**
@@ -84,7 +85,13 @@ public record Tuning(
         return Math.ceilDiv(keyLifetime.toNanos(), beatNanos(intervalNanos));
     }
 
-    /** Nodes try their disks once in a round, and the controller judges once in a round who is late. */
+    /** The longest time between a member's heartbeats. It grows with the cluster, since the controller must hear them all. */
+public long heartbeatGapNanos(int members) {
+long millis = Math.clamp(Math.min(suspectAfter.toMillis() / 3, members * 5L / 2), 100, 300);
+return TimeUnit.MILLISECONDS.toNanos(millis);
+}
+
+/** Nodes try their disks once in a round, and the controller judges once in a round who is late. */
     public long roundNanos() {
         return stallAfter.toNanos() / 3;
     }

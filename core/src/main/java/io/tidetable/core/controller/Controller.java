@@ -176,7 +176,7 @@ final class Controller {
     }
 
     private void poll() {
-        tracker.age(pauses.look(context.now()));
+        tracker.age(pauses.look(context.now()), coordinator.isPressed());
         admissions.invite();
         leases.reads().poll();
         missing.poll();

@@ -1,5 +1,6 @@
 package io.tidetable.core.controller.epoch;
 
+import io.tidetable.core.member.Lease;
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.context.Reports;
 import io.tidetable.core.controller.context.Tally;
@@ -55,6 +56,9 @@ public final class EpochCoordinator {
     /** A tick that is late by less than a beat over this number does not shift the ticks after it. */
     private static final int LATE_TICK_DIVISOR = 5;
 
+/** A failover takes about two epochs' time, so it keeps reads fresh only if an epoch takes less than this share of an interval. */
+private static final double QUICK_SHARE = 0.4;
+
     private final LeaderContext context;
     private final ClusterState state;
     private final Freshness freshness;
@@ -74,6 +78,9 @@ public final class EpochCoordinator {
     private CommittedEpoch epoch = new CommittedEpoch(0, 0);
     private boolean quiet;
     private boolean justEnded;
+
+/** Whether the last epoch was so short that a failover would fit into the slack. */
+private boolean quick;
 
     /** Whether the epoch opened before all segments were active, or waited for a leaver. Its length then says nothing of its size. */
     private boolean early;
@@ -263,6 +270,7 @@ public final class EpochCoordinator {
 
     /** Call after each of this controller's proposals has taken effect. */
     public void decided(Proposal proposal) {
+quick &= !state.layout().recovering();
         if (proposal.decisions().stream().noneMatch(Decision.Commit.class::isInstance)) return;
         time.committed(early);
         finish();
@@ -297,6 +305,7 @@ public final class EpochCoordinator {
     private void finish() {
         phase = Phase.WAITING;
         justEnded = true;
+quick = context.now() - tickNanos < QUICK_SHARE * (double) state.intervalNanos();
         if (!state.arrears().any()) freshness.ended(reports.byMember(), input.manifest());
         if (!early) input.took(context.now() - tickNanos, reports);
         leases.renewAll();
@@ -325,7 +334,13 @@ public final class EpochCoordinator {
         return input.full();
     }
 
-    public boolean betweenEpochs() {
+    /** Whether an epoch is held up, and reads will turn stale before a silent member has had its full allowance. */
+public boolean isPressed() {
+long leftNanos = Lease.freshUntil(freshness.freshNanos(), state.intervalNanos()) - context.now();
+return quick && phase != Phase.WAITING && leftNanos > 0 && leftNanos < context.tuning().suspectAfter().toNanos();
+}
+
+public boolean betweenEpochs() {
         return phase == Phase.WAITING;
     }
 

@@ -1,5 +1,6 @@
 package io.tidetable.core.controller.health;
 
+import java.util.concurrent.TimeUnit;
 import io.tidetable.core.config.Tuning;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Member;
@@ -45,7 +46,12 @@ public final class FailureDetector {
     /** Under overload a healthy node collects garbage, queues its writes and answers late, so it gets this many allowances. */
     private static final int OVERLOAD_ALLOWANCES = 5;
 
-    private static final HealthSignal[] SIGNS = HealthSignal.values();
+    /** While reads are about to turn stale, a node is suspect this much sooner, but only once it has missed two heartbeats. */
+private static final long HASTE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+private static final long LEAST_LATENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+private static final HealthSignal[] SIGNS = HealthSignal.values();
 
     private static final class Watch {
         final long[] nanos = new long[SIGNS.length];
@@ -59,6 +65,9 @@ public final class FailureDetector {
         /** A process runs much code for the first time after its start, and in a failover. While this lasts, it may be silent for longer. */
         long coldNanos;
 
+/** Whether that is for a failover alone. Quick epochs then show that it is over. */
+boolean coldForFailover;
+
         /** Since its last long silence. Its links and its disk stall while it is paused, which the silence has paid for. */
         long audibleNanos = Long.MAX_VALUE / 2;
 
@@ -68,7 +77,12 @@ public final class FailureDetector {
                     : nanos[signal.ordinal()];
         }
 
-        void note(HealthSignal signal, long measure) {
+        /** For how much of a check period its work has lately made it late. */
+long busyNanos() {
+return Math.max(0, worstNanos[HealthSignal.DELAYS.ordinal()] - worstNanos[HealthSignal.PAUSES.ordinal()]);
+}
+
+void note(HealthSignal signal, long measure) {
             nanos[signal.ordinal()] = measure;
             worstNanos[signal.ordinal()] = Math.max(worstNanos[signal.ordinal()], measure);
         }
@@ -80,6 +94,10 @@ public final class FailureDetector {
     private final double[] limitNanos = new double[SIGNS.length];
     private Set<String> out;
     private long checkPeriodLeftNanos;
+private boolean pressed;
+
+/** The limit of silence while {@link #pressed}, for a node that is not short of processor time. */
+private double hastyLimitNanos;
 
     public FailureDetector(ClusterState state, Tuning tuning) {
         this.state = state;
@@ -103,8 +121,9 @@ public final class FailureDetector {
     /** The work of one failover must not set off the next. A node that had already fallen silent has no such excuse. */
     private void beginFailover() {
         for (Watch watch : watches.values()) {
-            if (watch.measure(HealthSignal.SILENCE) < tuning.suspectAfter().toNanos() / 2)
-                watch.coldNanos = Math.max(watch.coldNanos, tuning.stallAfter().toNanos());
+            if (watch.measure(HealthSignal.SILENCE) >= tuning.heartbeatGapNanos(watches.size()) * 3 / 2) continue;
+watch.coldForFailover |= watch.coldNanos <= 0;
+watch.coldNanos = Math.max(watch.coldNanos, tuning.stallAfter().toNanos());
         }
     }
 
@@ -122,8 +141,13 @@ public final class FailureDetector {
         if (watch != null) watch.note(signal, nanos);
     }
 
-    /** Call often, with the time for which the controller has been listening since the last call. */
-    void age(long elapsedNanos) {
+    /**
+ * Call often, with the time for which the controller has been listening since the last call.
+ *
+ * @param pressed whether reads are about to turn stale, and a failover would be quick enough to prevent that
+ */
+void age(long elapsedNanos, boolean pressed) {
+this.pressed = pressed;
         for (Watch watch : watches.values()) {
             watch.note(HealthSignal.SILENCE, watch.measure(HealthSignal.SILENCE) + elapsedNanos);
             boolean silent =
@@ -132,7 +156,8 @@ public final class FailureDetector {
             watch.coldNanos -= elapsedNanos;
         }
         for (HealthSignal signal : SIGNS) limitNanos[signal.ordinal()] = limitNanos(signal);
-        checkPeriodLeftNanos -= elapsedNanos;
+        if (pressed) hastyLimitNanos = hastyLimitNanos();
+checkPeriodLeftNanos -= elapsedNanos;
         if (checkPeriodLeftNanos > 0) return;
         checkPeriodLeftNanos += tuning.roundNanos();
         watches.forEach(this::endCheckPeriod);
@@ -146,9 +171,7 @@ public final class FailureDetector {
         if (signal.comesWithOverload() && overloaded()) allowed *= OVERLOAD_ALLOWANCES;
         // Where most nodes are short of processor time, any of them may be kept silent for as long again.
         if (signal == HealthSignal.SILENCE) allowed += 2 * median(worst(HealthSignal.DELAYS, _ -> true));
-        int budget = Math.max(2, watches.size() / 3) - (watches.size() - working.length);
-        double doubt =
-                (double) signal.margin() * working[Math.clamp(working.length - 1 - budget, 0, working.length - 1)];
+        double doubt = (double) signal.margin() * worstNeeded(working);
         double common = signal.margin() * median(working);
         if (!signal.stops) return Math.max(allowed, Math.max(doubt, common));
         // However many have stopped, the wait must end. Only disks and links that all hang alike are waited out for
@@ -164,7 +187,22 @@ public final class FailureDetector {
                 > HealthSignal.TASKS.allowedNanos(tuning, state.intervalNanos());
     }
 
-    /** In rising order. */
+    /** The worst of the working nodes that would be left if the whole budget of nodes were fenced. */
+private long worstNeeded(long[] working) {
+int budget = Math.max(2, watches.size() / 3) - (watches.size() - working.length);
+return working[Math.clamp(working.length - 1 - budget, 0, working.length - 1)];
+}
+
+/** The usual rule, for the time by which heartbeats are late. */
+private double hastyLimitNanos() {
+long[] working = worst(HealthSignal.SILENCE, member -> !state.spares(member.name()));
+long gapNanos = tuning.heartbeatGapNanos(watches.size());
+long allowed = Math.max(tuning.suspectAfter().toNanos() - HASTE_NANOS, gapNanos + LEAST_LATENESS_NANOS);
+long doubt = gapNanos + HealthSignal.SILENCE.margin() * (worstNeeded(working) - gapNanos);
+return Math.max((double) allowed + 2 * median(worst(HealthSignal.DELAYS, _ -> true)), (double) doubt);
+}
+
+/** In rising order. */
     private long[] worst(HealthSignal signal, Predicate<Peer> which) {
         return watches.entrySet().stream()
                 .filter(entry -> which.test(entry.getKey()))
@@ -196,7 +234,9 @@ public final class FailureDetector {
                 Math.max(limitNanos[signal.ordinal()], (double) signal.allowedNanos(tuning, state.intervalNanos()));
         if (signal == HealthSignal.SILENCE && watch.coldNanos > 0)
             limit = Math.max(limit, (double) tuning.stallAfter().toNanos());
-        return watch.measure(signal) / limit;
+        if (signal == HealthSignal.SILENCE && pressed && (watch.coldNanos <= 0 || watch.coldForFailover))
+limit = Math.min(limit, hastyLimitNanos + 2.0 * (double) watch.busyNanos());
+return watch.measure(signal) / limit;
     }
 
     /** Whether it has been silent for longer than it is allowed, whatever the others have shown. */

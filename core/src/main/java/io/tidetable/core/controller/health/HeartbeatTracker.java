@@ -70,13 +70,13 @@ public final class HeartbeatTracker {
         detector.note(from, HealthSignal.DELAYS, vitals.delayedNanos());
     }
 
-    /** @param elapsedNanos for how long the controller has been listening since the last call */
-    public void age(long elapsedNanos) {
+    /** As {@link FailureDetector#age}. */
+public void age(long elapsedNanos, boolean pressed) {
         stalledLinks = StalledLinks.of(heartbeats(), state);
         Map<Peer, Long> blamed = stalledLinks.blame(state, peer -> inDoubt(peer) || detector.silent(peer));
         members.forEach(member -> detector.note(member, HealthSignal.LINK, blamed.getOrDefault(member, 0L)));
         detector.note(context.self(), HealthSignal.SILENCE, 0);
-        detector.age(elapsedNanos);
+        detector.age(elapsedNanos, pressed);
     }
 
     public StalledLinks stalledLinks() {

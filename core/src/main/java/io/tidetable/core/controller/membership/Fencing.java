@@ -96,7 +96,9 @@ public final class Fencing {
         if (!canDoWithout(peer, out) || (signal == HealthSignal.SILENCE && holdsLastTail(peer, out)))
             return removeIfDue(peer, score, neededForTail(peer) && !tracker.inDoubt(peer));
         // A node that is short of processor time looks well once it has no work, so it waits long.
-        begin(peer.name(), ofProcessor ? REPLACE_STALLS : PROBATION_STALLS);
+        // One silence may be a false alarm, which must cost little.
+if (signal == HealthSignal.SILENCE) begin(peer.name(), 1.0 / 3);
+else begin(peer.name(), ofProcessor ? REPLACE_STALLS : PROBATION_STALLS);
         LOG.warn("fencing {}: {}", peer.name(), signal.reason);
         return Optional.of(new Decision.FenceKeepingHistory(peer.name(), signal == HealthSignal.SILENCE));
     }
@@ -143,8 +145,8 @@ public final class Fencing {
         return new Decision.Fence(node, true);
     }
 
-    private void begin(String node, int stalls) {
-        backoff.begin(node, stalls * stallNanos, context.now());
+    private void begin(String node, double stalls) {
+backoff.begin(node, (long) (stalls * (double) stallNanos), context.now());
         context.tally().nodesSetAside++;
     }
 
