@@ -45,7 +45,7 @@ class OverflowBesideEventsTest extends SmallEpochs {
         List<Reply> posted = raiseAfter(0);
         untilSent(ToExecutor.Opening.class, () -> {});
         delayShuffles(20 * MILLI);
-        untilSent(ToController.Ran.class, () -> {});
+        untilSent(ToExecutor.Shuffles.class, () -> {});
         // A steady flow of adds must not keep the epoch from committing.
         for (int i = 0; i < 20; i++) {
             add();

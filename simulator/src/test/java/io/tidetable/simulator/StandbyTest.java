@@ -1,5 +1,6 @@
 package io.tidetable.simulator;
 
+import io.tidetable.core.message.ToExecutor;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -114,7 +115,7 @@ class StandbyTest {
             List<Reply> acknowledged = ask(leader(), move(1));
             long aborted = state.nextEpoch();
 
-            untilSent(ToController.Ran.class, world.control::depose);
+            untilSent(ToExecutor.Shuffles.class, world.control::depose);
             within(5, () -> !acknowledged.isEmpty());
 
             assertThat(state.recentlyCommitted(aborted)).isFalse();

@@ -63,6 +63,7 @@ public final class EpochExecutor {
 
         long newRowBytes;
         long waitedNanos;
+long ranNanos;
         int round;
         boolean readingPiece;
         boolean running;
@@ -293,7 +294,7 @@ public final class EpochExecutor {
         if (current.aborting) return;
         if (hasOverflowed(current)) return;
         current.running = false;
-        if (current.round++ == 0) context.tellController(new ToController.Ran(current.epoch(), current.waitedNanos));
+        if (current.round++ == 0) current.ranNanos = context.now();
         if (current.round == current.rounds) {
             // Pieces keep their place before the updates that come meanwhile, so giving way would not help.
             if (current.open.shuffleBudget().work() == ShuffleBudget.Work.ALL
@@ -328,7 +329,8 @@ public final class EpochExecutor {
         current.sender.finish(() -> {
             if (current.aborting) return;
             onPrepared.run();
-            context.tellController(prepared);
+            context.tellController(new ToController.Ran(current.epoch(), current.waitedNanos + context.now() - current.ranNanos));
+context.tellController(prepared);
             replicas.prepared();
         });
     }

@@ -191,9 +191,9 @@ public sealed interface ToController extends Message {
             StreamTime time) {}
 
     /**
-     * The first round is done. Its timing shows who is slow.
+     * Goes in the packet of {@link Prepared}, and times the first round, which shows who is slow.
      *
-     * @param waitedNanos how much of it went on waiting for relays, which is not the sender's fault
+     * @param waitedNanos the time for which that round waited for relays, and the time since its end. Other nodes have a part in both.
      */
     @Tag(0x3fff)
     record Ran(long epoch, long waitedNanos) implements ToController {}
