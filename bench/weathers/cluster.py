@@ -71,14 +71,14 @@ class Cluster:
             except Exception:
                 pass
 
-    def healthy(self) -> bool:
+    def healthy(self, field: str) -> bool:
         status = self.status()
-        return bool(status and status["healthy"] and all(n["state"] == "up" for n in status["nodes"] if n["id"] not in self.down))
+        return bool(status and status[field] and all(n["state"] == "up" for n in status["nodes"] if n["id"] not in self.down))
 
-    def await_health(self, seconds: float) -> float | None:
+    def await_health(self, seconds: float, field: str = "healthy") -> float | None:
         start = now()
         while now() - start < seconds:
-            if self.healthy():
+            if self.healthy(field):
                 return round(now() - start, 1)
             time.sleep(0.3)
 

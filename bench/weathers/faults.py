@@ -100,7 +100,7 @@ class Weather:
             self.cluster.end([node], signal.SIGTERM)
             touch["seconds"] = now() - touch["at"]
             self.cluster.launch(node)
-            self.notes.append(f"{node} stopped in {touch['seconds']:.1f} s, healthy {self.cluster.await_health(120)} s later")
+            self.notes.append(f"{node} stopped in {touch['seconds']:.1f} s, ready {self.cluster.await_health(120, 'ready_for_restart')} s later")
 
     def slow_cpu(self) -> None:
         node = self.anyone(but=[self.probes.status["controller"]])

@@ -50,6 +50,6 @@ public final class Statuses {
                 Release.CURRENT,
                 List.of(),
                 0,
-                List.of(new JobStatus(JobDirectory.MAIN, 1, JobStatus.RUNNING, 7, false, List.of("viewers"))));
+                List.of(new JobStatus(JobDirectory.MAIN, 1, JobStatus.RUNNING, 7, false, List.of("viewers"))), problems.isEmpty());
     }
 }

@@ -134,8 +134,10 @@ class RollingRestartTest extends Script {
         within(1, () -> state.member(node.name) == null);
         node.start();
         within(10, node::ready);
-        world.timeline.runFor(5 * SECOND);
-        trial.awaitWhole();
+        assertThat(status().readyForRestart()).isFalse();
+trial.await(() -> status().readyForRestart() ? "" : "the next node may not be restarted");
+assertThat(status().healthy()).isTrue();
+assertThat(world.servers).allSatisfy(server -> assertThat(owned(server)).isBetween(1L, 6L));
     }
 
     /** Like the Java client, it sends all that is unacknowledged to the next node once one refuses. */

@@ -20,6 +20,7 @@ import java.util.Map;
  * @param release that of the nodes, which all run the same one
  * @param keysKnownSinceMillis the time since which every partition knows callers' idempotency keys, or 0 if none has forgotten any
  * @param jobs first the job that the figures are about, and then, if that is main, the named jobs
+ * @param readyForRestart whether the next node may be restarted: the cluster is healthy, and every node has its share of the partitions
  */
 public record Status(
         String cluster,
@@ -42,7 +43,7 @@ public record Status(
         @Since(Format.V6) String release,
         @Since(Format.V6) List<Problem.Code> problemCodes,
         @Since(Format.V6) long keysKnownSinceMillis,
-        @Since(Format.V6) List<JobStatus> jobs) {
+        @Since(Format.V6) List<JobStatus> jobs, @Since(Format.V6) boolean readyForRestart) {
 
     /**
      * @param recovering being loaded, or starting a new log segment
@@ -124,7 +125,7 @@ public record Status(
     /** This job's figures, with a verdict on all those jobs. */
     public Status covering(
             List<JobStatus> allJobs,
-            boolean allHealthy,
+            boolean allHealthy, boolean allReadyForRestart,
             List<String> allProblems,
             List<Problem.Code> allCodes,
             List<NodeStatus> allNodes) {
@@ -149,6 +150,6 @@ public record Status(
                 release,
                 allCodes,
                 keysKnownSinceMillis,
-                allJobs);
+                allJobs, allReadyForRestart);
     }
 }

@@ -127,7 +127,7 @@ public final class Faults {
         process.onExit().join();
         stage.awaitStatus(id + " to leave", LIMIT, status -> !isUp(status, id));
         scratch.launch(id);
-        stage.awaitStatus(id + " to return", LIMIT, status -> isUp(status, id) && isWhole(status));
+        stage.awaitStatus(id + " to return", LIMIT, status -> isUp(status, id) && status.readyForRestart());
     }
 
     static void drainAndRetire(Stage stage, ScratchCluster scratch, String id)

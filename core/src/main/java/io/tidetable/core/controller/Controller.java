@@ -243,8 +243,7 @@ final class Controller {
                                                 .map(Problem.Code.UNFIT_NODE::fault)
                                                 .toList(),
                                         admin.erasureNotes())
-                                .flatMap(List::stream)
-                                .toList());
+                                .flatMap(List::stream).toList(), balancer.isLevel());
                 context.send(
                         from,
                         new ToMember.Answer(

@@ -56,7 +56,8 @@ public final class StatusReporter {
         job.heard(heartbeat.job(), context.now());
     }
 
-    public Status status(List<String> barrier, Set<String> awaited, List<Problem> otherProblems) {
+    /** @param level whether no partition is to move */
+    public Status status(List<String> barrier, Set<String> awaited, List<Problem> otherProblems, boolean level) {
         ClusterState state = context.state();
         Map<Peer, ToController.Heartbeat> heartbeats = tracker.heartbeats();
         if (counts == null || counts.version() != state.version()) counts = PartitionCounts.of(state);
@@ -122,7 +123,7 @@ public final class StatusReporter {
                         .mapToLong(node -> node.load().keysKnownSinceMillis())
                         .max()
                         .orElse(0),
-                jobs(state, true, partitions.recovering() > 0 || !fresh));
+                jobs(state, true, partitions.recovering() > 0 || !fresh), healthy && level);
     }
 
     /** What is wrong with the number of nodes, and with the voters. */
@@ -183,7 +184,7 @@ public final class StatusReporter {
                 Release.CURRENT,
                 problems.stream().map(Problem::code).toList(),
                 0,
-                jobs(state, false, true));
+                jobs(state, false, true), false);
     }
 
     /** The members, and then the nodes that have left. */

@@ -45,7 +45,10 @@ public final class Balancer {
     private final Returns returns;
     private final Map<Integer, Long> namedNanos = new HashMap<>();
     private @Nullable PlacesSeen level;
-    private boolean levelling;
+    /** The members and terms of the last look, if it found nothing to move. */
+private @Nullable PlacesSeen atRest;
+
+private boolean levelling;
     private long lookedNanos;
     private long roomNanos;
 
@@ -92,11 +95,17 @@ public final class Balancer {
             if (room || stopping) moveFollowers(fit, forLoad || !relieved.isEmpty(), moves);
             nameTransferTargets(fit, relieved, room && forLoad, moves);
         }
-        moves.values().forEach(this::note);
+        if (room) atRest = moves.isEmpty() && namedNanos.isEmpty() && level != null && !returns.anyOwed() ? level : null;
+moves.values().forEach(this::note);
         return List.copyOf(moves.values());
     }
 
-    public void caughtUp(Peer node, ToController.CaughtUp report) {
+    /** Whether every member has its share or is drained, so that no partition is to move. */
+public boolean isLevel() {
+return atRest != null && atRest.routingVersion == state.routingVersion() && state.members().stream().allMatch(member -> state.fit(member) || state.decommissioned(member)) && atRest.fit.equals(state.fitMembers());
+}
+
+public void caughtUp(Peer node, ToController.CaughtUp report) {
         returns.reported(node, report);
     }
 
