@@ -20,7 +20,7 @@ final class HeartbeatRole implements Role {
         this.spread = spread;
         this.heartbeats = heartbeats;
         sentNanos = context.now() - longestGapNanos();
-context.host().after(Roles.BEAT.toNanos(), this::fillGap);
+        context.host().after(Roles.BEAT.toNanos(), this::fillGap);
     }
 
     /** This role comes last, so readers are served by the new state before the controller is told so. */
@@ -46,11 +46,11 @@ context.host().after(Roles.BEAT.toNanos(), this::fillGap);
     }
 
     private long longestGapNanos() {
-return context.tuning().heartbeatGapNanos(context.state().members().size());
-}
+        return context.tuning().heartbeatGapNanos(context.state().members().size());
+    }
 
-private void fillGap() {
-long longestGapNanos = longestGapNanos();
+    private void fillGap() {
+        long longestGapNanos = longestGapNanos();
         if (sparing() && context.now() - sentNanos >= longestGapNanos) context.tellController(next());
         long leftNanos = sentNanos + longestGapNanos - context.now();
         context.host().after(leftNanos > 0 ? leftNanos : longestGapNanos, this::fillGap);

@@ -24,11 +24,12 @@ class CheckpointPaceTest extends Script {
         loadAndAwaitCheckpoints();
     }
 
-    /** Repairs would wait for a node that may come back. */
-    private void loseForGood(Server node) {
+    /** Repairs would wait for a node that may come back with its disk. */
+    private void loseDisk(Server node) {
         node.kill();
         within(3, () -> state.member(node.name) == null);
-        ask(leader(), new Request.Retire(0, node.name));
+        node.swapDrive(node.drive().blank());
+        node.start();
     }
 
     /** The versions that a repair's checkpoints keep can fill a node, and all input then waits for their end. */
@@ -37,7 +38,7 @@ class CheckpointPaceTest extends Script {
         loadAndAwaitCheckpoints();
         world.servers.forEach(server -> server.handicaps.memoryPressure = 0.95);
 
-        loseForGood(follower());
+        loseDisk(follower());
         within(3, () -> IntStream.range(0, state.partitions()).anyMatch(state::needsRepair));
 
         within(15, () -> IntStream.range(0, state.partitions()).noneMatch(state::needsRepair));
@@ -52,7 +53,7 @@ class CheckpointPaceTest extends Script {
         ask(leader(), move(0));
         world.timeline.runFor(2 * SECOND);
 
-        loseForGood(follower());
+        loseDisk(follower());
         within(3, () -> IntStream.range(0, state.partitions()).anyMatch(state::needsRepair));
 
         within(4, () -> IntStream.range(0, state.partitions()).noneMatch(state::needsRepair));

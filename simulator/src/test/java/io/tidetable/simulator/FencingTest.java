@@ -143,30 +143,36 @@ class FencingTest extends SettlingScript {
         whole.forEach(Server::start);
     }
 
-@ParameterizedTest
-@ValueSource(ints = {300, 550})
-void falseAlarmsCostNoRemovalAndEveryNodeReturns(int millis) {
-for (int turn = 0; turn < 28; turn++) {
-pause(List.of(world.servers.get(turn % 7)), millis * MILLI);
-world.timeline.runFor(1700 * MILLI);
-}
-within(30, () -> state.fenced().isEmpty() && world.servers.stream().allMatch(server -> owned(server) > 0));
-assertThat(state.members()).containsExactlyElementsOf(members);
-}
+    @ParameterizedTest
+    @ValueSource(ints = {300, 550})
+    void falseAlarmsCostNoRemovalAndEveryNodeReturns(int millis) {
+        for (int turn = 0; turn < 28; turn++) {
+            pause(List.of(world.servers.get(turn % 7)), millis * MILLI);
+            world.timeline.runFor(1700 * MILLI);
+        }
+        within(30, () -> state.fenced().isEmpty() && world.servers.stream().allMatch(server -> owned(server) > 0));
+        assertThat(state.members()).containsExactlyElementsOf(members);
+    }
 
-@Test
-void aFencedNodeKeepsItsRowsAndReturnsToItsVeryPlaces() {
-List<List<String>> before = partitions().mapToObj(p -> state.placement(p).assigned().names()).toList();
-pause(List.of(node), 900 * MILLI);
-assertThat(state.fenced()).containsExactly(node.name);
-within(10, () -> partitions().allMatch(p -> state.placement(p).assigned().names().equals(before.get(p)) || state.head(p) == 0));
-assertThat(decisions).noneMatch(Decision.PrepareTransfer.class::isInstance);
-}
+    @Test
+    void aFencedNodeKeepsItsRowsAndReturnsToItsVeryPlaces() {
+        List<List<String>> before = partitions()
+                .mapToObj(p -> state.placement(p).assigned().names())
+                .toList();
+        pause(List.of(node), 900 * MILLI);
+        assertThat(state.fenced()).containsExactly(node.name);
+        within(
+                10,
+                () -> partitions()
+                        .allMatch(p ->
+                                state.placement(p).assigned().names().equals(before.get(p)) || state.head(p) == 0));
+        assertThat(decisions).noneMatch(Decision.PrepareTransfer.class::isInstance);
+    }
 
-/** Silence counts from the heartbeat before the pause, so one of 200 ms can reach the limit. */
-@ParameterizedTest
-@ValueSource(ints = {100, 180})
-void shortPausesAreWaitedOutOnEveryNode(int millis) {
+    /** Silence counts from the heartbeat before the pause, so one of 200 ms can reach the limit. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 180})
+    void shortPausesAreWaitedOutOnEveryNode(int millis) {
         for (int turn = 0; turn < 28; turn++) {
             pause(List.of(world.servers.get(turn % 7)), millis * MILLI);
             world.timeline.runFor(1700 * MILLI);

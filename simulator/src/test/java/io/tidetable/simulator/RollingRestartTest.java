@@ -135,9 +135,9 @@ class RollingRestartTest extends Script {
         node.start();
         within(10, node::ready);
         assertThat(status().readyForRestart()).isFalse();
-trial.await(() -> status().readyForRestart() ? "" : "the next node may not be restarted");
-assertThat(status().healthy()).isTrue();
-assertThat(world.servers).allSatisfy(server -> assertThat(owned(server)).isBetween(1L, 6L));
+        trial.await(() -> status().readyForRestart() ? "" : "the next node may not be restarted");
+        assertThat(status().healthy()).isTrue();
+        assertThat(world.servers).allSatisfy(server -> assertThat(owned(server)).isBetween(1L, 6L));
     }
 
     /** Like the Java client, it sends all that is unacknowledged to the next node once one refuses. */

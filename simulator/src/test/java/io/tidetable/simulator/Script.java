@@ -270,6 +270,20 @@ abstract class Script {
         return setup(5, 5, 2, false, 1 << 20, true, 3, commitsPerInterval, Patience.USUAL);
     }
 
+    /** No pause of under 600 ms gets a node fenced. */
+    static Setup bearingPauses() {
+        return setup(
+                5,
+                5,
+                2,
+                false,
+                1 << 20,
+                true,
+                3,
+                1,
+                new Patience(Duration.ofMillis(1100), Patience.USUAL.stallAfter()));
+    }
+
     static Setup patient(Duration suspectAfter, Duration stallAfter) {
         return setup(5, 10, 2, true, 1 << 20, true, 3, 1, new Patience(suspectAfter, stallAfter));
     }

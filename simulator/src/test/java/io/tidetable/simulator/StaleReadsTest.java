@@ -31,6 +31,10 @@ class StaleReadsTest extends Script {
     private Server taker;
     private ToController.Heartbeat lastHeartbeat;
 
+    StaleReadsTest() {
+        super(Mode.FAULTS, bearingPauses());
+    }
+
     @BeforeEach
     void begin() {
         for (Server server : world.servers) {

@@ -1,11 +1,11 @@
 package io.tidetable.simulator;
 
-import io.tidetable.core.message.ToExecutor;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.Placement;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;

@@ -53,9 +53,9 @@ class UnloadableJobTest extends Script {
 
         commitAnEvent();
         within(30, () -> world.servers.stream().allMatch(Server::ready));
-// The status has the problems of the last heartbeat.
-world.timeline.runFor(200 * MILLI);
-assertThat(status().problems()).noneMatch(problem -> problem.contains(PROBLEM));
+        // The status has the problems of the last heartbeat.
+        world.timeline.runFor(200 * MILLI);
+        assertThat(status().problems()).noneMatch(problem -> problem.contains(PROBLEM));
     }
 
     @ParameterizedTest

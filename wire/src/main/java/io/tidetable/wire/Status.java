@@ -43,7 +43,8 @@ public record Status(
         @Since(Format.V6) String release,
         @Since(Format.V6) List<Problem.Code> problemCodes,
         @Since(Format.V6) long keysKnownSinceMillis,
-        @Since(Format.V6) List<JobStatus> jobs, @Since(Format.V6) boolean readyForRestart) {
+        @Since(Format.V6) List<JobStatus> jobs,
+        @Since(Format.V6) boolean readyForRestart) {
 
     /**
      * @param recovering being loaded, or starting a new log segment
@@ -125,7 +126,8 @@ public record Status(
     /** This job's figures, with a verdict on all those jobs. */
     public Status covering(
             List<JobStatus> allJobs,
-            boolean allHealthy, boolean allReadyForRestart,
+            boolean allHealthy,
+            boolean allReadyForRestart,
             List<String> allProblems,
             List<Problem.Code> allCodes,
             List<NodeStatus> allNodes) {
@@ -150,6 +152,7 @@ public record Status(
                 release,
                 allCodes,
                 keysKnownSinceMillis,
-                allJobs, allReadyForRestart);
+                allJobs,
+                allReadyForRestart);
     }
 }

@@ -83,8 +83,10 @@ public final class StatusText {
         add(
                 "Partitions  %d: %d recovering, %d short of copies, %d moving",
                 partitions.total(), partitions.recovering(), partitions.shortOfCopies(), partitions.moving());
-        add("Restart     %s", status.readyForRestart() ? "the next node may be restarted" : "wait before you restart a node");
-add("Recovery    losing a node would take about %.1f s of replay", partitions.recoveryMillis() / 1000.0);
+        add(
+                "Restart     %s",
+                status.readyForRestart() ? "the next node may be restarted" : "wait before you restart a node");
+        add("Recovery    losing a node would take about %.1f s of replay", partitions.recoveryMillis() / 1000.0);
         if (!status.controller().isEmpty()) add("Retries     %s", knownKeys(status.keysKnownSinceMillis()));
         status.recentEpochs().stream()
                 .max(Comparator.comparingLong(Status.EpochTiming::epoch))

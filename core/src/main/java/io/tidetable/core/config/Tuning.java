@@ -1,7 +1,7 @@
 package io.tidetable.core.config;
 
-import java.util.concurrent.TimeUnit;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Limits and timings. None of them decides what is right, so the simulator draws them from its seed.
@@ -86,12 +86,12 @@ public record Tuning(
     }
 
     /** The longest time between a member's heartbeats. It grows with the cluster, since the controller must hear them all. */
-public long heartbeatGapNanos(int members) {
-long millis = Math.clamp(Math.min(suspectAfter.toMillis() / 3, members * 5L / 2), 100, 300);
-return TimeUnit.MILLISECONDS.toNanos(millis);
-}
+    public long heartbeatGapNanos(int members) {
+        long millis = Math.clamp(Math.min(suspectAfter.toMillis() / 3, members * 3L), 100, 300);
+        return TimeUnit.MILLISECONDS.toNanos(millis);
+    }
 
-/** Nodes try their disks once in a round, and the controller judges once in a round who is late. */
+    /** Nodes try their disks once in a round, and the controller judges once in a round who is late. */
     public long roundNanos() {
         return stallAfter.toNanos() / 3;
     }

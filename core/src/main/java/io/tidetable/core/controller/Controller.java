@@ -243,7 +243,9 @@ final class Controller {
                                                 .map(Problem.Code.UNFIT_NODE::fault)
                                                 .toList(),
                                         admin.erasureNotes())
-                                .flatMap(List::stream).toList(), balancer.isLevel());
+                                .flatMap(List::stream)
+                                .toList(),
+                        balancer.isLevel());
                 context.send(
                         from,
                         new ToMember.Answer(

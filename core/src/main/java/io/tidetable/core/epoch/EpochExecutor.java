@@ -63,7 +63,7 @@ public final class EpochExecutor {
 
         long newRowBytes;
         long waitedNanos;
-long ranNanos;
+        long ranNanos;
         int round;
         boolean readingPiece;
         boolean running;
@@ -329,8 +329,9 @@ long ranNanos;
         current.sender.finish(() -> {
             if (current.aborting) return;
             onPrepared.run();
-            context.tellController(new ToController.Ran(current.epoch(), current.waitedNanos + context.now() - current.ranNanos));
-context.tellController(prepared);
+            context.tellController(
+                    new ToController.Ran(current.epoch(), current.waitedNanos + context.now() - current.ranNanos));
+            context.tellController(prepared);
             replicas.prepared();
         });
     }

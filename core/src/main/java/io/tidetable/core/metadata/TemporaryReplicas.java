@@ -44,12 +44,22 @@ final class TemporaryReplicas {
             boolean expectedBack = nodes.awaited.contains(peer)
                     || (nodes.fencedWithHistory.contains(peer.name()) && nodes.keepsHistory(peer));
             if (expectedBack && !replicaSet.contains(peer) && old.inSync().contains(peer.name()) && newcomer.hasNext())
-                after.add(new TemporaryReplica(partition, peer, newcomer.next(), place));
+                after.add(new TemporaryReplica(partition, peer, newcomer.next(), placeAmong(before, place)));
         }
         after.removeIf(pair -> replicaSet.stream().anyMatch(pair::standsInFor));
         // An owner cannot give its place back, so its replica set is repaired.
         after.removeIf(pair -> pair.temporaryReplica().equals(replicaSet.getFirst()));
         put(partition, after);
+    }
+
+    /** The place that a member will have once those absentees are back. */
+    private static int placeAmong(List<TemporaryReplica> claims, int present) {
+        return Math.min(
+                ReplicaSet.SIZE - 1,
+                present
+                        + (int) claims.stream()
+                                .filter(claim -> claim.place() <= present)
+                                .count());
     }
 
     /** A temporary replica that holds the whole history is a follower like any other. */

@@ -42,7 +42,13 @@ public final class JointStatus {
     public static Status alone(Status status, String name) {
         List<JobStatus> own =
                 status.jobs().stream().limit(1).map(job -> job.named(name)).toList();
-        return status.covering(own, status.healthy(), status.readyForRestart(), status.problems(), status.problemCodes(), status.nodes());
+        return status.covering(
+                own,
+                status.healthy(),
+                status.readyForRestart(),
+                status.problems(),
+                status.problemCodes(),
+                status.nodes());
     }
 
     private static Status merge(Status main, List<Report> reports) {
@@ -64,7 +70,12 @@ public final class JointStatus {
         }
         return main.covering(
                 jobs,
-                healthy, main.readyForRestart() && reports.stream().allMatch(report -> report.status.filter(Status::readyForRestart).isPresent()),
+                healthy,
+                main.readyForRestart()
+                        && reports.stream()
+                                .allMatch(report -> report.status
+                                        .filter(Status::readyForRestart)
+                                        .isPresent()),
                 problems,
                 codes,
                 main.nodes().stream().map(node -> merge(node, reports)).toList());

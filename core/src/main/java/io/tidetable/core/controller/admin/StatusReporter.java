@@ -123,7 +123,8 @@ public final class StatusReporter {
                         .mapToLong(node -> node.load().keysKnownSinceMillis())
                         .max()
                         .orElse(0),
-                jobs(state, true, partitions.recovering() > 0 || !fresh), healthy && level);
+                jobs(state, true, partitions.recovering() > 0 || !fresh),
+                healthy && level);
     }
 
     /** What is wrong with the number of nodes, and with the voters. */
@@ -184,7 +185,8 @@ public final class StatusReporter {
                 Release.CURRENT,
                 problems.stream().map(Problem::code).toList(),
                 0,
-                jobs(state, false, true), false);
+                jobs(state, false, true),
+                false);
     }
 
     /** The members, and then the nodes that have left. */

@@ -1,6 +1,5 @@
 package io.tidetable.core.controller.epoch;
 
-import io.tidetable.core.member.Lease;
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.context.Reports;
 import io.tidetable.core.controller.context.Tally;
@@ -11,6 +10,7 @@ import io.tidetable.core.controller.membership.Leases;
 import io.tidetable.core.controller.placement.PartitionCosts;
 import io.tidetable.core.controller.time.EpochTime;
 import io.tidetable.core.controller.time.Restore;
+import io.tidetable.core.member.Lease;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.ClusterState;
@@ -28,6 +28,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -56,8 +57,11 @@ public final class EpochCoordinator {
     /** A tick that is late by less than a beat over this number does not shift the ticks after it. */
     private static final int LATE_TICK_DIVISOR = 5;
 
-/** A failover takes about two epochs' time, so it keeps reads fresh only if an epoch takes less than this share of an interval. */
-private static final double QUICK_SHARE = 0.4;
+    /** A failover takes about two epochs' time, so it keeps reads fresh only if an epoch takes less than this share of an interval. */
+    private static final double QUICK_SHARE = 0.4;
+
+    /** And the senders of a fenced node need about this long to find another. */
+    private static final long SENDERS_MOVE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final LeaderContext context;
     private final ClusterState state;
@@ -79,8 +83,8 @@ private static final double QUICK_SHARE = 0.4;
     private boolean quiet;
     private boolean justEnded;
 
-/** Whether the last epoch was so short that a failover would fit into the slack. */
-private boolean quick;
+    /** How long the last epoch took, unless a member has been lost since. */
+    private OptionalLong lastEpochNanos = OptionalLong.empty();
 
     /** Whether the epoch opened before all segments were active, or waited for a leaver. Its length then says nothing of its size. */
     private boolean early;
@@ -270,7 +274,7 @@ private boolean quick;
 
     /** Call after each of this controller's proposals has taken effect. */
     public void decided(Proposal proposal) {
-quick &= !state.layout().recovering();
+        if (state.layout().recovering()) lastEpochNanos = OptionalLong.empty();
         if (proposal.decisions().stream().noneMatch(Decision.Commit.class::isInstance)) return;
         time.committed(early);
         finish();
@@ -305,7 +309,7 @@ quick &= !state.layout().recovering();
     private void finish() {
         phase = Phase.WAITING;
         justEnded = true;
-quick = context.now() - tickNanos < QUICK_SHARE * (double) state.intervalNanos();
+        lastEpochNanos = OptionalLong.of(context.now() - tickNanos);
         if (!state.arrears().any()) freshness.ended(reports.byMember(), input.manifest());
         if (!early) input.took(context.now() - tickNanos, reports);
         leases.renewAll();
@@ -334,13 +338,15 @@ quick = context.now() - tickNanos < QUICK_SHARE * (double) state.intervalNanos()
         return input.full();
     }
 
-    /** Whether an epoch is held up, and reads will turn stale before a silent member has had its full allowance. */
-public boolean isPressed() {
-long leftNanos = Lease.freshUntil(freshness.freshNanos(), state.intervalNanos()) - context.now();
-return quick && phase != Phase.WAITING && leftNanos > 0 && leftNanos < context.tuning().suspectAfter().toNanos();
-}
+    /** Whether an epoch is held up, and a failover must begin now if it is to keep reads fresh. */
+    public boolean isPressed() {
+        long epochNanos = lastEpochNanos.orElse(Long.MAX_VALUE);
+        if (phase == Phase.WAITING || epochNanos > QUICK_SHARE * (double) state.intervalNanos()) return false;
+        long leftNanos = Lease.freshUntil(freshness.freshNanos(), state.intervalNanos()) - context.now();
+        return leftNanos > 0 && leftNanos < 2 * epochNanos + SENDERS_MOVE_NANOS;
+    }
 
-public boolean betweenEpochs() {
+    public boolean betweenEpochs() {
         return phase == Phase.WAITING;
     }
 

@@ -1,6 +1,5 @@
 package io.tidetable.core.controller.health;
 
-import java.util.concurrent.TimeUnit;
 import io.tidetable.core.config.Tuning;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Member;
@@ -9,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
@@ -47,11 +47,11 @@ public final class FailureDetector {
     private static final int OVERLOAD_ALLOWANCES = 5;
 
     /** While reads are about to turn stale, a node is suspect this much sooner, but only once it has missed two heartbeats. */
-private static final long HASTE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long HASTE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-private static final long LEAST_LATENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long LEAST_LATENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-private static final HealthSignal[] SIGNS = HealthSignal.values();
+    private static final HealthSignal[] SIGNS = HealthSignal.values();
 
     private static final class Watch {
         final long[] nanos = new long[SIGNS.length];
@@ -65,8 +65,8 @@ private static final HealthSignal[] SIGNS = HealthSignal.values();
         /** A process runs much code for the first time after its start, and in a failover. While this lasts, it may be silent for longer. */
         long coldNanos;
 
-/** Whether that is for a failover alone. Quick epochs then show that it is over. */
-boolean coldForFailover;
+        /** Whether that is for a failover alone. Quick epochs then show that it is over. */
+        boolean coldForFailover;
 
         /** Since its last long silence. Its links and its disk stall while it is paused, which the silence has paid for. */
         long audibleNanos = Long.MAX_VALUE / 2;
@@ -78,11 +78,11 @@ boolean coldForFailover;
         }
 
         /** For how much of a check period its work has lately made it late. */
-long busyNanos() {
-return Math.max(0, worstNanos[HealthSignal.DELAYS.ordinal()] - worstNanos[HealthSignal.PAUSES.ordinal()]);
-}
+        long busyNanos() {
+            return Math.max(0, worstNanos[HealthSignal.DELAYS.ordinal()] - worstNanos[HealthSignal.PAUSES.ordinal()]);
+        }
 
-void note(HealthSignal signal, long measure) {
+        void note(HealthSignal signal, long measure) {
             nanos[signal.ordinal()] = measure;
             worstNanos[signal.ordinal()] = Math.max(worstNanos[signal.ordinal()], measure);
         }
@@ -94,10 +94,10 @@ void note(HealthSignal signal, long measure) {
     private final double[] limitNanos = new double[SIGNS.length];
     private Set<String> out;
     private long checkPeriodLeftNanos;
-private boolean pressed;
+    private boolean pressed;
 
-/** The limit of silence while {@link #pressed}, for a node that is not short of processor time. */
-private double hastyLimitNanos;
+    /** The limit of silence while {@link #pressed}, for a node that is not short of processor time. */
+    private double hastyLimitNanos;
 
     public FailureDetector(ClusterState state, Tuning tuning) {
         this.state = state;
@@ -122,8 +122,8 @@ private double hastyLimitNanos;
     private void beginFailover() {
         for (Watch watch : watches.values()) {
             if (watch.measure(HealthSignal.SILENCE) >= tuning.heartbeatGapNanos(watches.size()) * 3 / 2) continue;
-watch.coldForFailover |= watch.coldNanos <= 0;
-watch.coldNanos = Math.max(watch.coldNanos, tuning.stallAfter().toNanos());
+            watch.coldForFailover |= watch.coldNanos <= 0;
+            watch.coldNanos = Math.max(watch.coldNanos, tuning.stallAfter().toNanos());
         }
     }
 
@@ -142,12 +142,12 @@ watch.coldNanos = Math.max(watch.coldNanos, tuning.stallAfter().toNanos());
     }
 
     /**
- * Call often, with the time for which the controller has been listening since the last call.
- *
- * @param pressed whether reads are about to turn stale, and a failover would be quick enough to prevent that
- */
-void age(long elapsedNanos, boolean pressed) {
-this.pressed = pressed;
+     * Call often, with the time for which the controller has been listening since the last call.
+     *
+     * @param pressed whether reads are about to turn stale, and a failover would be quick enough to prevent that
+     */
+    void age(long elapsedNanos, boolean pressed) {
+        this.pressed = pressed;
         for (Watch watch : watches.values()) {
             watch.note(HealthSignal.SILENCE, watch.measure(HealthSignal.SILENCE) + elapsedNanos);
             boolean silent =
@@ -157,7 +157,7 @@ this.pressed = pressed;
         }
         for (HealthSignal signal : SIGNS) limitNanos[signal.ordinal()] = limitNanos(signal);
         if (pressed) hastyLimitNanos = hastyLimitNanos();
-checkPeriodLeftNanos -= elapsedNanos;
+        checkPeriodLeftNanos -= elapsedNanos;
         if (checkPeriodLeftNanos > 0) return;
         checkPeriodLeftNanos += tuning.roundNanos();
         watches.forEach(this::endCheckPeriod);
@@ -188,21 +188,21 @@ checkPeriodLeftNanos -= elapsedNanos;
     }
 
     /** The worst of the working nodes that would be left if the whole budget of nodes were fenced. */
-private long worstNeeded(long[] working) {
-int budget = Math.max(2, watches.size() / 3) - (watches.size() - working.length);
-return working[Math.clamp(working.length - 1 - budget, 0, working.length - 1)];
-}
+    private long worstNeeded(long[] working) {
+        int budget = Math.max(2, watches.size() / 3) - (watches.size() - working.length);
+        return working[Math.clamp(working.length - 1 - budget, 0, working.length - 1)];
+    }
 
-/** The usual rule, for the time by which heartbeats are late. */
-private double hastyLimitNanos() {
-long[] working = worst(HealthSignal.SILENCE, member -> !state.spares(member.name()));
-long gapNanos = tuning.heartbeatGapNanos(watches.size());
-long allowed = Math.max(tuning.suspectAfter().toNanos() - HASTE_NANOS, gapNanos + LEAST_LATENESS_NANOS);
-long doubt = gapNanos + HealthSignal.SILENCE.margin() * (worstNeeded(working) - gapNanos);
-return Math.max((double) allowed + 2 * median(worst(HealthSignal.DELAYS, _ -> true)), (double) doubt);
-}
+    /** The usual rule, for the time by which heartbeats are late. */
+    private double hastyLimitNanos() {
+        long[] working = worst(HealthSignal.SILENCE, member -> !state.spares(member.name()));
+        long gapNanos = tuning.heartbeatGapNanos(watches.size());
+        long allowed = Math.max(tuning.suspectAfter().toNanos() - HASTE_NANOS, gapNanos + LEAST_LATENESS_NANOS);
+        long doubt = gapNanos + HealthSignal.SILENCE.margin() * (worstNeeded(working) - gapNanos);
+        return Math.max((double) allowed + 4 * median(worst(HealthSignal.DELAYS, _ -> true)), (double) doubt);
+    }
 
-/** In rising order. */
+    /** In rising order. */
     private long[] worst(HealthSignal signal, Predicate<Peer> which) {
         return watches.entrySet().stream()
                 .filter(entry -> which.test(entry.getKey()))
@@ -235,8 +235,8 @@ return Math.max((double) allowed + 2 * median(worst(HealthSignal.DELAYS, _ -> tr
         if (signal == HealthSignal.SILENCE && watch.coldNanos > 0)
             limit = Math.max(limit, (double) tuning.stallAfter().toNanos());
         if (signal == HealthSignal.SILENCE && pressed && (watch.coldNanos <= 0 || watch.coldForFailover))
-limit = Math.min(limit, hastyLimitNanos + 2.0 * (double) watch.busyNanos());
-return watch.measure(signal) / limit;
+            limit = Math.min(limit, hastyLimitNanos + 2.0 * (double) watch.busyNanos());
+        return watch.measure(signal) / limit;
     }
 
     /** Whether it has been silent for longer than it is allowed, whatever the others have shown. */

@@ -97,8 +97,8 @@ public final class Fencing {
             return removeIfDue(peer, score, neededForTail(peer) && !tracker.inDoubt(peer));
         // A node that is short of processor time looks well once it has no work, so it waits long.
         // One silence may be a false alarm, which must cost little.
-if (signal == HealthSignal.SILENCE) begin(peer.name(), 1.0 / 3);
-else begin(peer.name(), ofProcessor ? REPLACE_STALLS : PROBATION_STALLS);
+        if (signal == HealthSignal.SILENCE) begin(peer.name(), 1.0 / 3);
+        else begin(peer.name(), ofProcessor ? REPLACE_STALLS : PROBATION_STALLS);
         LOG.warn("fencing {}: {}", peer.name(), signal.reason);
         return Optional.of(new Decision.FenceKeepingHistory(peer.name(), signal == HealthSignal.SILENCE));
     }
@@ -146,7 +146,7 @@ else begin(peer.name(), ofProcessor ? REPLACE_STALLS : PROBATION_STALLS);
     }
 
     private void begin(String node, double stalls) {
-backoff.begin(node, (long) (stalls * (double) stallNanos), context.now());
+        backoff.begin(node, (long) (stalls * (double) stallNanos), context.now());
         context.tally().nodesSetAside++;
     }
 

@@ -46,9 +46,9 @@ public final class Balancer {
     private final Map<Integer, Long> namedNanos = new HashMap<>();
     private @Nullable PlacesSeen level;
     /** The members and terms of the last look, if it found nothing to move. */
-private @Nullable PlacesSeen atRest;
+    private @Nullable PlacesSeen atRest;
 
-private boolean levelling;
+    private boolean levelling;
     private long lookedNanos;
     private long roomNanos;
 
@@ -86,26 +86,27 @@ private boolean levelling;
         promote(heartbeats, fit, moves);
         if (fit.size() >= ReplicaSet.SIZE) {
             if (room) returns.plan(moves);
-            // A node that is only fenced is expected back, and would undo whatever was levelled without it.
-            boolean forLoad = context.tuning().balance()
-                    && !returns.anyOwed()
-                    && state.fenced().stream().noneMatch(state::fencedWithHistory);
+            boolean forLoad = context.tuning().balance();
             // All input waits for a full node. It can hand on only to followers, so nodes with room need places first.
             Set<String> relieved = context.tuning().balance() ? Set.copyOf(full) : Set.of();
             if (room || stopping) moveFollowers(fit, forLoad || !relieved.isEmpty(), moves);
             nameTransferTargets(fit, relieved, room && forLoad, moves);
         }
-        if (room) atRest = moves.isEmpty() && namedNanos.isEmpty() && level != null && !returns.anyOwed() ? level : null;
-moves.values().forEach(this::note);
+        if (room)
+            atRest = moves.isEmpty() && namedNanos.isEmpty() && level != null && !returns.anyOwed() ? level : null;
+        moves.values().forEach(this::note);
         return List.copyOf(moves.values());
     }
 
     /** Whether every member has its share or is drained, so that no partition is to move. */
-public boolean isLevel() {
-return atRest != null && atRest.routingVersion == state.routingVersion() && state.members().stream().allMatch(member -> state.fit(member) || state.decommissioned(member)) && atRest.fit.equals(state.fitMembers());
-}
+    public boolean isLevel() {
+        return atRest != null
+                && atRest.routingVersion == state.routingVersion()
+                && state.members().stream().allMatch(member -> state.fit(member) || state.decommissioned(member))
+                && atRest.fit.equals(state.fitMembers());
+    }
 
-public void caughtUp(Peer node, ToController.CaughtUp report) {
+    public void caughtUp(Peer node, ToController.CaughtUp report) {
         returns.reported(node, report);
     }
 

@@ -3,6 +3,7 @@ package io.tidetable.core.controller.placement;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.Placement;
 import io.tidetable.core.metadata.ReplicaSet;
+import io.tidetable.core.metadata.TemporaryReplica;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Member;
 import java.util.ArrayList;
@@ -49,10 +50,11 @@ record FollowerMoves(ClusterState state, Placer placer, List<Member> fit, boolea
     /** Adds to the moves, leaving alone the partitions that have one. */
     void plan(Map<Integer, Decision> moves) {
         Map<String, Double> quota = quotas();
+        countClaims();
         leaveStoppingNodes(moves);
         int repairing = (int) IntStream.range(0, state.partitions())
                 .filter(p -> !state.placement(p).fullyCopied())
-                .filter(p -> state.temporaryReplicas(p).isEmpty() || state.needsRepair(p))
+                .filter(p -> state.claims(p).isEmpty() || state.needsRepair(p))
                 .count();
         int budget = mostAtOnce(state) - repairing - moves.size();
         Comparator<Member> neediest = Comparator.comparingDouble(member -> surplus(member.name(), quota));
@@ -77,6 +79,21 @@ record FollowerMoves(ClusterState state, Placer placer, List<Member> fit, boolea
             }
         }
         if (standbys && forLoad && moves.isEmpty()) spreadStandbys(moves, budget);
+    }
+
+    /** Counts each place that is owed as its absentee's, which would undo whatever was levelled without it. */
+    private void countClaims() {
+        for (int partition : state.withTemporaryReplicas()) {
+            List<String> replicaSet =
+                    new ArrayList<>(state.placement(partition).assigned().names());
+            placer.count(replicaSet, -1);
+            for (TemporaryReplica claim : state.claims(partition))
+                Collections.replaceAll(
+                        replicaSet,
+                        claim.temporaryReplica().name(),
+                        claim.absentee().name());
+            placer.count(replicaSet, 1);
+        }
     }
 
     /** Followers that only change places copy nothing. It comes last, since every other move changes the counts. */

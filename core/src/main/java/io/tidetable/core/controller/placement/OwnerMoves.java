@@ -42,6 +42,15 @@ final class OwnerMoves {
         fit.forEach(member -> weights.put(member.name(), member.weight()));
         for (int partition = 0; partition < costs.length; partition++) {
             Placement placement = state.placement(partition);
+            Optional<String> claimant = state.claims(partition).stream()
+                    .filter(claim -> claim.place() == 0)
+                    .map(claim -> claim.absentee().name())
+                    .findFirst();
+            // A node that is expected back would undo whatever was levelled without it.
+            if (claimant.isPresent()) {
+                if (weights.containsKey(claimant.get())) loads.merge(claimant.get(), costs[partition], Double::sum);
+                continue;
+            }
             loads.merge(
                     placement.hasTransferTarget()
                             ? placement.transferTarget()
@@ -71,6 +80,9 @@ final class OwnerMoves {
             Placement placement = state.placement(partition);
             if (busy.contains(partition) || placement.hasTransferTarget()) continue;
             String owner = placement.assigned().owner().name();
+            if (weights.containsKey(owner)
+                    && !full.contains(owner)
+                    && !state.claims(partition).isEmpty()) continue;
             double cost = costs[partition];
             // A node that is leaving swaps with its standbys, which have nothing to load.
             boolean hurried = standbys && !weights.containsKey(owner);

@@ -28,7 +28,7 @@ final class Returns {
         progress.put(node, new Progress(BitSet.valueOf(report.whole()), BitSet.valueOf(report.level())));
     }
 
-    /** Whether some node is yet to get a place back. It would undo whatever was levelled without it. */
+    /** Whether some node is yet to get a place back.  */
     boolean anyOwed() {
         return state.withTemporaryReplicas().stream()
                 .anyMatch(partition -> !state.claims(partition).isEmpty());

@@ -15,13 +15,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Holds both sides of the limits that the manual gives: 100 ms, and eight times the other disks. */
+/** Holds both sides of the limits that the manual gives: 20 ms, and eight times the other disks. */
 class SlowSyncsTest {
     private final List<Peer> peers =
             IntStream.range(0, 5).mapToObj(i -> new Peer("n" + i, i, "n" + i)).toList();
 
     @ParameterizedTest
-    @CsvSource({"12, 99, false", "12, 101, true", "50, 399, false", "50, 401, true"})
+    @CsvSource({"2, 19, false", "2, 21, true", "50, 399, false", "50, 401, true"})
     void aDiskIsSuspectOnlyAboveBothLimits(long othersMillis, long ownMillis, boolean suspect) {
         List<Decision> founding = new ArrayList<>(List.of(new Decision.Found(1, 5, 500)));
         peers.forEach(peer -> founding.add(new Decision.Admit(new Member(peer, 1, peer.name(), false))));
