@@ -15,6 +15,8 @@ final class EpochRole implements Role {
     final EpochExecutor executor;
     private final ClusterState state;
     private final SourcePlanner sources;
+    private long tickedIn;
+    private long lastTick;
 
     /** @param changed asks for all roles to be reconciled */
     EpochRole(Context context, Lease lease, ReplicaRole rows, UpdateRole log, Runnable changed) {
@@ -46,7 +48,14 @@ final class EpochRole implements Role {
 
     void receive(Peer from, ToExecutor message) {
         switch (message) {
-            case ToExecutor.Tick tick -> ingest.tick(tick);
+            case ToExecutor.ForRow _ -> throw new IllegalArgumentException("not for a role: " + message);
+            case ToExecutor.Tick tick -> {
+                // Ticks come through different relays, so one that was given up may follow the next.
+                if (tickedIn == state.routingVersion() && tick.tick() - lastTick < 0) return;
+                tickedIn = state.routingVersion();
+                lastTick = tick.tick();
+                ingest.tick(tick);
+            }
             case ToExecutor.Opening opening ->
                 executor.open(opening.unpack(state.layout().owners()));
             case ToExecutor.Records records -> executor.stage(from, records);

@@ -9,6 +9,7 @@ import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Membership;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.metadata.ClusterOutline;
 import io.tidetable.core.metadata.ClusterState;
@@ -18,6 +19,7 @@ import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.Ports;
 import io.tidetable.core.spi.cluster.ControlLog;
 import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -82,13 +84,24 @@ public final class Node {
                     membership.redirect(from);
             }
             case ToMember message -> receive(from, message);
+            case ToExecutor.ForRow(List<Peer> others, ToExecutor.Order order) -> {
+                var inner = new Envelope(envelope.routingVersion(), order);
+                others.forEach(other -> context.ports().links().send(other, TrafficClass.PROMPT, inner));
+                context.ports().links().flush();
+                receive(from, inner);
+            }
             default -> {
-                if (member == null
-                        || envelope.routingVersion() > context.state().routingVersion())
-                    early.add(new Early(from, envelope));
+                if (member == null || isEarly(envelope)) early.add(new Early(from, envelope));
                 else member.receive(from, envelope);
             }
         }
+    }
+
+    /** A relayed order can overtake the decisions before it. */
+    private boolean isEarly(Envelope envelope) {
+        return envelope.routingVersion() > context.state().routingVersion()
+                || (envelope.message() instanceof ToExecutor.Order order
+                        && order.version() > context.state().version());
     }
 
     private void receive(Peer from, ToMember message) {

@@ -83,7 +83,8 @@ final class TrafficMeter implements Watcher {
 
     @Override
     public void sent(Server from, Server to, Message message) {
-        if (message instanceof ToExecutor.Tick next && next.tick() != tick) {
+        Message order = message instanceof ToExecutor.ForRow relayed ? relayed.order() : message;
+        if (order instanceof ToExecutor.Tick next && next.tick() != tick) {
             tick = next.tick();
             tickNanos = world.now();
         }
@@ -93,13 +94,14 @@ final class TrafficMeter implements Watcher {
         byKind.merge(message.getClass().getSimpleName(), one, Count::plus);
         if (message instanceof ToController
                 ? world.control.leader().equals(Optional.of(to))
-                : ordersOfController(message)) controller = controller.plus(one);
+                : ordersOfController(message) && world.control.leader().equals(Optional.of(from)))
+            controller = controller.plus(one);
     }
 
     private static boolean ordersOfController(Message message) {
         return message instanceof ToMember
-                || message instanceof ToExecutor.Tick
-                || message instanceof ToExecutor.Opening;
+                || message instanceof ToExecutor.Order
+                || message instanceof ToExecutor.ForRow;
     }
 
     @Override

@@ -12,6 +12,16 @@ import java.util.List;
 
 /** The messages of an epoch. Each counts only in the routing version of its envelope. */
 public sealed interface ToExecutor extends Message {
+    /** The controller's message for a whole row of the grid. The receiver passes it on to the others, and takes it itself. */
+    @Tag(0x7a19)
+    record ForRow(List<Peer> others, Order order) implements ToExecutor {}
+
+    /** What the controller tells all owners in each epoch. */
+    sealed interface Order extends ToExecutor {
+        /** That of the state which the receiver must have reached. */
+        long version();
+    }
+
     /**
      * Asks for a report, if the receiver knows the state of that version. The shares hold from that report on.
      *
@@ -32,7 +42,7 @@ public sealed interface ToExecutor extends Message {
             List<EpochRun.StreamHash> only,
             List<WatermarkPosition> clocks,
             List<String> full)
-            implements ToExecutor {}
+            implements Order {}
 
     /** @param manifest the admitted attempts, in the order in which their records are folded */
     record Open(
@@ -52,7 +62,7 @@ public sealed interface ToExecutor extends Message {
             TimeNews time,
             ShuffleBudget shuffleBudget,
             Portion portion)
-            implements ToExecutor {
+            implements Order {
         public static Opening of(Open open, List<Peer> owners) {
             return new Opening(
                     open.version,

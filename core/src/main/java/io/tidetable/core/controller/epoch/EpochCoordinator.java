@@ -18,6 +18,7 @@ import io.tidetable.core.metadata.Layout;
 import io.tidetable.core.metadata.Sinks;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.metadata.decision.Proposal;
 import io.tidetable.core.metadata.upgrade.UndatedWatches;
 import io.tidetable.core.spi.cluster.Peer;
@@ -29,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -77,6 +79,7 @@ public final class EpochCoordinator {
     private final WaitingRecords waitingRecords;
     private final EpochProblems problems;
     private final Reports reports;
+    private final Orders orders;
     private final Map<Peer, ToController.Prepared> prepared = new LinkedHashMap<>();
     private Phase phase = Phase.WAITING;
     private CommittedEpoch epoch = new CommittedEpoch(0, 0);
@@ -110,6 +113,7 @@ public final class EpochCoordinator {
         this.costs = costs;
         this.wake = wake;
         reports = new Reports(context, wake);
+        orders = new Orders(context);
         var restore = new Restore(state);
         input = new InputAdmission(context);
         time = new EpochTime(state, restore, context.now());
@@ -145,7 +149,10 @@ public final class EpochCoordinator {
         tasks.ticked();
         freshness.ticked(now);
         ToExecutor.Tick message = input.tick(++tick, now);
-        state.participants().forEach(member -> context.send(member.peer(), message));
+        orders.sendToOwners(message, tick);
+        Set<Peer> owners = Set.copyOf(state.layout().owners());
+        for (Member member : state.participants())
+            if (!owners.contains(member.peer())) context.send(member.peer(), message);
         context.after(dueNanos - now, wake);
     }
 
@@ -194,7 +201,7 @@ public final class EpochCoordinator {
         epoch = new CommittedEpoch(state.nextEpoch(), time.nextMillis());
         var message = ToExecutor.Opening.of(
                 input.open(epoch, admitted.plan(), time), state.layout().owners());
-        state.layout().owners().forEach(owner -> context.send(owner, message));
+        orders.sendToOwners(message, tick);
         leases.renewOwed();
     }
 
