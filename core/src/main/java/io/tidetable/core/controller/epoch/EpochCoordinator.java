@@ -353,8 +353,9 @@ public final class EpochCoordinator {
         return leftNanos > 0 && leftNanos < 2 * epochNanos + SENDERS_MOVE_NANOS;
     }
 
-    public boolean betweenEpochs() {
-        return phase == Phase.WAITING;
+    /** Whether this is the first half of the time between two epochs, in which a handover of the lead can end before the tick. */
+public boolean betweenEpochs() {
+return phase == Phase.WAITING && context.now() - tickNanos - lastEpochNanos.orElse(0) <= dueNanos - context.now();
     }
 
     /** True once after each epoch, and each tick that needed none, if it is asked before the next tick. */
