@@ -219,10 +219,14 @@ final class Pipeline implements ProgressReporter.Stream {
                 moveOn(node + " was late");
             }
         }
-        paused = false;
-        pump();
-        if (!pending.isEmpty()) tickSoon();
-    }
+        resume();
+if (!pending.isEmpty()) tickSoon();
+}
+
+private void resume() {
+paused = false;
+pump();
+}
 
     @Override
     public void moveOn(String why) {
@@ -236,6 +240,7 @@ final class Pipeline implements ProgressReporter.Stream {
         // In an outage it goes from node to node. A window's worth for each would swamp this thread, and so silence its
         // progress reports.
         if (!answered) allowedBytes = 0;
+else dispatcher.loop().execute(this::resume);
         answered = false;
         tickSoon();
         goBackTo(pending.oldestSent());
