@@ -53,7 +53,8 @@ final class Roles {
         epochs = new EpochRole(context, lease, rows, log, this::reconcile);
         upkeep = new UpkeepRole(context, rows, log);
         heartbeats = new HeartbeatRole(context, lease.spread(), this::heartbeat);
-        epochs.executor.onPrepared(heartbeats::accompany);
+        epochs.ingest.onReport(heartbeats::accompany);
+epochs.executor.onPrepared(heartbeats::accompany);
         roles = List.of(rows, reading, log, epochs, upkeep, heartbeats);
         var ownReads = new OwnReads(context, reading.reads, log.logs, log.copies);
         router = new RequestRouter(
@@ -110,7 +111,6 @@ final class Roles {
     void receive(Peer from, Envelope envelope) {
         switch (envelope.message()) {
             case ToExecutor message -> {
-                if (message instanceof ToExecutor.Tick) heartbeats.accompany();
                 if (message instanceof ToExecutor.Opening opening)
                     reading.scans.epochOpened(opening.epoch().epoch());
                 if (envelope.routingVersion() == context.state().routingVersion()) epochs.receive(from, message);

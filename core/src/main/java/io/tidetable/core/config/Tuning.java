@@ -85,9 +85,9 @@ public record Tuning(
         return Math.ceilDiv(keyLifetime.toNanos(), beatNanos(intervalNanos));
     }
 
-    /** The longest time between a member's heartbeats. It grows with the cluster, since the controller must hear them all. */
+    /** The longest time between a member's heartbeats. It grows with the cluster, since the controller must hear them all. By default it ends at half an interval. */
     public long heartbeatGapNanos(int members) {
-        long millis = Math.clamp(Math.min(suspectAfter.toMillis() / 3, members * 3L), 100, 300);
+        long millis = Math.clamp(Math.min(suspectAfter.toMillis() * 5 / 14, members * 3L), 100, 300);
         return TimeUnit.MILLISECONDS.toNanos(millis);
     }
 

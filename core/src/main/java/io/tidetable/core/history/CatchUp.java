@@ -49,11 +49,8 @@ public final class CatchUp {
 
     /** Call several times a second. */
     public void beat() {
-        if (state.withTemporaryReplicas().isEmpty()
-                || state.fenced().contains(context.self().name())) {
-            whole.clear();
-            return;
-        }
+        // A node may be fenced for its disk, so it fetches nothing until that is over.
+boolean fenced = state.fenced().contains(context.self().name());
         BitSet claimed = new BitSet();
         for (int partition : state.withTemporaryReplicas())
             claimed.set(partition, state.hasClaim(partition, context.self()));
@@ -66,13 +63,14 @@ public final class CatchUp {
             claimed.clear(turn);
             chunks += replicator.own(turn).size();
             if (replicator.holdsWhole(turn)) whole.set(turn);
-            else begin(turn);
+            else if (!fenced) begin(turn);
         }
         if (whole.isEmpty() || context.now() - reportedNanos < state.intervalNanos() / 2) return;
         reportedNanos = context.now();
         BitSet levelled = new BitSet();
         whole.stream().filter(level).forEach(levelled::set);
         context.tellController(new ToController.CaughtUp(whole.toByteArray(), levelled.toByteArray()));
+if (fenced) whole.clear();
     }
 
     /** The temporary replica is asked first, since it holds just what this node has missed. It is the last of its replica set. */

@@ -182,7 +182,12 @@ public final class IngestService {
         });
     }
 
-    /** Tells the controller which senders have come and gone. */
+    /** @param reporting runs just before this node answers a tick */
+public void onReport(Runnable reporting) {
+reporter.onReport(reporting);
+}
+
+/** Tells the controller which senders have come and gone. */
     public void nameSenders() {
         lag.nameSenders();
     }

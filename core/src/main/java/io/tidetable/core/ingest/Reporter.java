@@ -44,6 +44,7 @@ final class Reporter {
     private final PieceBudget pieceBudget;
     private final FinishedStreams finished;
     private StreamQuotas quotas;
+private Runnable reporting = () -> {};
 
     /** From a loss until the next report. */
     private boolean recovering;
@@ -84,7 +85,11 @@ final class Reporter {
         committedNanos = context.now();
     }
 
-    FinishedStreams finished() {
+    void onReport(Runnable reporting) {
+this.reporting = reporting;
+}
+
+FinishedStreams finished() {
         return finished;
     }
 
@@ -200,7 +205,8 @@ final class Reporter {
         var age = new ToController.InputAge(
                 now - oldest, lag.report(answered.tick(), tickNanos, ranges), OutsideLag.of(context));
         var input = new ToController.Input(ranges, demands, lag.takeBehind(), finished.take());
-        context.tellController(
+        reporting.run();
+context.tellController(
                 new ToController.Report(answered.tick(), input, age, hasUpdates.getAsBoolean(), memory(), clocks(now)));
         for (Backlog stream : streams) {
             stream.takeAll();
