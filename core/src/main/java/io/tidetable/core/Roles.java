@@ -54,7 +54,7 @@ final class Roles {
         upkeep = new UpkeepRole(context, rows, log);
         heartbeats = new HeartbeatRole(context, lease.spread(), this::heartbeat);
         epochs.ingest.onReport(heartbeats::accompany);
-epochs.executor.onPrepared(heartbeats::accompany);
+        epochs.executor.onPrepared(heartbeats::accompany);
         roles = List.of(rows, reading, log, epochs, upkeep, heartbeats);
         var ownReads = new OwnReads(context, reading.reads, log.logs, log.copies);
         router = new RequestRouter(

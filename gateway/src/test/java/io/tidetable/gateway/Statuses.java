@@ -50,6 +50,7 @@ public final class Statuses {
                 Release.CURRENT,
                 List.of(),
                 0,
-                List.of(new JobStatus(JobDirectory.MAIN, 1, JobStatus.RUNNING, 7, false, List.of("viewers"))), problems.isEmpty());
+                List.of(new JobStatus(JobDirectory.MAIN, 1, JobStatus.RUNNING, 7, false, List.of("viewers"))),
+                problems.isEmpty());
     }
 }

@@ -83,6 +83,19 @@ class LostProducersTest extends Script {
         assertThat(stale()).isTrue();
     }
 
+    /** Its new node had answered earlier ticks without it. Those answers must not stand in for the one that is overdue. */
+    @Test
+    void oneThatTurnsUpCountsUntilItHasAnswered() {
+        lose(false, false);
+        run(2 * SECOND);
+        callersRead = false;
+        mark(reader);
+        for (int step = 0; step < 100; step++) {
+            run(10 * MILLI);
+            assertThat(stale()).as("after %d steps", step).isTrue();
+        }
+    }
+
     @Test
     void theNextControllerGoesOnWaiting() {
         lose(false, false);

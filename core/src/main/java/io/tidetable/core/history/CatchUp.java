@@ -50,7 +50,7 @@ public final class CatchUp {
     /** Call several times a second. */
     public void beat() {
         // A node may be fenced for its disk, so it fetches nothing until that is over.
-boolean fenced = state.fenced().contains(context.self().name());
+        boolean fenced = state.fenced().contains(context.self().name());
         BitSet claimed = new BitSet();
         for (int partition : state.withTemporaryReplicas())
             claimed.set(partition, state.hasClaim(partition, context.self()));
@@ -70,7 +70,7 @@ boolean fenced = state.fenced().contains(context.self().name());
         BitSet levelled = new BitSet();
         whole.stream().filter(level).forEach(levelled::set);
         context.tellController(new ToController.CaughtUp(whole.toByteArray(), levelled.toByteArray()));
-if (fenced) whole.clear();
+        if (fenced) whole.clear();
     }
 
     /** The temporary replica is asked first, since it holds just what this node has missed. It is the last of its replica set. */

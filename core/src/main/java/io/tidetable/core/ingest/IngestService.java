@@ -183,11 +183,11 @@ public final class IngestService {
     }
 
     /** @param reporting runs just before this node answers a tick */
-public void onReport(Runnable reporting) {
-reporter.onReport(reporting);
-}
+    public void onReport(Runnable reporting) {
+        reporter.onReport(reporting);
+    }
 
-/** Tells the controller which senders have come and gone. */
+    /** Tells the controller which senders have come and gone. */
     public void nameSenders() {
         lag.nameSenders();
     }

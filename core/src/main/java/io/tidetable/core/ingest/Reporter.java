@@ -44,7 +44,7 @@ final class Reporter {
     private final PieceBudget pieceBudget;
     private final FinishedStreams finished;
     private StreamQuotas quotas;
-private Runnable reporting = () -> {};
+    private Runnable reporting = () -> {};
 
     /** From a loss until the next report. */
     private boolean recovering;
@@ -86,10 +86,10 @@ private Runnable reporting = () -> {};
     }
 
     void onReport(Runnable reporting) {
-this.reporting = reporting;
-}
+        this.reporting = reporting;
+    }
 
-FinishedStreams finished() {
+    FinishedStreams finished() {
         return finished;
     }
 
@@ -206,7 +206,7 @@ FinishedStreams finished() {
                 now - oldest, lag.report(answered.tick(), tickNanos, ranges), OutsideLag.of(context));
         var input = new ToController.Input(ranges, demands, lag.takeBehind(), finished.take());
         reporting.run();
-context.tellController(
+        context.tellController(
                 new ToController.Report(answered.tick(), input, age, hasUpdates.getAsBoolean(), memory(), clocks(now)));
         for (Backlog stream : streams) {
             stream.takeAll();

@@ -220,13 +220,13 @@ final class Pipeline implements ProgressReporter.Stream {
             }
         }
         resume();
-if (!pending.isEmpty()) tickSoon();
-}
+        if (!pending.isEmpty()) tickSoon();
+    }
 
-private void resume() {
-paused = false;
-pump();
-}
+    private void resume() {
+        paused = false;
+        pump();
+    }
 
     @Override
     public void moveOn(String why) {
@@ -240,7 +240,7 @@ pump();
         // In an outage it goes from node to node. A window's worth for each would swamp this thread, and so silence its
         // progress reports.
         if (!answered) allowedBytes = 0;
-else dispatcher.loop().execute(this::resume);
+        else dispatcher.loop().execute(this::resume);
         answered = false;
         tickSoon();
         goBackTo(pending.oldestSent());

@@ -99,28 +99,28 @@ final class ProgressReporter {
         long leftAt;
         final RemoteClock clock = new RemoteClock();
 
-/** The offset up to which the epoch of the last question has the stream. */
-long openTo;
+        /** The offset up to which the epoch of the last question has the stream. */
+        long openTo;
 
-/** How long after their questions that epoch, and the one before it, were last seen to be uncommitted. */
-long openNanos;
+        /** How long after their questions that epoch, and the one before it, were last seen to be uncommitted. */
+        long openNanos;
 
-long earlierOpenNanos;
+        long earlierOpenNanos;
 
         Contact(String node) {
             this.node = node;
         }
 
         /** A node asks at each tick, and answers the batches once their epoch has committed. */
-boolean isOverdue(long sinceQuestionNanos) {
-long intervalNanos = dispatcher.view().topology().intervalNanos();
-if (sinceQuestionNanos > intervalNanos + intervalNanos / 20) return true;
-if (stream.committed() >= Math.min(openTo, stream.end())) return false;
-openNanos = sinceQuestionNanos;
-return openNanos > Math.max(intervalNanos / 2, 2 * earlierOpenNanos);
-}
+        boolean isOverdue(long sinceQuestionNanos) {
+            long intervalNanos = dispatcher.view().topology().intervalNanos();
+            if (sinceQuestionNanos > intervalNanos + intervalNanos / 20) return true;
+            if (stream.committed() >= Math.min(openTo, stream.end())) return false;
+            openNanos = sinceQuestionNanos;
+            return openNanos > Math.max(intervalNanos / 2, 2 * earlierOpenNanos);
+        }
 
-boolean isMember() {
+        boolean isMember() {
             return dispatcher.view().members().contains(node);
         }
 
@@ -144,9 +144,9 @@ boolean isMember() {
             long now = System.nanoTime();
             clock.heard(question.clockNanos(), now);
             stream.reaches(question.offset());
-openTo = question.offset();
-earlierOpenNanos = openNanos;
-openNanos = 0;
+            openTo = question.offset();
+            earlierOpenNanos = openNanos;
+            openNanos = 0;
             // Batches that callers handed over before now are in the loop's queue, ahead of this task.
             dispatcher.loop().execute(() -> {
                 if (current != this) return;
@@ -214,7 +214,7 @@ openNanos = 0;
         @Override
         public boolean late(long waitedNanos) {
             // If the node has been fenced, reads turn stale until this producer has found another.
-if (matters() && contact.isOverdue(waitedNanos)) dispatcher.wantMap(System.nanoTime());
+            if (matters() && contact.isOverdue(waitedNanos)) dispatcher.wantMap(System.nanoTime());
             return waitedNanos > LATE_NANOS;
         }
 

@@ -354,8 +354,9 @@ public final class EpochCoordinator {
     }
 
     /** Whether this is the first half of the time between two epochs, in which a handover of the lead can end before the tick. */
-public boolean betweenEpochs() {
-return phase == Phase.WAITING && context.now() - tickNanos - lastEpochNanos.orElse(0) <= dueNanos - context.now();
+    public boolean betweenEpochs() {
+        return phase == Phase.WAITING
+                && context.now() - tickNanos - lastEpochNanos.orElse(0) <= dueNanos - context.now();
     }
 
     /** True once after each epoch, and each tick that needed none, if it is asked before the next tick. */

@@ -52,6 +52,7 @@ public final class Freshness {
     private long closedTimestampNanos;
     private long freshNanos;
 
+    private long lostNanos;
     private int catchUpTicks;
     private boolean ended;
     private boolean first = true;
@@ -68,7 +69,12 @@ public final class Freshness {
     public void follow() {
         if (missing.follow()) {
             catchUpTicks = state.committed() > 0 ? CATCH_UP_TICKS : 0;
-            ended = false;
+            lostNanos = context.now();
+            // An epoch that still lacked a member's word is made up for at once.
+            ended &= !taken.isEmpty();
+            taken.clear();
+            // The lost member's senders may turn up at any other, whose earlier reports did not speak for them.
+            inputs.values().forEach(input -> input.sentNanos = Math.min(input.sentNanos, freshNanos));
             inputs.keySet()
                     .retainAll(state.participants().stream().map(Member::peer).collect(Collectors.toSet()));
         }
@@ -80,7 +86,7 @@ public final class Freshness {
     private Input unreported() {
         Input input = new Input();
         input.coveredNanos = first ? closedTimestampNanos : context.now();
-        input.sentNanos = input.coveredNanos;
+        input.sentNanos = missing.noneSince(context.now()) ? input.coveredNanos : freshNanos;
         return input;
     }
 
@@ -150,7 +156,7 @@ public final class Freshness {
     private void count(Peer member) {
         ToController.Report report = taken.remove(member);
         Input input = inputs.get(member);
-        if (report == null || input == null) return;
+        if (report == null || input == null || !tickCounts()) return;
         Sources.Lag outside = report.age().outside().lag();
         long ageNanos = Math.max(lagNanos.getOrDefault(member, 0L), outside.unsentNanos());
         for (Sources.Sent sent : outside.sent()) {
@@ -163,10 +169,15 @@ public final class Freshness {
     }
 
     private void advance() {
-        if (!sharesAddUp() || !missing.noneSince(tickNanos)) return;
+        if (!sharesAddUp() || !tickCounts()) return;
         long earliest =
                 inputs.values().stream().mapToLong(input -> input.sentNanos).reduce(tickNanos, Math::min);
         freshNanos = Math.max(freshNanos, earliest);
+    }
+
+    /** Whether the answers to the latest tick speak for every sender. */
+    private boolean tickCounts() {
+        return tickNanos >= lostNanos && missing.noneSince(tickNanos);
     }
 
     /** Whether the members together fetch all outside input. They may not if they divided it by different lists of fetchers. */
