@@ -26,6 +26,12 @@ The reader thread never waits for a bulk producer, since it may have live partit
 **A wrong guess** was that the cluster's shares would pace the start. A first bulk epoch gives each stream six ranges, which suits one file. With 20 partitions on cold nodes that epoch took several seconds.
 Now a partition has no more under way than it has had committed. In one run each on a new cluster, stale reads went from 14% to 8%.
 
+## The stale reads that are left
+
+15 million events left 3.3% of reads stale on a new cluster, 0.4% on a warm one, and 0.2% beside live input. In the warm run they came with `EpochBudget`'s trial of twice the size, which took 981 ms.
+Aiming bulk epochs at 0.7 of an interval, in place of 0.9, gave 0.1%, 1.2% and none, at 760,000, 1,100,000 and 1,310,000 events a second. That build also had smaller polls and a quicker engine, and each figure is one run.
+So it proves no gain, and was not kept. The next thing to try is a trial that is no larger than the slowest recent epoch shows to fit.
+
 ## The view
 
 Workers count records and time for each run of a stage in a batch, with one more reading of the clock for the run. Heartbeats carry what was counted since the last one, so there is no new packet.
