@@ -24,7 +24,18 @@ import java.util.stream.IntStream;
 final class Resends {
     private static final int MAX_RUNS = 4096;
 
-    private record Sender(Caller caller, StreamId stream) {}
+    private record Sender(Caller caller, StreamId stream) {
+        /** Written out, as {@link StreamId#equals} is. */
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Sender sender && caller.equals(sender.caller) && stream.equals(sender.stream);
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * caller.hashCode() + stream.hashCode();
+        }
+    }
 
     /**
      * @param sums for each committed span that reaches past {@code to}, by its start, the checksum of what was sent of it,

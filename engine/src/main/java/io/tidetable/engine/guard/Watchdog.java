@@ -6,19 +6,23 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
-/** What an engine's user code does: how much work, where it hangs, and which stages were seen not to be deterministic. */
+/**
+ * What an engine's user code does: how much work, where it hangs, and which stages were seen not to be deterministic. Each heartbeat
+ * asks, and takes no lock, because a worker that held the lock could be off its core for long.
+ */
 public final class Watchdog {
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
     public final int checkEvery;
 
     private final Set<Activity> running = ConcurrentHashMap.newKeySet();
-    private final Map<String, String> unrepeatable = new TreeMap<>();
-    private final Map<String, StageWork> untaken = new TreeMap<>();
+    private final Map<String, String> unrepeatable = new ConcurrentSkipListMap<>();
+    private final Map<String, StageWork> untaken = new ConcurrentSkipListMap<>();
     private int version;
 
     /** @param checkEvery one in how many records is folded twice */
@@ -26,7 +30,7 @@ public final class Watchdog {
         this.checkEvery = checkEvery;
     }
 
-    public synchronized List<String> problems() {
+    public List<String> problems() {
         List<String> problems = new ArrayList<>(unrepeatable.values());
         for (Activity activity : running) {
             Duration stalled = activity.stalledFor();
@@ -47,17 +51,18 @@ public final class Watchdog {
     }
 
     /** A replaced job's last work is dropped, so that its failures are not held against its successor. */
-    private synchronized void add(StageWork work) {
+    private void add(StageWork work) {
         untaken.merge(
                 work.stage(),
                 work,
                 (a, b) -> a.jobVersion() == b.jobVersion() ? a.plus(b) : a.jobVersion() > b.jobVersion() ? a : b);
     }
 
-    public synchronized List<StageWork> takeStageWork() {
-        List<StageWork> work = List.copyOf(untaken.values());
-        untaken.clear();
-        return work;
+    public List<StageWork> takeStageWork() {
+        return List.copyOf(untaken.keySet()).stream()
+                .map(untaken::remove)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** A deploy clears what was found in the job before. */
