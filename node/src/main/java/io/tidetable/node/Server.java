@@ -41,7 +41,6 @@ import io.tidetable.node.security.SecretsFolder;
 import io.tidetable.node.security.Tls;
 import io.tidetable.node.threads.FreeTime;
 import io.tidetable.wire.jobs.JobDirectory;
-import io.tidetable.wire.jobs.NamedJob;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -95,7 +94,7 @@ public final class Server {
                 tls,
                 config.clients(),
                 new RequestMeters(registry),
-                jobName(),
+                parentage.jobId().name(),
                 () -> current()
                         .flatMap(Incarnation::outline)
                         .map(outline -> outline.job().catalog()));
@@ -112,14 +111,15 @@ public final class Server {
                 ProcessRole role = role(
                         ownProcess(controlLog, memory, node -> ofJobs.clientOptions(node, tls)), acceptor, policy);
                 ErasureDriver erasures = new ErasureDriver(
-                        eraser.clientOptions(nodeAddress(), tls).withJob(jobName()),
+                        eraser.clientOptions(parentage.nodeOf(config.advertised()), tls)
+                                .withJob(parentage.jobId().name()),
                         () -> current().filter(Incarnation::drivesErasures).isPresent());
                 KafkaSources kafka = new KafkaSources(
                         config.id(), own.clientOptions(config.advertised(), tls).withHome(home()), registry);
                 FeedSources feeds = new FeedSources(
                         config.id(),
                         own.clientOptions(config.advertised(), tls),
-                        own.clientOptions(nodeAddress(), tls));
+                        own.clientOptions(parentage.nodeOf(config.advertised()), tls));
                 KafkaSinks sinks = new KafkaSinks(
                         config.id(),
                         own.clientOptions(config.advertised(), tls),
@@ -215,20 +215,8 @@ public final class Server {
                 clients);
     }
 
-    private String jobName() {
-        return parentage.job().map(NamedJob::name).orElse(JobDirectory.MAIN);
-    }
-
-    /** That of the node's own process, through which a client reaches every job. */
-    private Address nodeAddress() {
-        return config.advertised()
-                .plus(-parentage.job().map(NamedJob::portOffset).orElse(0));
-    }
-
     private ControlConfig.Tls controlTls() {
-        return config.secrets()
-                .controlTls()
-                .ofJob(parentage.job().map(NamedJob::number).orElse(JobDirectory.MAIN_NUMBER));
+        return config.secrets().controlTls().ofJob(parentage.jobId().number());
     }
 
     private byte[] metrics() {

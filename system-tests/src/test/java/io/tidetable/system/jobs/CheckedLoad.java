@@ -10,11 +10,13 @@ import io.tidetable.client.RowKey;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -36,7 +38,7 @@ final class CheckedLoad implements AutoCloseable {
     private final AtomicLong sent = new AtomicLong();
     private final AtomicLong acknowledged = new AtomicLong();
     private final AtomicLong reads = new AtomicLong();
-    private final AtomicLong staleOrRefused = new AtomicLong();
+    private final List<String> staleOrRefused = new CopyOnWriteArrayList<>();
     private final Session session;
     private final List<CompletableFuture<Void>> threads = new ArrayList<>();
     private volatile boolean ending;
@@ -59,8 +61,15 @@ final class CheckedLoad implements AutoCloseable {
         return this;
     }
 
-    long staleOrRefused() {
-        return staleOrRefused.get();
+    /** A process's first epochs run cold code, and may be late whatever the other jobs do. */
+    CheckedLoad warmedUp() {
+        awaitProgress();
+        staleOrRefused.clear();
+        return this;
+    }
+
+    List<String> staleOrRefused() {
+        return List.copyOf(staleOrRefused);
     }
 
     /** What every key's sum must be, once this has been closed. */
@@ -107,7 +116,7 @@ final class CheckedLoad implements AutoCloseable {
             long least = before + acknowledged.get();
             MultiReadResult answer = read(table);
             assertThat(sumIn(table, answer)).isBetween(least, before + sent.get());
-            if (answer.stale()) staleOrRefused.incrementAndGet();
+            if (answer.stale()) staleOrRefused.add(Instant.now() + ": epoch " + answer.epoch() + " is stale");
             reads.incrementAndGet();
         });
     }
@@ -116,8 +125,8 @@ final class CheckedLoad implements AutoCloseable {
         for (; !ending; rest()) {
             try {
                 read.run();
-            } catch (RefusedException _) {
-                staleOrRefused.incrementAndGet();
+            } catch (RefusedException e) {
+                staleOrRefused.add(Instant.now() + ": " + e.getMessage());
             }
         }
     }

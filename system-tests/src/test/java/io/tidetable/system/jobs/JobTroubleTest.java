@@ -51,7 +51,7 @@ class JobTroubleTest {
     @ValueSource(strings = {"loop", "memory"})
     void aRollbackEndsTheProcessThatABadFoldHeld(String trouble) throws IOException {
         try (Tidetable client = teams.connect();
-                var neighbour = new CheckedLoad(client, "good")) {
+                var neighbour = new CheckedLoad(client, "good").warmedUp()) {
             teams.deploy("bad", "--param", "trouble=" + trouble).json();
             List<ProcessHandle> before = teams.processesOf("bad");
             Tidetable bad = client.job("bad");
@@ -66,7 +66,7 @@ class JobTroubleTest {
             Futures.await(Teams.add(bad, trouble, 0, keys, 1));
             assertThat(Teams.sums(client, "bad")).containsEntry(trouble, 1L);
             neighbour.awaitProgress();
-            assertThat(neighbour.staleOrRefused()).isZero();
+            assertThat(neighbour.staleOrRefused()).isEmpty();
         }
     }
 
@@ -74,7 +74,7 @@ class JobTroubleTest {
     void aJobThatCrashesAtEveryStartCanBeRolledBack() throws IOException {
         Path marker = folder.resolve("crash");
         try (Tidetable client = teams.connect();
-                var neighbour = new CheckedLoad(client, "good")) {
+                var neighbour = new CheckedLoad(client, "good").warmedUp()) {
             Teams.add(client.job("bad"), "kept", 3);
             teams.deploy("bad", "--param", "crash_while=" + marker).json();
             Files.createFile(marker);
@@ -87,7 +87,7 @@ class JobTroubleTest {
 
             assertThat(Teams.sums(client, "bad")).containsEntry("kept", 3L);
             neighbour.awaitProgress();
-            assertThat(neighbour.staleOrRefused()).isZero();
+            assertThat(neighbour.staleOrRefused()).isEmpty();
         }
     }
 
