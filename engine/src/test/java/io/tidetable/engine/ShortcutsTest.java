@@ -10,12 +10,14 @@ import io.tidetable.api.Schema;
 import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
+import io.tidetable.wire.Status;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -29,6 +31,26 @@ class ShortcutsTest {
         List<Map<String, List<Object>>> quick = tablesAfter(counting(flow -> flow, combines), seed);
         assertThat(quick).noneMatch(Map::isEmpty);
         assertThat(quick).isEqualTo(tablesAfter(counting(flow -> flow.filter(_ -> true), combines), seed));
+    }
+
+    @Test
+    void aHotKeysInputIsFoldedInOrderThoughItIsGatheredInParts() {
+        try (Rig rig = new Rig(counting(flow -> flow, true), 2, 1)) {
+            String key = "hot".repeat(30);
+            for (long from = 10; from < 9010; from += 1000)
+                rig.send(
+                        "events",
+                        LongStream.range(from, from + 1000)
+                                .mapToObj(amount -> Packing.pack(key, "g", amount))
+                                .toArray(byte[][]::new));
+            rig.commit();
+            assertThat(rig.results.getFirst().hotKeys())
+                    .extracting(Status.HotKey::key)
+                    .containsExactlyInAnyOrder(key, "g");
+            rig.recoverAll();
+            assertThat(rig.read("keys", key))
+                    .containsExactly(LongStream.range(10, 9010).reduce(0, (mixed, amount) -> 31 * mixed + amount));
+        }
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.tidetable.engine.shuffle.StreamOrder;
 import io.tidetable.engine.tuple.RecordStore;
 import io.tidetable.engine.tuple.Slots;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Makes a partition's input for one round from its runs: the ordered records (R4), then one merged record for each key
@@ -23,14 +24,18 @@ public final class Gatherer {
     /**
      * @param packed records that are each a stage's id as a varint, and all its packed fields
      * @param merged the records that follow those, as entries of a {@link RecordStore}
+     * @param refill replaces both with the next part of the input, and returns whether there was one
      */
-    public record Input(Buffer packed, Longs merged) {
+    public record Input(Buffer packed, Longs merged, BooleanSupplier refill) {
         private static final Longs NONE = new Longs();
 
         public Input(Buffer packed) {
-            this(packed, NONE);
+            this(packed, NONE, () -> false);
         }
     }
+
+    /** A hot key's partition may have most of a node's input. A part of this size stays in the cache. */
+    private static final int PART_BYTES = 128 << 10;
 
     private final Combiner combiner;
     private final List<Plan.Stage> combining;
@@ -39,10 +44,13 @@ public final class Gatherer {
     private final Activity activity;
     private final HotKeys hotKeys;
     private final Buffer received = new Buffer();
-    private final Input input = new Input(new Buffer(), new Longs());
+    private final Buffer packed = new Buffer();
+    private final Longs merged = new Longs();
     private final Warmer warmer = new Warmer(0);
     private final Longs order = new Longs();
     private final StreamOrder streamOrder;
+    private int nextRun;
+    private int runLimit;
 
     public Gatherer(Plan plan, StreamOrder streamOrder, DeadLetters letters, HotKeys hotKeys, Activity activity) {
         this.streamOrder = streamOrder;
@@ -56,13 +64,27 @@ public final class Gatherer {
 
     /** The result is valid until the next call. */
     public Input gather(Runs runs, int round, int partition) {
-        input.packed.truncate(0);
-        input.merged.truncate(0);
-        int ordered = Outbox.orderedBucket(partition);
-        if (streamOrder.needed) streamOrder.gather(runs, round, ordered, input.packed);
-        else runs.concatenate(ordered, input.packed, warmer);
-        if (!runs.isEmpty(Outbox.partialBucket(partition))) merge(runs, Outbox.partialBucket(partition));
-        return input;
+        nextRun = runs.first(Outbox.orderedBucket(partition));
+        runLimit = runs.first(Outbox.orderedBucket(partition) + 1);
+        fill(runs, round, partition);
+        return new Input(packed, merged, () -> {
+            boolean more = nextRun < runLimit;
+            if (more) fill(runs, round, partition);
+            return more;
+        });
+    }
+
+    private void fill(Runs runs, int round, int partition) {
+        packed.truncate(0);
+        merged.truncate(0);
+        if (streamOrder.needed) {
+            streamOrder.gather(runs, round, Outbox.orderedBucket(partition), packed);
+            nextRun = runLimit;
+        } else {
+            nextRun = runs.concatenate(nextRun, runLimit, PART_BYTES, packed, warmer);
+        }
+        int partials = Outbox.partialBucket(partition);
+        if (nextRun == runLimit && !runs.isEmpty(partials)) merge(runs, partials);
     }
 
     private void merge(Runs runs, int bucket) {
@@ -86,7 +108,7 @@ public final class Gatherer {
         long total = 0;
         for (int i = 0; i < order.size(); i++) {
             long entry = records.entry((int) order.get(i));
-            input.merged.add(entry);
+            merged.add(entry);
             total += RecordStore.weight(entry);
             if (RecordStore.weight(entry) > RecordStore.weight(heaviest)) heaviest = entry;
         }
@@ -98,7 +120,7 @@ public final class Gatherer {
 
     private void reject(Plan.Stage stage, Slots record, Throwable cause) {
         activity.counts.of(stage).failedToCombine();
-        input.packed.addSmall(Plan.DEAD_LETTER_STAGE);
-        letters.of(stage, record, cause).encode(input.packed);
+        packed.addSmall(Plan.DEAD_LETTER_STAGE);
+        letters.of(stage, record, cause).encode(packed);
     }
 }

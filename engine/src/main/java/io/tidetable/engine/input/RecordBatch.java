@@ -15,6 +15,7 @@ import io.tidetable.engine.tuple.RecordStore;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.codec.MalformedException;
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
 /** The next few hundred records of a partition's input, decoded and hashed, so that their rows can be fetched together. */
 public final class RecordBatch {
@@ -41,6 +42,7 @@ public final class RecordBatch {
     private long at;
     private long end;
     private boolean inColumns;
+    private Gatherer.@Nullable Input input;
     private Longs merged = new Longs();
     private int nextMerged;
 
@@ -48,8 +50,7 @@ public final class RecordBatch {
     private long leaderHash;
     private long leaderRecords;
     private int leaderTable;
-    private long leaderKey;
-    private int leaderKeyLength;
+    private final Buffer leaderKey = new Buffer();
 
     public RecordBatch(Plan plan, HotKeys hotKeys) {
         this.hotKeys = hotKeys;
@@ -65,17 +66,26 @@ public final class RecordBatch {
 
     /** The input's packed records may also be a {@link RecordedInput}. It must stay as it is meanwhile. */
     public void open(Gatherer.Input input) {
+        this.input = input;
+        leaderRecords = 0;
+        startPart(input);
+    }
+
+    private void startPart(Gatherer.Input input) {
         Buffer records = input.packed();
         merged = input.merged();
         nextMerged = 0;
         inColumns = RecordedInput.isOne(records);
         at = records.start() + (inColumns ? RecordedInput.MARK_BYTES : 0);
         end = records.end();
-        leaderRecords = 0;
     }
 
     /** Moves on to the next records, and returns whether there are any. */
     public boolean advance() {
+        if (input != null && at >= end && nextMerged == merged.size()) {
+            if (input.refill().getAsBoolean()) startPart(input);
+            else input = null; // An idle thread must not keep a round's blocks.
+        }
         mixed = false;
         joined.clear();
         for (size = 0; at < end && size + recordsAhead() <= ProbeBatch.SIZE; ) {
@@ -155,12 +165,12 @@ public final class RecordBatch {
         leaderHash = hash;
         leaderRecords = challenge;
         leaderTable = stage.table();
-        leaderKey = record.address(stage.key());
-        leaderKeyLength = record.length(stage.key());
+        leaderKey.truncate(0);
+        leaderKey.add(record.address(stage.key()), record.length(stage.key()));
     }
 
     public void reportLeader() {
-        if (leaderRecords > 0) hotKeys.offer(leaderTable, leaderKey, leaderKeyLength, leaderRecords);
+        if (leaderRecords > 0) hotKeys.offer(leaderTable, leaderKey.start(), leaderKey.size(), leaderRecords);
     }
 
     /** Decodes records for as long as they are of one stage, and returns the index after them. */

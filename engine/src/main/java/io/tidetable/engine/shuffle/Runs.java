@@ -32,25 +32,33 @@ public final class Runs {
         return first(bucket) == first(bucket + 1);
     }
 
-    /** Adds a bucket's records to a buffer. They are a little of each block, so all are fetched before any is copied. */
+    /** Adds a bucket's records to a buffer. */
     public void concatenate(int bucket, Buffer out, Warmer warmer) {
-        int limit = first(bucket + 1);
+        concatenate(first(bucket), first(bucket + 1), Integer.MAX_VALUE, out, warmer);
+    }
 
+    /**
+     * Adds the runs from {@code first} on to a buffer, up to {@code limit} or until they have enough bytes, and returns the next run.
+     * They are a little of each block, so all are fetched before any is copied.
+     */
+    public int concatenate(int first, int limit, int enoughBytes, Buffer out, Warmer warmer) {
         int bytes = 0;
-        for (int run = first(bucket); run < limit; run++) bytes = Math.addExact(bytes, end(run) - from(run));
-        int warmed = Math.min(MAX_WARMED_BYTES, bytes / Math.max(1, limit - first(bucket)));
+        int next = first;
+        for (; next < limit && bytes < enoughBytes; next++) bytes = Math.addExact(bytes, end(next) - from(next));
+        int warmed = Math.min(MAX_WARMED_BYTES, bytes / Math.max(1, next - first));
         for (int offset = 0; offset < warmed + warmed / 2; offset += Warmer.RANGE_BYTES)
-            warmer.load(blocks, places, INTS * first(bucket), INTS * limit, offset);
+            warmer.load(blocks, places, INTS * first, INTS * next, offset);
         long to = out.reserve(bytes);
-        for (int run = first(bucket); run < limit; run++) {
+        for (int run = first; run < next; run++) {
             Memory.write(blocks[blockOf(run)], from(run), to, end(run) - from(run));
             to += end(run) - from(run);
         }
         out.endAt(to);
+        return next;
     }
 
     /** The number of a bucket's first run. Its last comes just before the next bucket's first. */
-    int first(int bucket) {
+    public int first(int bucket) {
         return firstRuns[bucket];
     }
 
