@@ -7,18 +7,25 @@ import io.tidetable.core.read.HotRowCache;
 import io.tidetable.core.read.Reads;
 import io.tidetable.core.replica.Replicas;
 import io.tidetable.core.scan.Scans;
+import io.tidetable.core.spi.Host;
+import java.time.Duration;
 import java.util.stream.LongStream;
 
 /** Shows committed epochs to readers, and frees the versions that none can ask for any more. */
 final class ReadRole implements Role {
+    /** Readers and updates wait for the protocol thread just after a commit, so the pass that frees versions comes later. */
+    private static final Duration RETAIN_DELAY = Duration.ofMillis(20);
+
     final Reads reads;
     final Scans scans;
     final HotRowCache hotRowCache;
+    private final Host host;
     private final ClusterState state;
     private final Replicas replicas;
     private long retainedFor = -1;
 
     ReadRole(Context context, Lease lease, ReplicaRole rows) {
+        host = context.host();
         state = context.state();
         replicas = rows.replicas;
         reads = new Reads(context, lease, replicas);
@@ -29,6 +36,11 @@ final class ReadRole implements Role {
     @Override
     public void reconcile() {
         beat();
+        if (retainedFor != state.committed()) host.after(RETAIN_DELAY.toNanos(), this::retain);
+    }
+
+    /** Tells the rows which versions are still needed. Call it before an epoch begins, which frees the others. */
+    void retain() {
         if (retainedFor == state.committed()) return;
         retainedFor = state.committed();
         if (!state.arrears().any()) {

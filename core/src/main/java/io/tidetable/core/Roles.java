@@ -42,6 +42,8 @@ final class Roles {
     /** In the order of their making, so each comes after all that it was given. */
     private final List<Role> roles;
 
+    private long routingVersion = -1;
+
     Roles(Context context, Lease lease, DiskProbe disk, Membership membership) {
         this.context = context;
         this.lease = lease;
@@ -68,7 +70,18 @@ final class Roles {
         if (context.state().layout().recovering()) context.workers().hurry();
         // The epoch under way holds the replicas, so it is committed or aborted before any role looks at them.
         epochs.executor.settle();
-        for (Role role : roles) role.reconcile();
+        boolean calm = routingVersion == context.state().routingVersion();
+        routingVersion = context.state().routingVersion();
+        for (Role role : roles) {
+            role.reconcile();
+            if (calm && role.equals(reading)) confirmAtOnce();
+        }
+    }
+
+    /** Redis reads wait until every node has confirmed a commit, so the confirmation does not wait for the other roles. */
+    private void confirmAtOnce() {
+        lease.spread().confirm();
+        context.ports().links().flush();
     }
 
     void renewed() {
@@ -111,8 +124,10 @@ final class Roles {
     void receive(Peer from, Envelope envelope) {
         switch (envelope.message()) {
             case ToExecutor message -> {
-                if (message instanceof ToExecutor.Opening opening)
+                if (message instanceof ToExecutor.Opening opening) {
+                    reading.retain();
                     reading.scans.epochOpened(opening.epoch().epoch());
+                }
                 if (envelope.routingVersion() == context.state().routingVersion()) epochs.receive(from, message);
             }
             case ToLog message -> {
