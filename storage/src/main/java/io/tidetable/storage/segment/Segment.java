@@ -41,10 +41,13 @@ public final class Segment {
     /** Its number among the {@link SegmentSlots}, while it has live bytes. */
     int slot;
 
-    /** Its live bytes when a file was last sealed, and whether they had changed since the time before. */
+    /** Its live bytes when a file was last sealed, and whether it has lost chunks as lately as any file has. */
     long earlierLiveBytes;
 
     boolean emptying;
+
+    /** Whether it has lost a chunk since a file was last sealed. */
+    boolean droppedLately;
     /** Transfers under way, which keep the file from being reused. */
     public int pins;
     /** Holds only what compaction wrote, all of it live. Compacting it again would gain nothing. */
@@ -74,6 +77,7 @@ public final class Segment {
         boolean delta = id.kind() == ChunkId.Kind.CHECKPOINT && id.from() > 0;
         droppedEpoch = Math.min(droppedEpoch, delta ? id.from() : id.to());
         dense = false;
+        droppedLately = true;
     }
 
     long earliestDropped() {

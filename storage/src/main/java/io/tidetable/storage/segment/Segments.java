@@ -94,10 +94,7 @@ public final class Segments {
             sealedSinceDeletion++;
             // Only now, since chunks that were dropped before a restart count as live until they are dropped again.
             mostLiveBytes = Math.max(mostLiveBytes, liveBytes);
-            for (Segment segment : sealed) {
-                segment.emptying = segment.liveBytes != segment.earlierLiveBytes;
-                segment.earlierLiveBytes = segment.liveBytes;
-            }
+            noteEmptying();
         }
         sealed.removeIf(segment -> segment.liveBytes == 0 && segment.pins == 0 && spares.add(segment));
         long spareBytes = 0;
@@ -122,6 +119,16 @@ public final class Segments {
             });
         }
         diskBytes = diskBytes(sealed) + spareBytes + (active == null ? 0 : active.diskBytes);
+    }
+
+    /** While checkpoints pause, as they do when epochs are late, no file empties. That says nothing about any one file. */
+    private void noteEmptying() {
+        boolean paused = sealed.stream().noneMatch(segment -> segment.droppedLately);
+        for (Segment segment : sealed) {
+            segment.emptying = segment.liveBytes != segment.earlierLiveBytes || (paused && segment.emptying);
+            segment.earlierLiveBytes = segment.liveBytes;
+            segment.droppedLately = false;
+        }
     }
 
     /** The evicted file, once it is sealed and for as long as it has live chunks. */

@@ -68,6 +68,22 @@ class LargeFilesTest {
         assertThat(rig.disk.writtenBytes() - before).isLessThanOrEqualTo(epoch * PARTITIONS * CHUNK_BYTES);
     }
 
+    /** Checkpoints give way while epochs are late, and copying would make the epochs later still. */
+    @Test
+    void lineageIsNotCopiedWhileCheckpointsPause() throws IOException {
+        var rig = new Rig(1, 8, LARGE);
+        long before = rig.disk.writtenBytes();
+        long epoch = 0;
+        while (epoch < 192) {
+            put(rig, ChunkId.Kind.LINEAGE, ++epoch);
+            for (int partition = (int) epoch % 64; partition < PARTITIONS; partition += 64)
+                rig.storage.chunks().drop(partition, _ -> true);
+        }
+        while (epoch < 196) put(rig, ChunkId.Kind.LINEAGE, ++epoch);
+
+        assertThat(rig.disk.writtenBytes() - before).isLessThanOrEqualTo(epoch * PARTITIONS * CHUNK_BYTES);
+    }
+
     @Test
     void lineageThatHasStoppedEmptyingDoesNotWait() throws IOException {
         assertThat(growthAtFirstCopy(LARGE, ChunkId.Kind.LINEAGE, partition -> partition % 2 == 0 ? 1 : NEVER)
