@@ -27,7 +27,10 @@ final class ThreadPlacement {
     /** Below this share of one core, request threads gain too little to keep other nodes off that core. */
     private static final double MIN_USE = 0.2;
 
-    /** Links, files, the collector and the compilers keep to the unclaimed cores if those are at least this share of all. */
+    /**
+     * Links, files, the collector and the compilers keep to the unclaimed cores if those are at least this share of all. With
+     * fewer, they and the workers run anywhere, or a busy compiler would fill the few cores that the workers may use.
+     */
     private static final double MIN_UNCLAIMED = 1.0 / 3;
 
     private static final Duration REQUEST_SLICE = Duration.ofMillis(1);
@@ -95,12 +98,13 @@ final class ThreadPlacement {
         List<Integer> open = own.isEmpty() ? allowed : claims.open();
         List<Integer> unclaimed =
                 open.stream().filter(core -> !own.contains(core)).toList();
-        List<Integer> others = unclaimed.size() >= MIN_UNCLAIMED * allowed.size() ? unclaimed : open;
+        boolean roomy = unclaimed.size() >= MIN_UNCLAIMED * allowed.size();
         threads.forEach((thread, placed) -> {
             List<Integer> cores;
             if (own.isEmpty() || placed.startsProcesses) cores = allowed;
             else if (placed.servesRequests) cores = own;
-            else cores = placed.isWorker ? open : others;
+            else if (!roomy) cores = allowed;
+            else cores = placed.isWorker ? open : unclaimed;
             if (!cores.equals(placed.cores)) Scheduler.confine(thread.id(), cores);
             placed.cores = cores;
         });
