@@ -11,6 +11,8 @@ import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Projection;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -53,6 +55,29 @@ class LoansTest extends Script {
                     .allSatisfy(
                             copy -> assertThat(copy).usingRecursiveComparison().isEqualTo(read(ACCOUNT, epoch)));
             assertThat(borrowed).isEqualTo(round);
+        }
+    }
+
+    @Test
+    void everyCopyGivesOnlyTheChosenFieldsAlsoAfterAWait() {
+        List<Catalog.Field> fields =
+                state.job().catalog().tables().get(ACCOUNT.table()).fields();
+        Server owner = owner(partition(ACCOUNT));
+        for (int round = 1; round <= 3; round++) {
+            var chosen = new Projection(new byte[] {(byte) round});
+            var early = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), state.committed() + 1, false, 5000)
+                    .of(chosen);
+            List<List<Reply>> waited =
+                    List.of(ask(owner, early), ask(owner, early.showing(ReadOptions.Updates.OWN, "ann")));
+            long epoch = commit(round);
+            Reply lent = answer(borrower(), early.from(ReadOptions.Copy.BORROWED));
+            Reply cached = answer(borrower(), early.from(ReadOptions.Copy.BORROWED));
+
+            byte[] whole = ((Reply.Row) answer(borrower(), copyAt(epoch))).row();
+            assertThat(List.of(waited.getFirst().getFirst(), waited.getLast().getFirst(), lent, cached))
+                    .allSatisfy(reply -> assertThat(((Reply.Row) reply).row())
+                            .isEqualTo(chosen.apply(fields, whole))
+                            .isNotEqualTo(whole));
         }
     }
 
