@@ -34,7 +34,7 @@ public final class Activity {
         counts = new WorkCounts(plan);
     }
 
-    /** Every few dozen records: reading the clock for each would cost as much as a cache miss. Returns the time. */
+    /** Every few hundred records: reading the clock for each would cost as much as a cache miss. Returns the time. */
     public long progress() {
         long now = System.nanoTime();
         sinceNanos.setRelease(now);

@@ -103,7 +103,8 @@ public final class RecordBatch {
     /** Takes merged records for as long as they are of one stage. They have been decoded and hashed already. */
     private void takeMerged() {
         int from = size;
-        int id = runStages[from] = RecordStore.stage(merged.get(nextMerged));
+        int id = RecordStore.stage(merged.get(nextMerged));
+        runStages[from] = id;
         int table = stage(from).table();
         int bytes = stage(from).input().slotBytes();
         for (; size < ProbeBatch.SIZE && nextMerged < merged.size(); size++, nextMerged++) {
