@@ -33,7 +33,9 @@ public final class CatchUp {
     private final IntPredicate level;
     private final BitSet fetching = new BitSet();
     private final BitSet whole = new BitSet();
-    private int turn;
+    private final BitSet claims = new BitSet();
+private long claimsRoutingVersion;
+private int turn;
     private long paidUntilNanos;
     private long reportedNanos;
 
@@ -51,9 +53,7 @@ public final class CatchUp {
     public void beat() {
         // A node may be fenced for its disk, so it fetches nothing until that is over.
         boolean fenced = state.fenced().contains(context.self().name());
-        BitSet claimed = new BitSet();
-        for (int partition : state.withTemporaryReplicas())
-            claimed.set(partition, state.hasClaim(partition, context.self()));
+        BitSet claimed = claimed();
         whole.and(claimed);
         claimed.andNot(whole);
         claimed.andNot(fetching);
@@ -73,7 +73,15 @@ public final class CatchUp {
         if (fenced) whole.clear();
     }
 
-    /** The temporary replica is asked first, since it holds just what this node has missed. It is the last of its replica set. */
+    /** Claims arise only with new terms, so a node that has none need not look at the partitions between those. */
+private BitSet claimed() {
+if (claimsRoutingVersion != state.routingVersion()) state.withTemporaryReplicas().forEach(claims::set);
+claimsRoutingVersion = state.routingVersion();
+for (int partition : claims.stream().toArray()) claims.set(partition, state.hasClaim(partition, context.self()));
+return (BitSet) claims.clone();
+}
+
+/** The temporary replica is asked first, since it holds just what this node has missed. It is the last of its replica set. */
     private void begin(int partition) {
         fetching.set(partition);
         ask(partition, state.placement(partition).assigned().peers().reversed().iterator());

@@ -26,7 +26,9 @@ final class TemporaryReplicas {
     private List<TemporaryReplica> select(int partition, Predicate<Peer> absentees) {
         List<TemporaryReplica> recorded = byPartition.get(partition);
         if (recorded == null) return List.of();
-        return recorded.stream().filter(pair -> absentees.test(pair.absentee())).toList();
+        // Every node asks this of thousands of partitions in a failover, and nearly all have one pair.
+if (recorded.size() == 1) return absentees.test(recorded.getFirst().absentee()) ? recorded : List.of();
+return recorded.stream().filter(pair -> absentees.test(pair.absentee())).toList();
     }
 
     /** Pairs each in-sync member that is fenced or awaited with a newcomer. A pair ends when its temporary replica leaves or its absentee returns. */
