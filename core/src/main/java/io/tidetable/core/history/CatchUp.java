@@ -34,8 +34,8 @@ public final class CatchUp {
     private final BitSet fetching = new BitSet();
     private final BitSet whole = new BitSet();
     private final BitSet claims = new BitSet();
-private long claimsRoutingVersion;
-private int turn;
+    private long claimsRoutingVersion;
+    private int turn;
     private long paidUntilNanos;
     private long reportedNanos;
 
@@ -74,14 +74,16 @@ private int turn;
     }
 
     /** Claims arise only with new terms, so a node that has none need not look at the partitions between those. */
-private BitSet claimed() {
-if (claimsRoutingVersion != state.routingVersion()) state.withTemporaryReplicas().forEach(claims::set);
-claimsRoutingVersion = state.routingVersion();
-for (int partition : claims.stream().toArray()) claims.set(partition, state.hasClaim(partition, context.self()));
-return (BitSet) claims.clone();
-}
+    private BitSet claimed() {
+        if (claimsRoutingVersion != state.routingVersion())
+            state.withTemporaryReplicas().forEach(claims::set);
+        claimsRoutingVersion = state.routingVersion();
+        for (int partition : claims.stream().toArray())
+            claims.set(partition, state.hasClaim(partition, context.self()));
+        return (BitSet) claims.clone();
+    }
 
-/** The temporary replica is asked first, since it holds just what this node has missed. It is the last of its replica set. */
+    /** The temporary replica is asked first, since it holds just what this node has missed. It is the last of its replica set. */
     private void begin(int partition) {
         fetching.set(partition);
         ask(partition, state.placement(partition).assigned().peers().reversed().iterator());

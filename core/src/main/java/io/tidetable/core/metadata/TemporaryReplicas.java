@@ -27,8 +27,8 @@ final class TemporaryReplicas {
         List<TemporaryReplica> recorded = byPartition.get(partition);
         if (recorded == null) return List.of();
         // Every node asks this of thousands of partitions in a failover, and nearly all have one pair.
-if (recorded.size() == 1) return absentees.test(recorded.getFirst().absentee()) ? recorded : List.of();
-return recorded.stream().filter(pair -> absentees.test(pair.absentee())).toList();
+        if (recorded.size() == 1) return absentees.test(recorded.getFirst().absentee()) ? recorded : List.of();
+        return recorded.stream().filter(pair -> absentees.test(pair.absentee())).toList();
     }
 
     /** Pairs each in-sync member that is fenced or awaited with a newcomer. A pair ends when its temporary replica leaves or its absentee returns. */
