@@ -24,6 +24,26 @@ One barrier for each job in one process was not built: Java cannot end a thread,
 - **The gateway's limits were shared.** Eight large posts to a paused job would have held all memory for uploads. A job now gets more only while it holds less than is free.
 - **A rollback that is run twice undoes itself,** and a crashing job loses answers. The request names the version that it leaves, and the client settles a lost answer.
 
+## Measurements
+
+    bench/several-jobs --load standard --viewers 1000000 --scale 0.15 --warmup 25 --seconds 120
+
+Five nodes shared eight cores of a busy host. Tidewater ran as a named job, at 300,000 events and 30,000 reads a second, beside a job in trouble.
+This is one run. No answer was wrong, and no request failed. Latencies are those of the median second.
+
+| the neighbour | seconds | read p99 | update p99 | worst lag | stale reads |
+| --- | --- | --- | --- | --- | --- |
+| is idle | 10 | 5.4 ms | 20 ms | 0.96 s | 0 |
+| loops, and is rolled back | 19 | 6.4 ms | 20 ms | 0.97 s | 0 |
+| fills its heap, and is rolled back | 18 | 7.0 ms | 22 ms | 2.4 s | 13% |
+| crashes, and is rolled back | 21 | stale | 54 ms | 3.8 s | 58% |
+| takes 100 million events | 38 | 7.8 ms | 25 ms | 5.0 s | 9% |
+
+The target was no stale read, so the last three missed it. At 0.5 times the load Tidewater had not caught up after 20 s of warm-up, before any trouble began.
+
+An idle job of 256 partitions took at most 391 MB and 0.09 to 0.13 cores a node in its first minutes. With the quick compiler alone, after four minutes, it took 276 MB and 0.056 cores.
+The targets were 400 MB and 0.05 cores.
+
 ## Wrong guesses
 
 - "Hold the code back after the second crash." A controller loads the job before any member does, so it crashes alone. A rollback waited for seven crashes and 60 s. The hold now starts with the first.
