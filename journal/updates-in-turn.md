@@ -28,6 +28,8 @@ The first plan sent only the oldest. Under a steady pipeline, the chain would th
 
 ## Result
 
+The table's last row became 3,900 a second, which is one pipeline of 32 for each commit group of 8 ms.
+
 One connection kept 400 updates of 20 rows under way, while four nodes were paused in turn for 1.5 s and one was killed. None of 169,797 answers had a position out of order, and each row ended with the right count and last value.
 It ran at about 10,000 a second in the calm seconds at the end, from a Python script on crowded cores. Each update request is 17 bytes longer.
 
