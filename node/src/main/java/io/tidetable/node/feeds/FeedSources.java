@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
@@ -89,7 +90,8 @@ public final class FeedSources implements Sources, AutoCloseable {
                         Duration.ofMillis(plan.intervalMillis())))
                 .toList();
         for (FeedPump.Task task : List.copyOf(pumps.keySet()))
-            if (!tasks.contains(task)) pumps.remove(task).close();
+            if (!tasks.contains(task))
+                Objects.requireNonNull(pumps.remove(task)).close();
         for (FeedPump.Task task : tasks) pumps.computeIfAbsent(task, _ -> new FeedPump(task, ownJob, cluster));
     }
 
