@@ -7,6 +7,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
@@ -33,19 +34,34 @@ class MemoryAccountTest {
         assertThatThrownBy(() -> new MemoryLimits(48 << 20, Long.MAX_VALUE)).hasMessageContaining("row-memory-limit");
     }
 
+    /** In a process of its own, since this one may free hundreds of megabytes of earlier tests at any moment. */
     @Test
-    void memoryThatNoCodeOfTheNodeReportsIsSeen() {
-        var jvm = new JvmMemory();
-        long before = total(jvm.use(0, 0));
-        try (Arena arena = Arena.ofConfined()) {
-            arena.allocate(256 << 20).fill((byte) 1);
-            assertThat(total(jvm.use(0, 0)) - before).isGreaterThan(200 << 20);
-        }
-        jvm.trimNativeHeap();
-        assertThat(total(jvm.use(0, 0)) - before).isLessThan(200 << 20);
+    void memoryThatNoCodeOfTheNodeReportsIsSeen() throws IOException, InterruptedException {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        Process probe = new ProcessBuilder(java, "-cp", System.getProperty("java.class.path"), Probe.class.getName())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(probe.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+        assertThat(probe.waitFor()).as(output).isZero();
     }
 
-    /** Without ZGC, a collection during the test would move earlier tests' garbage from the heap's figure to the other. */
+    static final class Probe {
+        private Probe() {}
+
+        public static void main(String[] args) {
+            var jvm = new JvmMemory();
+            long before = total(jvm.use(0, 0));
+            try (Arena arena = Arena.ofConfined()) {
+                arena.allocate(256 << 20).fill((byte) 1);
+                assertThat(total(jvm.use(0, 0)) - before).isGreaterThan(200 << 20);
+            }
+            jvm.trimNativeHeap();
+            assertThat(total(jvm.use(0, 0)) - before).isLessThan(200 << 20);
+        }
+    }
+
+    /** Without ZGC, a collection during the test would move garbage from the heap's figure to the other. */
     private static long total(MemoryLimits.Use use) {
         return use.offHeap() + use.heap();
     }
