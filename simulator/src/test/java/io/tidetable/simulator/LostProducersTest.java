@@ -105,6 +105,23 @@ class LostProducersTest extends Script {
         assertThat(stale()).isTrue();
     }
 
+    @Test
+    void theNextControllerGoesOnWaitingThoughTheFencedNodeIsBack() {
+        Server victim = victim(false);
+        turnTo(victim);
+        run(2 * SECOND);
+        contact = null;
+        victim.setPaused(true);
+        within(2, () -> !state.fenced().isEmpty());
+        long fencedAt = world.now();
+        victim.setPaused(false);
+        within(4, () -> state.fenced().isEmpty());
+        run(200 * MILLI);
+        world.control.depose();
+        run(fencedAt + 4900 * MILLI - world.now());
+        assertThat(stale()).isTrue();
+    }
+
     private Server victim(boolean controller) {
         serve();
         run(6 * SECOND);

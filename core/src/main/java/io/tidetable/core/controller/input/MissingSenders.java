@@ -59,7 +59,7 @@ public final class MissingSenders {
     public MissingSenders(LeaderContext context, SenderDirectory inherited) {
         this.context = context;
         state = context.state();
-        inherited.all().forEach(one -> directory.put(one.sender(), one.members()));
+        inherited.all().forEach(directory::put);
         inheritedVersion = inherited.version();
         copies = new SenderCopies(context, directory);
         unheard = state.committed() > 0 ? participants() : new HashSet<>();
@@ -87,8 +87,9 @@ public final class MissingSenders {
     }
 
     private void missIfLost(Sender.Whereabouts known) {
-        if (!participants.contains(known.members().getLast())) missing.putIfAbsent(known.sender(), context.now());
-        else if (!participants.containsAll(known.members()))
+        if (known.missing() || !participants.contains(known.members().getLast()))
+            missing.putIfAbsent(known.sender(), context.now());
+        if (!participants.containsAll(known.members()))
             put(known.sender(), known.members().stream().filter(participants::contains));
     }
 
@@ -113,7 +114,7 @@ public final class MissingSenders {
 
     private void arrived(Sender sender, Peer member) {
         missing.remove(sender);
-        put(sender, Stream.concat(others(sender, member).filter(participants::contains), Stream.of(member)));
+        put(sender, Stream.concat(others(sender, member), Stream.of(member)));
     }
 
     private void gone(Sender sender, Peer member) {
@@ -125,8 +126,9 @@ public final class MissingSenders {
     }
 
     private void put(Sender sender, Stream<Peer> members) {
-        directory.put(sender, members.toList());
-        copies.changed(sender);
+        var known = new Sender.Whereabouts(sender, members.toList(), missing.containsKey(sender));
+        directory.put(known);
+        copies.changed(known);
     }
 
     /** Call many times a second, since waits end with time alone. */
@@ -134,7 +136,7 @@ public final class MissingSenders {
         for (Sender sender : List.copyOf(missing.keySet())) {
             if (isAwaited(sender.reports(), missing.getOrDefault(sender, 0L))) continue;
             missing.remove(sender);
-            put(sender, directory.membersOf(sender).stream().filter(participants::contains));
+            put(sender, directory.membersOf(sender).stream());
         }
         review();
         // A directory that may lack senders is not passed on, so the next controller has the same doubt.

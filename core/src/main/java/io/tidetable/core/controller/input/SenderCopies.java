@@ -5,16 +5,16 @@ import io.tidetable.core.message.Sender;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.Peer;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /** Keeps the voters' copies of the {@link SenderDirectory} current. */
 final class SenderCopies {
     private final LeaderContext context;
     private final SenderDirectory directory;
-    private final Set<Sender> changed = new LinkedHashSet<>();
+    private final Map<Sender, Sender.Whereabouts> changed = new LinkedHashMap<>();
     private List<Peer> holders = List.of();
     private long changes;
 
@@ -23,8 +23,8 @@ final class SenderCopies {
         this.directory = directory;
     }
 
-    void changed(Sender sender) {
-        changed.add(sender);
+    void changed(Sender.Whereabouts known) {
+        changed.put(known.sender(), known);
     }
 
     /** Above every version of an earlier controller. */
@@ -33,9 +33,7 @@ final class SenderCopies {
     }
 
     void send() {
-        List<Sender.Whereabouts> news = changed.stream()
-                .map(sender -> new Sender.Whereabouts(sender, directory.membersOf(sender)))
-                .toList();
+        List<Sender.Whereabouts> news = List.copyOf(changed.values());
         changed.clear();
         if (!news.isEmpty()) changes++;
         List<Peer> voters = context.ports().controlLog().voters().stream()

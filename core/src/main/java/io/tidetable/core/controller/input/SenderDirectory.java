@@ -9,14 +9,14 @@ import java.util.Map;
 
 /** P6: which members each sender has turned to. The controller keeps it, and each voter has a copy. */
 public final class SenderDirectory {
-    private final Map<Sender, List<Peer>> members = new LinkedHashMap<>();
+    private final Map<Sender, Sender.Whereabouts> senders = new LinkedHashMap<>();
     private long version;
 
     /** Takes the controller's word, unless it is outdated or an earlier one is missing. */
     public void copy(ToMember.SenderCopy copy) {
         if (copy.whole() ? copy.version() < version : copy.version() != version + 1) return;
-        if (copy.whole()) members.clear();
-        copy.senders().forEach(one -> put(one.sender(), one.members()));
+        if (copy.whole()) senders.clear();
+        copy.senders().forEach(this::put);
         version = copy.version();
     }
 
@@ -27,17 +27,16 @@ public final class SenderDirectory {
 
     /** The member that it turned to last comes last. */
     List<Peer> membersOf(Sender sender) {
-        return members.getOrDefault(sender, List.of());
+        Sender.Whereabouts known = senders.get(sender);
+        return known == null ? List.of() : known.members();
     }
 
-    void put(Sender sender, List<Peer> named) {
-        if (named.isEmpty()) members.remove(sender);
-        else members.put(sender, List.copyOf(named));
+    void put(Sender.Whereabouts known) {
+        if (known.members().isEmpty() && !known.missing()) senders.remove(known.sender());
+        else senders.put(known.sender(), known);
     }
 
     List<Sender.Whereabouts> all() {
-        return members.entrySet().stream()
-                .map(entry -> new Sender.Whereabouts(entry.getKey(), entry.getValue()))
-                .toList();
+        return List.copyOf(senders.values());
     }
 }
