@@ -1,5 +1,7 @@
 package io.tidetable.gateway.limits;
 
+import io.netty.channel.Channel;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -44,6 +46,7 @@ public final class Intake extends ChannelDuplexHandler {
     private boolean inputEnded;
 
     private boolean endPassedOn;
+    private boolean closing;
 
     public Intake(Budget budget, Rounds rounds) {
         this.rounds = rounds;
@@ -72,6 +75,7 @@ public final class Intake extends ChannelDuplexHandler {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             inputEnded = true;
+            if (closing) close(context.channel());
             feed(context);
         } else {
             context.fireUserEventTriggered(event);
@@ -128,6 +132,22 @@ public final class Intake extends ChannelDuplexHandler {
     public void dropTheRest(ChannelHandlerContext context, Farewell last) {
         farewell = last;
         feed(context);
+    }
+
+    /**
+     * Call after the last answer. Closing a socket with unread bytes resets it, and the client then loses answers. So a client
+     * whose requests are being dropped gets time to finish writing.
+     */
+    public void close(Channel channel) {
+        closing = true;
+        if (farewell == null || inputEnded) {
+            var _ = channel.close();
+            return;
+        }
+        if (channel instanceof DuplexChannel socket) {
+            var _ = socket.shutdownOutput();
+        }
+        var _ = Transport.closeAfter(channel, GatewayLimits.PATIENCE.toSeconds());
     }
 
     private void awaitRound(ChannelHandlerContext context) {

@@ -2,7 +2,6 @@ package io.tidetable.gateway.pipeline;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -137,7 +136,7 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
         } while (startNext(context) || firstIsAnswered());
         if (inputEnded && !closing && started.isEmpty() && waiting.isEmpty()) {
             closing = true;
-            context.writeAndFlush(lastBytes).addListener(ChannelFutureListener.CLOSE);
+            context.writeAndFlush(lastBytes).addListener(_ -> intake.close(context.channel()));
         }
         while (closing && !waiting.isEmpty()) takeWaiting().call.release();
         advancing = false;

@@ -1,5 +1,6 @@
 package io.tidetable.gateway.pipeline;
 
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -98,6 +99,16 @@ class PipelineTest {
         assertThat(released).isEqualTo(2);
         assertThat(List.of(budgets.largeReplies(), budgets.inFlight(), budgets.waitingReplies()))
                 .allMatch(budget -> budget.used() == 0);
+    }
+
+    @Test
+    void aClientWhoseRequestsAreDroppedIsNotResetWhileItStillWrites() {
+        intake.dropTheRest(channel.pipeline().context(intake), new Intake.Farewell(new byte[] {1}));
+        assertThat(channel.outboundMessages()).hasSize(1);
+        assertThat(channel.isOpen()).isTrue();
+
+        channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+        assertThat(channel.isOpen()).isFalse();
     }
 
     private static final class AtOnce implements Turns {

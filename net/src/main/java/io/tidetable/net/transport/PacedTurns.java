@@ -55,11 +55,11 @@ final class PacedTurns implements Turns {
 
     private void end() {
         try {
-            // A task may add others.
-            for (Runnable task; (task = lastTasks.poll()) != null; ) task.run();
+            // A flush may make room for further answers. Those wait for the next turn, or one connection could keep the thread.
+            for (int left = lastTasks.size(); left > 0; left--) lastTasks.remove().run();
         } finally {
             inTurn = false;
-            if (!lastTasks.isEmpty()) begin();
+            if (!lastTasks.isEmpty()) Transport.submit(loop, this::begin);
         }
         long paceNanos = turnNanos.getAsLong();
         if (paceNanos > 0 && !loop.isShuttingDown()) LockSupport.parkNanos(beganNanos + paceNanos - System.nanoTime());

@@ -33,6 +33,20 @@ class PacedTurnsTest {
         assertThat(seen.take()).isEqualTo("sent");
     }
 
+    @Test
+    void aConnectionThatAlwaysHasMoreToFlushLetsOtherWorkRun() throws InterruptedException {
+        loop.execute(() -> turns.atEnd(() -> {
+            loop.execute(() -> seen.add("other"));
+            flushAgain(100);
+        }));
+        assertThat(seen.take()).isEqualTo("other");
+    }
+
+    private void flushAgain(int times) {
+        if (times == 0) seen.add("flushed");
+        else turns.atEnd(() -> flushAgain(times - 1));
+    }
+
     private void stayBusy(Turns unpaced) {
         if (!loop.isShuttingDown()) unpaced.atEnd(() -> loop.execute(() -> stayBusy(unpaced)));
     }
