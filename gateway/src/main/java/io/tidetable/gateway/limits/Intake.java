@@ -1,11 +1,11 @@
 package io.tidetable.gateway.limits;
 
-import io.netty.channel.Channel;
-import io.netty.channel.socket.DuplexChannel;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.tidetable.net.transport.Transport;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;

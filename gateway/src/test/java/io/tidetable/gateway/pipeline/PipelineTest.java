@@ -1,12 +1,12 @@
 package io.tidetable.gateway.pipeline;
 
-import io.netty.channel.socket.ChannelInputShutdownEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.tidetable.gateway.limits.Budget;
 import io.tidetable.gateway.limits.Budgets;

@@ -55,8 +55,10 @@ final class PacedTurns implements Turns {
 
     private void end() {
         try {
-            // A flush may make room for further answers. Those wait for the next turn, or one connection could keep the thread.
-            for (int left = lastTasks.size(); left > 0; left--) lastTasks.remove().run();
+            // A flush may make room for further answers. Those wait for the next turn, or one connection could keep the
+            // thread.
+            for (int left = lastTasks.size(); left > 0; left--)
+                lastTasks.remove().run();
         } finally {
             inTurn = false;
             if (!lastTasks.isEmpty()) Transport.submit(loop, this::begin);
