@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * acknowledges them too, so a caller may have its answer while the append and the commit are both still on their way here.
  */
 final class LineageUpdates {
-    /** Each batch is of one epoch. Few reads ask, so they search the batches' directories, and there is no index. */
+    /** Few reads ask, so they search the batches' directories, and there is no index. */
     private final List<ChunkBatch> arrived = new ArrayList<>();
 
     /** The same without the inputs, for epochs that have ended. Any number may end before one is readable. */
@@ -60,7 +60,8 @@ final class LineageUpdates {
         if (!kept.isEmpty()) ended.add(ChunkBatch.of(kept));
     }
 
+    /** The newest. A node that catches up fetches several epochs of a partition in one batch, oldest first. */
     private static long epochOf(ChunkBatch batch) {
-        return batch.id(0).to();
+        return batch.id(batch.size() - 1).to();
     }
 }
