@@ -226,6 +226,7 @@ final class FoldExecutor {
         long slots = batch.slots(from, from);
         long probe = probes.probe(from);
         for (int i = from; i < end; i++, slots += stride, probe += ProbeBatch.PROBE_BYTES) {
+            if (activity.progressAt(i) && shuffle.overflowed()) return;
             if (ranked) shuffle.order.nextRecord();
             activity.at(id, record.point(slots), keySlot);
             long seed = ProbeBatch.hash(probe) + ++task.records * 0xd1342543de82ef95L;

@@ -230,7 +230,7 @@ public final class Shuffle {
 
     /** Between records, every few hundred. Returns the nanoseconds that it took. */
     public long combine() {
-        if (staged.size() == 0) return 0;
+        if (staged.bytes() == 0) return 0;
         long start = activity.progress();
         combiner.mergeStaged();
         if (combiner.merged.bytes() > MAX_COMBINED_BYTES) flush();

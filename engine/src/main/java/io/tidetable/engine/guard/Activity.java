@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** What one thread is giving to user code, for the {@link Watchdog} to read without stopping it. */
 public final class Activity {
+    private static final int TIMED_RECORDS = 64;
     private static final long IDLE = Long.MIN_VALUE;
     private static final long READING = Long.MIN_VALUE;
 
@@ -34,7 +35,14 @@ public final class Activity {
         counts = new WorkCounts(plan);
     }
 
-    /** Every few hundred records: reading the clock for each would cost as much as a cache miss. Returns the time. */
+    /** Call before the record with that number. Reading the clock for each would cost as much as a cache miss, so only some count. Returns whether this one did. */
+    public boolean progressAt(long record) {
+        boolean timed = (record & (TIMED_RECORDS - 1)) == TIMED_RECORDS - 1;
+        if (timed) progress();
+        return timed;
+    }
+
+    /** Says that the thread is not stuck, and returns the time. */
     public long progress() {
         long now = System.nanoTime();
         sinceNanos.setRelease(now);

@@ -127,9 +127,7 @@ public final class ChangeFeed {
         int sent = 0;
         for (long at = changes.start(); at < changes.end() && !shuffle.overflowed(); at += Memory.getLong(at)) {
             send(task, at + Long.BYTES, at + Memory.getLong(at));
-            if (++sent % ProbeBatch.SIZE > 0) continue;
-            activity.progress();
-            shuffle.combine();
+            if (activity.progressAt(sent++)) shuffle.combine();
         }
         shuffle.combine();
         counter.ran(sent, System.nanoTime() - startNanos);

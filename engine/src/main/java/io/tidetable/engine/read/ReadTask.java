@@ -190,6 +190,7 @@ public final class ReadTask {
             if (limit.stopsBeforeEvent()) break;
             int from = in.position();
             int end = in.end();
+            activity.progressAt(offset);
             activity.atOffset(offset);
             shuffle.mark();
             try {

@@ -63,11 +63,14 @@ public final class Combiner {
     public void mergeStaged() {
         for (int from = 0; from < staged.size(); from += ProbeBatch.SIZE) {
             int to = Math.min(staged.size(), from + ProbeBatch.SIZE);
-            if (from > 0) activity.progress();
+            
             // Beforehand, since the probes would not outlast it.
             while (merged.size() + to - from > mask / 2) grow();
             probe(from, to);
-            for (int i = from; i < to; i++) merge(staged.entry(i), probes[i - from]);
+            for (int i = from; i < to; i++) {
+                activity.progressAt(i);
+                merge(staged.entry(i), probes[i - from]);
+            }
         }
         staged.clear();
     }
@@ -77,7 +80,7 @@ public final class Combiner {
         long end = partials.end();
         int count = 0;
         for (long at = partials.start(); at < end; ) {
-            if (++count % ProbeBatch.SIZE == 0) activity.progress();
+            activity.progressAt(count++);
             at = mergePartial(at, end);
         }
     }

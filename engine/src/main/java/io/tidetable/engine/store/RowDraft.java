@@ -193,6 +193,7 @@ public class RowDraft {
         return fields + offset;
     }
 
+    /** {@code bin/node.options} names this method, to keep it from being inlined. */
     private void prepareWrite(int offset, int length) {
         if (mode == READING) startWriting();
         if (mode == WRITING_WIDE) saveWide(fields + offset, length);
