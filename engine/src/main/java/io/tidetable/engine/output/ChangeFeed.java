@@ -10,7 +10,6 @@ import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.plan.step.Watch;
-import io.tidetable.engine.store.ProbeBatch;
 import io.tidetable.engine.store.RowEditor;
 import io.tidetable.engine.store.RowImage;
 import io.tidetable.engine.task.TaskState;

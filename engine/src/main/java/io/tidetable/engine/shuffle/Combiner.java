@@ -63,7 +63,7 @@ public final class Combiner {
     public void mergeStaged() {
         for (int from = 0; from < staged.size(); from += ProbeBatch.SIZE) {
             int to = Math.min(staged.size(), from + ProbeBatch.SIZE);
-            
+
             // Beforehand, since the probes would not outlast it.
             while (merged.size() + to - from > mask / 2) grow();
             probe(from, to);
