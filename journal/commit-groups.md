@@ -32,8 +32,8 @@ The p99 hardly follows the length of a group. Nor is it the disk: a write with i
 | The check of sums after each epoch, and the cut | Gone. |
 | The verdicts of a whole epoch in one task | They are answered 128 at a time. |
 | Each heartbeat took a lock that workers of the idle class also held. | It takes none. |
-| The commit: 4.5 ms of processor time, which lasts 8 to 17 ms beside the client loop, on all nodes at once | It is a dozen passes of under 1 ms each. It was the largest cause left. |
-| The JVM's lock on its compile queue, which the lowered compiler and the workers share | On crowded cores the protocol thread waited there for 23% of a wall-clock profile. Nothing was changed. |
+| The commit: 4.5 ms of processor time, which lasts 8 to 17 ms beside the client loop, on all nodes at once | It is a dozen passes of under 1 ms each. It was the largest cause left. With some passes put off, it lasts about 5 ms. |
+| The JVM's lock on its compile queue, which the lowered compiler and the workers share | A wrong guess. On crowded cores the protocol thread waited there for 23% of a wall-clock profile, but on a warm cluster at 1x for 0.2%. A compiler of normal priority made no clear difference. |
 
 **The median at 0.5x misses its target of 4 ms.** It was 7.1 ms in one run, where five cores were busy, so the nodes gathered for much of the time.
 

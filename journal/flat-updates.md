@@ -26,7 +26,7 @@ The host was shared, and its speed varied by a third between runs. The profile b
 | **Runs of ids.** An epoch's ids stay in the array that a worker made, and get an index only if a retry looks for one. | 0.65, owner and standby | 0.3 |
 | all of these | 8.8 | 2.0 |
 
-Applying the update to its row, at the owner and at the standby, is not in the table. That took 1.9 µs before, and 1.6 in the last profile, of which 0.6 were copies that have gone since. So the whole is about 3 µs, and **the aim of 2 µs is missed.**
+Applying the update to its row, at the owner and at the standby, is not in the table. That took 1.9 µs before, and 1.6 in the last profile at this rate, of which 0.6 were copies that have gone since. So the whole is 3 to 3.6 µs, and **the aim of 2 µs is missed.**
 What is left is mostly first touches: a partition gets a dozen updates an epoch, so its objects are always cold.
 
 In a trace of a busy node, the check after the last round was also 15 ms of each epoch's serial path, and the cut 9 ms. They are now under 1 ms together.
