@@ -86,7 +86,8 @@ Running the first round before the tick gains nothing either: updates go first i
 ## Adding nodes
 
 `scenario resize` at 0.5x made 46% of reads stale, with 2.5 of eight cores idle. Loads, reads and checkpoints took about 0.4 cores, so copying was not the cause.
-Seven nodes had claimed seven cores for their requests, which left each node's workers two cores, shared with its compiler. With so few unclaimed cores, workers now run anywhere.
+By the code, seven nodes claim seven cores for their requests, which left each node's workers two cores, shared with its compiler. With so few unclaimed cores, workers now run anywhere.
+That cause is a guess, and no run has confirmed the change.
 
 ## Lineage for bounded steps
 
