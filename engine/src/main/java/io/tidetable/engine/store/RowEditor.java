@@ -246,8 +246,12 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
         int offset = offset(field.id(), field);
         long at = writable(offset, Long.BYTES);
         long value = Memory.getLong(at);
-        if (Sums.overflows(value, amount)) sums.overflowed(field, value, amount);
-        long sum = value + amount;
+        long sum;
+        try {
+            sum = Math.addExact(value, amount);
+        } catch (ArithmeticException _) {
+            sum = sums.overflowed(field, value, amount);
+        }
         if (Engine.isLarge(sum)) largeIntegers.mark(table, layout.positionAt(offset));
         Memory.putLong(at, sum);
         note(offset, sum);

@@ -225,8 +225,13 @@ public final class Slots implements RawTuple {
     public void add(IntegerField field, long amount) {
         long number = at + slot(field.id(), field);
         long value = Memory.getLong(number);
-        if (Sums.overflows(value, amount)) sums.overflowed(field, value, amount);
-        Memory.putLong(number, value + amount);
+        long sum;
+        try {
+            sum = Math.addExact(value, amount);
+        } catch (ArithmeticException _) {
+            sum = sums.overflowed(field, value, amount);
+        }
+        Memory.putLong(number, sum);
     }
 
     @Override

@@ -17,9 +17,9 @@ public final class Sums {
         this.replaying = replaying;
     }
 
-    /** Call before an addition that {@link #overflows}. */
-    public void overflowed(IntegerField field, long value, long amount) {
-        if (replaying) return;
+    /** Call when {@link Math#addExact} has thrown. Returns the sum that a replay goes on with. */
+    public long overflowed(IntegerField field, long value, long amount) {
+        if (replaying) return value + amount;
         overflow = overflow(field.name(), value, amount);
         throw overflow;
     }
