@@ -1,6 +1,7 @@
 # Prefetching, and what is left of an event's cost
 
 The engine warms the cache with plain loads, 64 rows at a time, in `Warmer`. Real prefetch instructions were built, were 12% faster, and are not used.
+The loops have since become over twice as fast: see [cost-of-an-event.md](cost-of-an-event.md).
 
 ## The problem
 
