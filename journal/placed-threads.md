@@ -33,7 +33,7 @@ Each figure is a median: of about 15 epochs, or of nine one-second p99s. "Home" 
 
 Threads are placed only while the node is short of time. With cores to spare, a read need not wait behind a protocol task.
 
-## Two wrong steps
+## Wrong steps
 
 **Nice workers.** The table's last rows suggested that the idle class was needless, and that was built first. On a quiet machine at 1x, in turn with its parent commit, three runs of 25 s each with checked answers:
 
@@ -46,6 +46,11 @@ The noisy machine had hidden 5 ms of update p99. In a trace of 3 s, request thre
 
 **Relief that never ended.** With the middle crew gone, the relief crew took over whenever normal threads left under a fifth of the cores. At 1.5x the relief crew's own time kept that true, and update p99 was 97 to 118 ms in three runs.
 The relief crew now runs at nice 1, which the kernel counts apart.
+
+That was half of the cause. At 1.25x the relief crew still worked in about one second of fifteen, and each such run had a second with an update p99 over 50 ms. `sched_setattr` ignores the nice value that comes with the idle policy,
+so the idle workers counted as normal threads too. They now become nice first.
+
+**One optimising compiler thread in place of three** was to keep one node's compiling from filling the unclaimed cores. At 1.25x, 46 s into the load, the compilers then took 0.5 cores in place of 0.24, and update p99 was 34 to 53 ms against 20 and 24. Dropped.
 
 ## What was deleted
 

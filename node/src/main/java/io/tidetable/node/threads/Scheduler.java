@@ -84,6 +84,8 @@ final class Scheduler {
      */
     static boolean schedule(int thread, Policy policy, int nicer, Duration slice) {
         if (!IS_LINUX) return true;
+        // Linux ignores the nice value that comes with the idle policy, and keeps the thread's earlier one.
+        if (policy == Policy.IDLE && !schedule(thread, Policy.BATCH, nicer, slice)) return false;
         int nice = call("getpriority", List.of(JAVA_INT, JAVA_INT), PRIO_PROCESS, thread);
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);

@@ -156,6 +156,17 @@ class WorkerPoolTest {
         assertThat(worker.join()).isEqualTo(nicenessOfRelief());
     }
 
+    /** Linux counts a thread's time by its niceness, and not by its class. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void anIdleWorkerIsNiceTooSoThatItDoesNotCountAsACrowd() {
+        WorkerPool idle = new WorkerPool(host, 1, WorkerPriority.IDLE, () -> false);
+        CompletableFuture<String> worker = new CompletableFuture<>();
+        idle.run(Urgency.INPUT, WorkerPoolTest::niceness, worker::complete);
+        assertThat(Integer.parseInt(worker.join())).isEqualTo(Math.min(19, Integer.parseInt(niceness()) + 10));
+        idle.stop().join();
+    }
+
     private void occupy(WorkerPool pool) {
         CompletableFuture<Void> running = new CompletableFuture<>();
         pool.run(Urgency.BACKGROUND, () -> running.complete(null) && release.join() == null, _ -> {});
