@@ -32,6 +32,8 @@ import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.commands.ProtocolCommand;
 
 /** One process with all three ports. */
 @Timeout(180)
@@ -115,6 +117,25 @@ class DevServerTest {
             assertThat(new String(redis.getInputStream().readAllBytes(), StandardCharsets.UTF_8).split("\r\n"))
                     .endsWith("*1", "*2", "$3", "bob", "*2", "$3", "sum", "$1", "9", "$1", "0", "+OK");
         }
+    }
+
+    /** Connections with different names share no session, just as those to different nodes. */
+    @Test
+    void anOrderedRedisQueryShowsWhatItsAccountHasUpdatedThroughAnotherConnection() throws IOException {
+        try (var dev = DevCluster.start(folder, LedgerJob.class);
+                var writer = new Jedis(dev.redis().getHost(), dev.redis().getPort(), 30_000);
+                var reader = new Jedis(dev.redis().getHost(), dev.redis().getPort(), 30_000)) {
+            reader.clientSetname("reader");
+            for (String sum : List.of("1", "2", "3")) {
+                writer.sendCommand(command("TT.UPDATE"), "totals:u" + sum, "id", "SET", "sum", sum);
+                var answer = (List<?>) reader.sendCommand(command("TT.QUERY"), "totals", "ORDER", "-sum");
+                assertThat((List<?>) answer.get(2)).hasSize(Integer.parseInt(sum));
+            }
+        }
+    }
+
+    private static ProtocolCommand command(String name) {
+        return () -> name.getBytes(StandardCharsets.UTF_8);
     }
 
     private static HttpResponse<String> get(DevCluster dev, String query) throws Exception {

@@ -195,7 +195,9 @@ public final class ClientSession implements Session {
     }
 
     private Listing queryOwn(Query query) {
-        Listing page = QueryRunner.answer(dispatcher, query, row -> true, state.leastEpoch(query.table()));
+        // The writer may have updated any of the table's rows.
+        Query asked = writer == null ? query : query.sync();
+        Listing page = QueryRunner.answer(dispatcher, asked, row -> true, state.leastEpoch(query.table()));
         state.onRead(page.epoch());
         return page;
     }
