@@ -1,5 +1,7 @@
 package io.tidetable.tools.cluster;
 
+import io.tidetable.wire.view.TopicProgress;
+import io.tidetable.wire.Problem;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Operator;
 import io.tidetable.client.TidetableException;
@@ -35,6 +37,8 @@ final class Readiness {
     /** A named job that is still down after this long is reported, and does not fail the start of the others. */
     private static final Duration JOBS_START = Duration.ofMinutes(1);
 
+    private static final Duration BROKERS_ANSWER = Duration.ofSeconds(15);
+
     private final ClientOptions client;
     private final Optional<SSLSocketFactory> tls;
     private long lastIncompleteNanos = System.nanoTime();
@@ -60,10 +64,17 @@ final class Readiness {
         boolean jobsAreUp =
                 whole.isPresent() && whole.get().jobs().stream().skip(1).allMatch(job -> isUp(job, nodes));
         stale = whole.filter(status -> !jobsAreUp || status.jobs().stream().anyMatch(JobStatus::stale));
-        return whole.isPresent() && (stale.isEmpty() || waitedNanos > (jobsAreUp ? catchUp : JOBS_START).toNanos());
+        if (whole.filter(Readiness::triesBrokers).isPresent() && waitedNanos < BROKERS_ANSWER.toNanos()) return false;
+return whole.isPresent() && (stale.isEmpty() || waitedNanos > (jobsAreUp ? catchUp : JOBS_START).toNanos());
     }
 
-    private boolean isUp(JobStatus job, List<LocalNode> nodes) {
+    /** A new topic makes no read stale until its brokers have been found silent, so the status says nothing before that. */
+private static boolean triesBrokers(Status status) {
+return status.view().topics().stream().anyMatch(topic -> topic.lagOffsets() == TopicProgress.UNKNOWN)
+&& !status.problemCodes().containsAll(List.of(Problem.Code.KAFKA_SOURCE, Problem.Code.STALE));
+}
+
+private boolean isUp(JobStatus job, List<LocalNode> nodes) {
         return job.hasController()
                 && ask(cluster -> cluster.status(job.name()))
                         .filter(status -> status.partitions().recovering() == 0)
