@@ -60,19 +60,20 @@ class Probes(threading.Thread):
     async def call(self, key: str, body: str) -> tuple[int, dict]:
         host, port = list(self.cluster.nodes.values())[-1]["http"].split(":")
         reader, writer = self.idle.pop() if self.idle else await asyncio.open_connection(host, port)
+        once = f"Idempotency-Key: {key}\r\n" if body else ""
         writer.write(f"{'POST' if body else 'GET'} /v1/tables/viewers/rows/{key} HTTP/1.1\r\nHost: {host}\r\n"
-                     f"Content-Length: {len(body)}\r\n\r\n{body}".encode())
+                     f"{once}Content-Length: {len(body)}\r\n\r\n{body}".encode())
         head = (await reader.readuntil(b"\r\n\r\n")).decode()
         answer = await reader.readexactly(int(re.search(r"(?i)content-length: *(\d+)", head)[1]))
         self.idle.append((reader, writer))
         return int(head.split()[1]), json.loads(answer)
 
     def wrong(self) -> int:
-        """Acknowledged updates that were not applied once, and refused ones that were applied."""
+        """Acknowledged updates that were not applied once, refused ones that were applied, and any that the port took for malformed."""
         updates, wrong = [p for p in self.seen if p["kind"] == "update"], 0
         for at in range(0, len(updates), 200):
             keys = json.dumps({"keys": [{"table": "viewers", "key": p["key"]} for p in updates[at:at + 200]]}).encode()
             rows = json.load(HTTP.open(f"http://{list(self.cluster.nodes.values())[-1]['http']}/v1/read", keys, 20))["rows"]
             for probe, row in zip(updates[at:], rows):
-                wrong += (row["strikes"] if row else 0) not in {200: [1], 503: [0]}.get(probe["code"], [0, 1])
+                wrong += (row["strikes"] if row else 0) not in {200: [1], 400: [], 503: [0]}.get(probe["code"], [0, 1])
         return wrong

@@ -1,12 +1,12 @@
 package io.tidetable.tools.cluster;
 
-import io.tidetable.wire.view.TopicProgress;
-import io.tidetable.wire.Problem;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Operator;
 import io.tidetable.client.TidetableException;
+import io.tidetable.wire.Problem;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.jobs.JobStatus;
+import io.tidetable.wire.view.TopicProgress;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -65,16 +65,16 @@ final class Readiness {
                 whole.isPresent() && whole.get().jobs().stream().skip(1).allMatch(job -> isUp(job, nodes));
         stale = whole.filter(status -> !jobsAreUp || status.jobs().stream().anyMatch(JobStatus::stale));
         if (whole.filter(Readiness::triesBrokers).isPresent() && waitedNanos < BROKERS_ANSWER.toNanos()) return false;
-return whole.isPresent() && (stale.isEmpty() || waitedNanos > (jobsAreUp ? catchUp : JOBS_START).toNanos());
+        return whole.isPresent() && (stale.isEmpty() || waitedNanos > (jobsAreUp ? catchUp : JOBS_START).toNanos());
     }
 
     /** A new topic makes no read stale until its brokers have been found silent, so the status says nothing before that. */
-private static boolean triesBrokers(Status status) {
-return status.view().topics().stream().anyMatch(topic -> topic.lagOffsets() == TopicProgress.UNKNOWN)
-&& !status.problemCodes().containsAll(List.of(Problem.Code.KAFKA_SOURCE, Problem.Code.STALE));
-}
+    private static boolean triesBrokers(Status status) {
+        return status.view().topics().stream().anyMatch(topic -> topic.lagOffsets() == TopicProgress.UNKNOWN)
+                && !status.problemCodes().containsAll(List.of(Problem.Code.KAFKA_SOURCE, Problem.Code.STALE));
+    }
 
-private boolean isUp(JobStatus job, List<LocalNode> nodes) {
+    private boolean isUp(JobStatus job, List<LocalNode> nodes) {
         return job.hasController()
                 && ask(cluster -> cluster.status(job.name()))
                         .filter(status -> status.partitions().recovering() == 0)
