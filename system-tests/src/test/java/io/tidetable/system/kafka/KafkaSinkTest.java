@@ -1,16 +1,20 @@
 package io.tidetable.system.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.cli.Main;
+import io.tidetable.cli.data.FollowCommand;
 import io.tidetable.client.ClusterFile;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
+import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
 import io.tidetable.system.support.Run;
 import io.tidetable.tools.cluster.LocalNode;
 import io.tidetable.wire.JobSpec;
+import java.lang.reflect.Proxy;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -25,6 +29,7 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -134,7 +139,7 @@ class KafkaSinkTest extends KafkaFixture {
         assertThat(get("bams").body()).contains("bans");
     }
 
-    /** The misnamed output ends the run before its first page, as a signal could. */
+    /** The failing client ends the run before its first page, as a signal could. */
     @Test
     void aFollowerKeepsItsNowThoughItGetsNoPage() throws Exception {
         deployOutputs();
@@ -143,6 +148,17 @@ class KafkaSinkTest extends KafkaFixture {
         assertThat(Run.on(cluster, "follow", "bams", "--from", "now", "--cursor-file", file.toString())
                         .error())
                 .contains("bams");
+        // An output that no job has belongs to no job's epochs.
+        assertThat(file).doesNotExist();
+
+        var givesNoPage = (Tidetable) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Tidetable.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("readOutput")) throw new IllegalStateException("stopped");
+                    return method.invoke(client, arguments);
+                });
+        FollowCommand follow = CommandLine.populateCommand(
+                new FollowCommand(), "bans", "--from", "now", "--cursor-file", file.toString());
+        assertThatThrownBy(() -> follow.run(givesNoPage)).hasMessage("stopped");
         assertThat(OutputCursor.parse(Files.readString(file).strip()).fromEpoch())
                 .isGreaterThan(before);
     }
