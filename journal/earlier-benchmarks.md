@@ -209,3 +209,47 @@ Rows without updates have `--viewers 2000000`. No run had a wrong answer.
 | Redis | 2,000,000 | 50,000 | 5.5 | stale | 2.3% | |
 | HTTP | 20,000 | 0 | 4.5 | **8.0** | 0 | 3.9 |
 | HTTP | 2,000,000 | 50,000 | 5.3 | 14.0 | 0.6% | |
+
+## Builds before 0.6.0, at 0.75x and 1x
+
+Nine runs of 180 s were made in this order on one Milan, with commit `235a124b`. In the first, the host kept the processors waiting for 567 s in all, against 1 to 6 in the others.
+The third ended before every partition had a checkpoint.
+
+| system | load | held | read p99, p99.9 | update p99 | readable p99.9 | worst 10 s: read, update p99 | stale reads | cores used | generator |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Tidetable | standard, 0.75x | **no** | stale, stale | 191 | 12,124 | stale, 541 | 38% | 6.0 | 45% |
+| Tidetable | viral, 0.75x | **no** | 8.6, stale | 18.7 | 959 | stale, 46.8 | 0.12% | 5.7 | 42% |
+| Tidetable | bot, 0.75x | yes | 7.9, 13.0 | 17.9 | 832 | 12.7, 57.3 | 0 | 5.7 | 41% |
+| Tidetable | standard, 0.75x | yes | 7.6, 10.6 | 18.0 | 803 | 8.0, 44.5 | 0 | 5.6 | 40% |
+| Tidetable | viral, 0.75x | yes | 7.6, 11.7 | 18.6 | 803 | 8.3, 26.1 | 0 | 5.6 | 41% |
+| Tidetable | bot, 0.75x | yes | 7.9, 11.7 | 17.0 | 836 | 8.5, 21.1 | 0 | 5.7 | 41% |
+| Tidetable | standard, 0.75x | yes | 8.1, 11.5 | 18.4 | 885 | 9.3, 22.0 | 0 | 6.1 | 43% |
+| Tidetable | viral, 0.75x | yes | 7.6, 11.5 | 16.0 | 786 | 8.0, 17.9 | 0 | 5.5 | 40% |
+| Tidetable | bot, 0.75x | yes | 8.1, 12.2 | 17.8 | 889 | 10.7, 50.4 | 0.002% | 5.7 | 41% |
+
+Six runs of 180 s at 1x were made in turn with 0.4.0, on another machine of that family, with a slightly earlier build. Tidetable keeps standbys, which that release does not have.
+
+| system | load | held | read p99, p99.9 | update p99 | readable p99.9 | worst 10 s: read, update p99 | stale reads | cores used | generator |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0 | standard, 1x | **no** | stale, stale | 23.2 | 1,106 | stale, 39.4 | 1.2% | 5.7 | 42% |
+| Tidetable | standard, 1x | **no** | stale, stale | 21.4 | 1,303 | stale, 30.6 | 3.1% | 6.8 | 46% |
+| 0.4.0 | viral, 1x | **no** | stale, stale | 36.1 | 1,442 | stale, 92.2 | 15% | 6.0 | 45% |
+| Tidetable | viral, 1x | **no** | 10.7, stale | 20.5 | 1,131 | stale, 35.3 | 0.70% | 6.6 | 45% |
+| 0.4.0 | bot, 1x | **no** | stale, stale | 40.7 | 1,794 | stale, 173 | 16% | 5.7 | 44% |
+| Tidetable | bot, 1x | **no** | 9.2, stale | 18.9 | 1,065 | stale, 36.4 | 0.41% | 6.4 | 45% |
+
+So it is much better on the viral and bot loads, and had more stale reads on the standard one. On a Turin, 1x standard held for 180 s with p99s of 7.3 and 14.8 ms and no stale read, in 5.2 cores, and for 60 s in another run.
+Later that hour the same machine was over a third slower and had other work, and two runs missed with about 3% stale.
+
+The wide load (`NODE_OPTIONS="--param N=1024"`) at 0.25x **missed narrowly** in one run of 40 s on that Turin, with an update p99 of 20.6 ms. Read p99 was 6.6 ms, and no read was stale.
+
+| cost at 1x, on the Milan | Tidetable | 0.4.0 | aim |
+| --- | --- | --- | --- |
+| protocol and journal threads, cores | 1.2 | 1.2 | 0.5 |
+| client connections, cores | 2.1, of which 0.7 outside the kernel | 2.1 | 0.4 outside the kernel |
+| workers, cores | 2.4 to 2.5, with standbys | 1.5 | about 1 |
+| bytes to disk an event, all copies | 105 to 113 | 208 | 130 |
+| the largest node's memory | 4.2 to 4.4 GB, with about 0.8 of rows and standbys | | about 3 |
+| tick to commit, median | 262 to 283 ms | | 120 |
+
+Only the aim for the disk is met. Requests and commit groups take about three cores at any load from 0.25x up, so a host that is a third slower leaves too little for epochs.
