@@ -29,7 +29,7 @@ One barrier for each job in one process was not built: Java cannot end a thread,
     bench/several-jobs --load standard --viewers 1000000 --scale 0.15 --warmup 25 --seconds 120
 
 Five nodes shared eight cores of a busy host. Tidewater ran as a named job, at 300,000 events and 30,000 reads a second, beside a job in trouble.
-This is one run. No answer was wrong, and no request failed. Latencies are those of the median second.
+Each table is one run. No answer was wrong, and no request failed. Latencies are those of the median second.
 
 | the neighbour | seconds | read p99 | update p99 | worst lag | stale reads |
 | --- | --- | --- | --- | --- | --- |
@@ -39,7 +39,17 @@ This is one run. No answer was wrong, and no request failed. Latencies are those
 | crashes, and is rolled back | 21 | stale | 54 ms | 3.8 s | 58% |
 | takes 100 million events | 38 | 7.8 ms | 25 ms | 5.0 s | 9% |
 
-The target was no stale read, so the last three missed it. At 0.5 times the load Tidewater had not caught up after 20 s of warm-up, before any trouble began.
+Those workers were in the idle class. Another job's compilers and relief crew run ahead of such workers, and do not count as a crowd, so no relief comes.
+A named job's workers now have `low` priority, and its compiler threads are limited by its workers. Both changes were measured together, with `PHASES="memory crash backfill"` and 30 s of warm-up:
+
+| the neighbour | seconds | read p99 | update p99 | worst lag | stale reads |
+| --- | --- | --- | --- | --- | --- |
+| fills its heap, and is rolled back | 19 | 10.6 ms | 36 ms | 0.98 s | 0.03% |
+| crashes, and is rolled back | 27 | 11.3 ms | 39 ms | 1.06 s | 0.5% |
+| takes 100 million events | 31 | 7.5 ms | 24 ms | 0.82 s | 0 |
+
+The targets were 10 ms, 20 ms and no stale read, so they are still missed. Both builds also counted idle-class workers as a crowd, which has since been fixed.
+At 0.5 times the load Tidewater had not caught up after 20 s of warm-up, before any trouble began.
 
 An idle job of 256 partitions took at most 391 MB and 0.09 to 0.13 cores a node in its first minutes. With the quick compiler alone, after four minutes, it took 276 MB and 0.056 cores.
 The targets were 400 MB and 0.05 cores.

@@ -101,7 +101,11 @@ final class NodeSettings {
                         .with("seeds", String.join(",", task.seeds()))
                         .with("memory-limit", (task.job().resources().memoryBytes() >> 10) + "KiB")
                         .with("bulk-rate", Math.ceilDiv(bulkRate / 2, 1024) + "KiB/s")
-                        .with("workers", task.workers()),
+                        .with("workers", task.workers())
+                        // Another job's compilers and relief crew would starve idle-class workers, and call no relief.
+                        .with(
+                                "worker-priority",
+                                node.shared.threads().workerPriority().unrelieved()),
                 "the job's settings");
     }
 

@@ -102,6 +102,8 @@ final class Child {
         List<String> arguments = new ArrayList<>(SMALL_WHILE_IDLE);
         // A job that fills its heap would otherwise have the collector take a quarter of the machine.
         arguments.add("-XX:ConcGCThreads=" + task.workers());
+        // Compilers run ahead of all jobs' workers, and a job that keeps crashing compiles all the time.
+        arguments.add("-XX:CICompilerCount=" + Math.max(2, task.workers() / 2));
         Collections.addAll(arguments, MAIN_CLASS, "job-process", name);
         Process process = JavaCommand.with(task.job().resources().memoryBytes(), arguments)
                 .directory(folder.toFile())
