@@ -10,13 +10,16 @@ import io.tidetable.client.Futures;
 import io.tidetable.client.Listing;
 import io.tidetable.client.Query;
 import io.tidetable.client.RefusedException;
+import io.tidetable.client.RowKey;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Where;
 import io.tidetable.system.support.LedgerJob;
 import io.tidetable.system.support.Run;
+import io.tidetable.testkit.DevCluster;
 import io.tidetable.tools.cluster.LocalCluster;
 import io.tidetable.tools.cluster.LocalNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -47,6 +50,25 @@ class TableCommandTest {
             var counts = job.table("counts");
             var count = counts.integer("changes");
             changes.keyBy(changes.key()).fold("count", counts, (_, row, _) -> row.add(count, 1));
+        }
+    }
+
+    /** Counts visits in event time, unless its parameter is 0. */
+    public static final class Visits implements Job {
+        @Override
+        public void define(JobBuilder job) {
+            var visits = job.source("visits");
+            var user = visits.key("user");
+            var at = visits.integer("at");
+            var users = job.table("users");
+            var last = users.integer("last");
+            visits.keyBy(user).fold("note", users, (visit, row, _) -> row.set(last, visit.get(at)));
+            if (job.intParameter("counting", 1) == 0) return;
+            var sessions = job.table("sessions");
+            var count = sessions.integer("count");
+            visits.keyBy(user)
+                    .inEventTime(visits.eventTime(at, Duration.ofMinutes(1)), at)
+                    .fold("count", sessions, (_, row, _) -> row.add(count, 1));
         }
     }
 
@@ -115,6 +137,26 @@ class TableCommandTest {
             await().atMost(LONG)
                     .until(() -> size(restored, "counts").path("rows").asLong(0) == 79_999);
             assertThat(size(restored, "items1").isMissingNode()).isTrue();
+        }
+    }
+
+    @Test
+    void aDroppedTableTakesItsWaitingRecordsWithIt() throws IOException {
+        Path dir = folder.resolve("dev");
+        Path early = Files.writeString(folder.resolve("early.csv"), "user,at\nann,1700000000000\nbob,1700000000000\n");
+        Path late = Files.writeString(folder.resolve("late.csv"), "user,at\ncy,1700000001000\ndi,1700000100000\n");
+        try (var dev = DevCluster.start(dir, Visits.class);
+                Tidetable client = dev.connect()) {
+            Run.in(dir, "ingest", early).json();
+            Run.in(dir, "job", "deploy", "--param=counting=0", "--drop=writers:sessions", "--drop=stage:sessions.count")
+                    .json();
+            Run.in(dir, "table", "drop", "sessions").json();
+            assertThat(client.erase(List.of(RowKey.of("users", "ann"))).waitsFor()).isEmpty();
+
+            Run.in(dir, "job", "rollback", "main").json();
+            Run.in(dir, "ingest", late).json();
+            await().atMost(LONG).until(() -> client.session().get("sessions", "cy").row() != null);
+            assertThat(count(client, Query.of("sessions"))).isOne();
         }
     }
 
