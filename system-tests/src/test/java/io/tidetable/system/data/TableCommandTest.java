@@ -151,11 +151,13 @@ class TableCommandTest {
             Run.in(dir, "job", "deploy", "--param=counting=0", "--drop=writers:sessions", "--drop=stage:sessions.count")
                     .json();
             Run.in(dir, "table", "drop", "sessions").json();
-            assertThat(client.erase(List.of(RowKey.of("users", "ann"))).waitsFor()).isEmpty();
+            assertThat(client.erase(List.of(RowKey.of("users", "ann"))).waitsFor())
+                    .isEmpty();
 
             Run.in(dir, "job", "rollback", "main").json();
             Run.in(dir, "ingest", late).json();
-            await().atMost(LONG).until(() -> client.session().get("sessions", "cy").row() != null);
+            await().atMost(LONG)
+                    .until(() -> client.session().get("sessions", "cy").row() != null);
             assertThat(count(client, Query.of("sessions"))).isOne();
         }
     }

@@ -42,6 +42,7 @@ class FeedsTest {
             startsFromASnapshot();
             refusesCyclesAndWrites();
             erasesTheCopyToo();
+            purgesAJobWhoseTablesAreNotNamed();
             reloadsOrWaitsAfterAGap();
             isStaleWithoutItsUpstream();
         }
@@ -76,7 +77,17 @@ class FeedsTest {
         Teams.add(client.job("lead"), key, 1);
         awaitSum("next_copy", key, 1);
         assertThat(teams.filesWith(key)).anyMatch(file -> file.toString().contains("-next/"));
+        assertThat(teams.run("erase", "next_copy", key).error()).contains("is a copy of 'lead'");
         teams.run("erase", "lead,next_heard", key).json();
+        assertThat(teams.filesWith(key)).isEmpty();
+    }
+
+    private void purgesAJobWhoseTablesAreNotNamed() throws IOException {
+        String key = "only-in-the-history";
+        Teams.add(client.job("lead"), key, 1);
+        awaitSum("next_heard", key, 1);
+        client.session().update(Update.of("lead", key).delete());
+        teams.run("erase", "next_heard", key).json();
         assertThat(teams.filesWith(key)).isEmpty();
     }
 

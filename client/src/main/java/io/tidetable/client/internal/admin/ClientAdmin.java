@@ -167,7 +167,8 @@ public final class ClientAdmin implements Admin {
         Futures.await(client.refresh());
         int number = client.table(table).number();
         change(id -> new Request.DropTable(id, table, true), DEPLOY_TIMEOUT);
-        // A job that declared the name again would fold the waiting records, and until then erasures would wait for them.
+        // A job that declared the name again would fold the waiting records, and until then erasures would wait for
+        // them.
         for (Catalog.Table held : client.map().catalog().tables())
             if (held.name().startsWith(table + Catalog.HELD_INFIX)) deleteRows(held.name(), List.of(), none -> {});
         long rows = deleteRows(table, List.of(), progress);

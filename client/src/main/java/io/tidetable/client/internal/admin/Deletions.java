@@ -91,15 +91,6 @@ final class Deletions {
         return new Done(existed, letters, keptIn(rows, traces), traces.namedLetters(), holders);
     }
 
-    /** Deletes nothing, and finds where this job has the keys of another job's rows. */
-    Done search(Set<RowKey> rows) {
-        Traces traces = client.withSnapshot(snapshot -> {
-            session.advanceTo(snapshot.epoch());
-            return Traces.find(snapshot, rows, List.of());
-        });
-        return new Done(0, 0, keptIn(rows, traces), traces.namedLetters(), List.of());
-    }
-
     private List<String> keptIn(Set<RowKey> rows, Traces traces) {
         return Stream.concat(existing(inEveryTable(rows)).stream().map(RowKey::table), traces.tables().stream())
                 .distinct()

@@ -45,6 +45,27 @@ final class FedRows {
         return List.copyOf(all);
     }
 
+    /** A copy that lost a row by itself would differ from its table for good. One whose table has gone can be erased alone. */
+    static void requireOriginals(List<RowKey> rows, Tidetable asker, JobClients jobs) {
+        Set<RowKey> all = Set.copyOf(rows);
+        for (RowKey row : rows) {
+            Feed feed = asker.jobOf(row.table())
+                    .map()
+                    .catalog()
+                    .feeds()
+                    .filling(row.table())
+                    .orElse(null);
+            if (feed == null || all.contains(new RowKey(feed.upstream(), row.key()))) continue;
+            if (jobs.main().hasTable(feed.upstream())
+                    || jobs.directory()
+                            .find(job -> job.names().tables().contains(feed.upstream()))
+                            .isPresent())
+                throw RefusedException.invalid(
+                        "'%s' is a copy of '%s'. Erase the key in that table, which erases the copy too"
+                                .formatted(row.table(), feed.upstream()));
+        }
+    }
+
     /**
      * Waits until the follower has all records of the upstream's epochs up to that one. Any of them could bring an erased key back.
      *

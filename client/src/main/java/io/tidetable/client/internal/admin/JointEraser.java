@@ -18,6 +18,9 @@ import io.tidetable.wire.jobs.JobNames;
 import io.tidetable.wire.jobs.JointErasure;
 import io.tidetable.wire.jobs.NamedJob;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +29,9 @@ import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Runs an erasure in each job that has some of its rows, and looks for the keys in the other jobs. */
+/** Runs an erasure in every job. One that has none of the rows may still have the keys in its history, from its events or its feeds. */
 public final class JointEraser {
     private final Tidetable asker;
     private final JobClients jobs;
@@ -43,27 +47,26 @@ public final class JointEraser {
         Futures.await(jobs.main().refresh());
         if (jobs.directory().jobs().isEmpty() || rows.isEmpty())
             return eraser(asker).erase(rows, List.of());
-        Map<Tidetable, List<RowKey>> byJob = byJob(rows);
+        Map<String, List<RowKey>> byJob = byJob(rows);
+        FedRows.requireOriginals(byJob.values().stream().flatMap(List::stream).toList(), asker, jobs);
         Map<Tidetable, Erasure> begun = new LinkedHashMap<>();
-        try {
-            byJob.forEach((job, own) -> {
-                List<KeyHolder> upstreams = new ArrayList<>();
-                begun.forEach((upstream, erasure) -> {
-                    if (!job.map()
-                            .catalog()
-                            .names()
-                            .follows(upstream.map().catalog().names())) return;
-                    FedRows.awaitFed(job, upstream, erasure.number());
-                    upstreams.add(new KeyHolder.UpstreamErasure(
-                            upstream.jobId().number(), upstream.jobId().name(), erasure.number()));
-                });
-                begun.put(job, eraser(job).erase(own, upstreams));
-            });
-            return joined(number(begun), begun, rows);
-        } catch (RefusedException e) {
-            if (begun.isEmpty()) throw e;
-            throw new OutcomeUnknownException("the erasure was cut short, so run it again: " + e.getMessage(), null);
+        for (String name : inOrder(byJob.keySet())) {
+            List<RowKey> own = byJob.getOrDefault(name, keysAlone(rows));
+            if (own.isEmpty()) continue;
+            try {
+                Tidetable job = asker.job(name);
+                begun.put(job, eraser(job).erase(own, awaitUpstreams(job, begun)));
+            } catch (RefusedException | OutcomeUnknownException e) {
+                if (begun.isEmpty()) throw e;
+                List<String> done =
+                        begun.keySet().stream().map(job -> job.jobId().name()).toList();
+                throw new OutcomeUnknownException(
+                        "the erasure goes on in the jobs %s, but stopped at job '%s', so run it again: %s"
+                                .formatted(done, name, e.getMessage()),
+                        null);
+            }
         }
+        return joined(number(begun), begun);
     }
 
     public Erasure.Progress progress(long number) {
@@ -84,21 +87,64 @@ public final class JointEraser {
 
     public void resume(long number, List<RowKey> rows) {
         Map<Tidetable, Long> parts = number < JointErasure.FIRST_NUMBER ? Map.of(asker, number) : parts(number);
-        Map<Tidetable, List<RowKey>> byJob = byJob(rows);
-        parts.forEach((job, own) -> eraser(job).resume(own, byJob.getOrDefault(job, List.of())));
+        Map<String, List<RowKey>> byJob = byJob(rows);
+        parts.forEach((job, own) ->
+                eraser(job).resume(own, byJob.getOrDefault(job.jobId().name(), keysAlone(rows))));
     }
 
-    private Map<Tidetable, List<RowKey>> byJob(List<RowKey> rows) {
-        Map<Tidetable, List<RowKey>> unordered =
-                FedRows.withCopies(rows, jobs).stream().collect(Collectors.groupingBy(row -> asker.jobOf(row.table())));
-        unordered.keySet().forEach(job -> Futures.await(job.refresh()));
-        Map<Tidetable, List<RowKey>> ordered = new LinkedHashMap<>();
-        for (var job : JobDirectory.upstreamFirst(
-                unordered.entrySet(), each -> each.getKey().map().catalog().names()))
-            ordered.put(job.getKey(), job.getValue());
-        // Maps of different ages can show a cycle.
-        ordered.putAll(unordered);
-        return ordered;
+    private Map<String, List<RowKey>> byJob(List<RowKey> rows) {
+        return FedRows.withCopies(rows, jobs).stream()
+                .collect(Collectors.groupingBy(
+                        row -> asker.jobOf(row.table()).jobId().name()));
+    }
+
+    /**
+     * What to erase in a job that has none of the rows: their keys, in the one table that every job has. A dead letter's own key
+     * means nothing in another job.
+     */
+    private static List<RowKey> keysAlone(List<RowKey> rows) {
+        return rows.stream()
+                .filter(row -> !row.table().equals(Catalog.DEAD_LETTERS))
+                .map(row -> new RowKey(Catalog.DEAD_LETTERS, row.key()))
+                .toList();
+    }
+
+    /**
+     * The jobs' names, each after the jobs that it follows. The owners of the rows come as early as that allows, so that a job which
+     * is down keeps only its followers' rows from being erased.
+     */
+    private List<String> inOrder(Set<String> owners) {
+        Map<String, JobNames> all = new LinkedHashMap<>();
+        all.put(JobDirectory.MAIN, jobs.main().map().catalog().names());
+        for (NamedJob job : jobs.directory().jobs()) if (!job.isStarting()) all.put(job.name(), job.names());
+        Set<String> needed = new HashSet<>(owners);
+        var sorted = JobDirectory.upstreamFirst(all.entrySet(), Map.Entry::getValue);
+        for (int i = sorted.size() - 1; i >= 0; i--) {
+            var job = sorted.get(i);
+            if (sorted.stream()
+                    .anyMatch(next ->
+                            needed.contains(next.getKey()) && next.getValue().follows(job.getValue())))
+                needed.add(job.getKey());
+        }
+        // Maps of different ages can show a cycle, whose jobs the sorting leaves out.
+        return Stream.of(sorted.stream().map(Map.Entry::getKey).toList(), all.keySet(), owners)
+                .flatMap(Collection::stream)
+                .distinct()
+                .sorted(Comparator.comparing(name -> !needed.contains(name)))
+                .toList();
+    }
+
+    /** Waits until the job's feeds have passed the erasures of its upstreams, and returns those erasures. */
+    private static List<KeyHolder> awaitUpstreams(Tidetable job, Map<Tidetable, Erasure> begun) {
+        Futures.await(job.refresh());
+        List<KeyHolder> upstreams = new ArrayList<>();
+        begun.forEach((upstream, erasure) -> {
+            if (!job.map().catalog().names().follows(upstream.map().catalog().names())) return;
+            FedRows.awaitFed(job, upstream, erasure.number());
+            upstreams.add(new KeyHolder.UpstreamErasure(
+                    upstream.jobId().number(), upstream.jobId().name(), erasure.number()));
+        });
+        return upstreams;
     }
 
     /** An erasure in main alone keeps its own number. */
@@ -131,18 +177,12 @@ public final class JointEraser {
         return parts;
     }
 
-    private Erasure joined(long number, Map<Tidetable, Erasure> begun, List<RowKey> rows) {
-        Map<JobId, Erasure> found = new LinkedHashMap<>();
-        begun.forEach((job, erasure) -> found.put(job.jobId(), erasure));
-        found.computeIfAbsent(
-                JobId.MAIN, main -> search(main, jobs.main().map().catalog().names(), rows));
-        for (NamedJob job : jobs.directory().jobs())
-            if (!job.isStarting())
-                found.computeIfAbsent(new JobId(job.number(), job.name()), id -> search(id, job.names(), rows));
+    private static Erasure joined(long number, Map<Tidetable, Erasure> begun) {
         List<String> keptIn = new ArrayList<>();
         List<String> keptLetters = new ArrayList<>();
         List<String> waitsFor = new ArrayList<>();
-        found.forEach((job, erasure) -> {
+        begun.forEach((client, erasure) -> {
+            JobId job = client.jobId();
             for (String table : erasure.keptIn())
                 keptIn.addAll(table.equals(Catalog.DEAD_LETTERS) ? inJob(job, List.of(table)) : List.of(table));
             keptLetters.addAll(inJob(job, erasure.keptLetters()));
@@ -155,25 +195,6 @@ public final class JointEraser {
                 keptIn,
                 keptLetters,
                 waitsFor);
-    }
-
-    /** A job that is down must not hold up another's erasure. Any of its tables may then have the keys. */
-    private Erasure search(JobId job, JobNames names, List<RowKey> rows) {
-        try {
-            Tidetable client = asker.job(job.name());
-            Deletions.Done seen = new Deletions(client, dispatchers.apply(client)).search(Set.copyOf(rows));
-            return new Erasure(0, 0, 0, seen.keptIn(), seen.keptLetters(), List.of());
-        } catch (RefusedException e) {
-            return new Erasure(
-                    0,
-                    0,
-                    0,
-                    names.tables().stream()
-                            .map(table -> table + " (not searched)")
-                            .toList(),
-                    List.of(),
-                    List.of());
-        }
     }
 
     private static List<String> inJob(JobId job, List<String> things) {
