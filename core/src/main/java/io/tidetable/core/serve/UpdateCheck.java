@@ -23,7 +23,8 @@ record UpdateCheck(Reads reads) implements Updates.Check {
         }
         try {
             RowUpdateReader body = checkedBody(update, view);
-            if (update.caller().mayRead() || !isConditional(body)) return true;
+            String table = view.catalog().tables().get(body.table()).name();
+            if (update.caller().mayRead(table) || !isConditional(body)) return true;
             update.refuse(Refusal.FORBIDDEN, "a condition tells what the row holds, so it needs the read right too");
         } catch (RestoreGate.Closed closed) {
             update.caller().reply(closed.refusal(request.id()));

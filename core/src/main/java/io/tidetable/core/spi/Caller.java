@@ -24,8 +24,8 @@ public interface Caller {
         answer.run();
     }
 
-    /** A conditional update tells its caller about the row, so it needs this right too. On the thread that brought it. */
-    default boolean mayRead() {
+    /** A conditional update tells its caller about the row, so it needs this right too. Any thread. */
+    default boolean mayRead(String table) {
         return true;
     }
 

@@ -118,8 +118,8 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     @Override
-    public boolean mayRead() {
-        return mayRead || (current != null && mayOnItsTable(Right.READ, current));
+    public boolean mayRead(String table) {
+        return Objects.requireNonNull(account).mayOn(Right.READ, table);
     }
 
     @Override

@@ -1,10 +1,12 @@
 package io.tidetable.system.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
+import io.tidetable.client.ClientOptions;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Listing;
@@ -12,21 +14,30 @@ import io.tidetable.client.Query;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.Update;
 import io.tidetable.client.Where;
+import io.tidetable.net.auth.AccountsFile;
+import io.tidetable.net.auth.Grant;
 import io.tidetable.system.support.LedgerJob;
 import io.tidetable.system.support.Run;
 import io.tidetable.testkit.DevCluster;
+import io.tidetable.tools.cluster.ClusterFolder;
 import io.tidetable.tools.cluster.LocalCluster;
 import io.tidetable.tools.cluster.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The ways to free a table's rows. */
@@ -159,6 +170,34 @@ class TableCommandTest {
             await().atMost(LONG)
                     .until(() -> client.session().get("sessions", "cy").row() != null);
             assertThat(count(client, Query.of("sessions"))).isOne();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"update", "update:table=items1,update:table=counts"})
+    void aConditionNeedsTheReadRightOnItsOwnTable(String updateRights) throws IOException {
+        Path dir = folder.resolve("dev");
+        DevCluster.start(dir, Stock.class).close();
+        String secret = AccountsFile.add(
+                new ClusterFolder(dir).secrets().accounts(),
+                "team",
+                Stream.of((updateRights + ",read:table=items1").split(",", -1)).map(Grant::parse).toList());
+        try (var dev = DevCluster.start(dir, Stock.class);
+                Tidetable admin = dev.connect();
+                Tidetable team = Tidetable.connect(ClientOptions.of(List.of(dev.address())).withCredentials("team", secret))) {
+            assertThat(send(admin)).isTrue();
+            assertThat(team.admin().deleteRows("items1", List.of(Where.parse("number<10")), _ -> {})).isEqualTo(10);
+
+            // Reads of one table must lend their right to no update of another on the same connection.
+            List<CompletableFuture<?>> probes = new ArrayList<>();
+            for (int i = 0; i < 500; i++) {
+                probes.add(team.session().updateAsync(Update.of("counts", "i" + i).delete().onlyIf(Where.parse("changes>0"))));
+                for (int read = 0; read < 20; read++) {
+                    var _ = team.session().getAsync(RowKey.of("items1", "i" + i));
+                }
+            }
+            for (CompletableFuture<?> probe : probes) assertThatThrownBy(probe::join).hasMessageContaining("read right");
+            assertThat(count(admin, Query.of("counts"))).isEqualTo(BATCH);
         }
     }
 
