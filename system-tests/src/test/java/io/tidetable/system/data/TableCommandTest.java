@@ -181,22 +181,28 @@ class TableCommandTest {
         String secret = AccountsFile.add(
                 new ClusterFolder(dir).secrets().accounts(),
                 "team",
-                Stream.of((updateRights + ",read:table=items1").split(",", -1)).map(Grant::parse).toList());
+                Stream.of((updateRights + ",read:table=items1").split(",", -1))
+                        .map(Grant::parse)
+                        .toList());
         try (var dev = DevCluster.start(dir, Stock.class);
                 Tidetable admin = dev.connect();
-                Tidetable team = Tidetable.connect(ClientOptions.of(List.of(dev.address())).withCredentials("team", secret))) {
+                Tidetable team = Tidetable.connect(
+                        ClientOptions.of(List.of(dev.address())).withCredentials("team", secret))) {
             assertThat(send(admin)).isTrue();
-            assertThat(team.admin().deleteRows("items1", List.of(Where.parse("number<10")), _ -> {})).isEqualTo(10);
+            assertThat(team.admin().deleteRows("items1", List.of(Where.parse("number<10")), _ -> {}))
+                    .isEqualTo(10);
 
             // Reads of one table must lend their right to no update of another on the same connection.
             List<CompletableFuture<?>> probes = new ArrayList<>();
             for (int i = 0; i < 500; i++) {
-                probes.add(team.session().updateAsync(Update.of("counts", "i" + i).delete().onlyIf(Where.parse("changes>0"))));
+                probes.add(team.session()
+                        .updateAsync(Update.of("counts", "i" + i).delete().onlyIf(Where.parse("changes>0"))));
                 for (int read = 0; read < 20; read++) {
                     var _ = team.session().getAsync(RowKey.of("items1", "i" + i));
                 }
             }
-            for (CompletableFuture<?> probe : probes) assertThatThrownBy(probe::join).hasMessageContaining("read right");
+            for (CompletableFuture<?> probe : probes)
+                assertThatThrownBy(probe::join).hasMessageContaining("read right");
             assertThat(count(admin, Query.of("counts"))).isEqualTo(BATCH);
         }
     }
