@@ -87,7 +87,7 @@ Running the first round before the tick gains nothing either: updates go first i
 
 `scenario resize` at 0.5x made 46% of reads stale, with 2.5 of eight cores idle. Loads, reads and checkpoints took about 0.4 cores, so copying was not the cause.
 By the code, seven nodes claim seven cores for their requests, which left each node's workers two cores, shared with its compiler. With so few unclaimed cores, workers now run anywhere.
-That cause is a guess, and no run has confirmed the change.
+That cause is a guess. One later run did not confirm the change: its epochs took 2 to 6 s before any node was added, for a reason that was not found, and about a second afterwards.
 
 ## Lineage for bounded steps
 
