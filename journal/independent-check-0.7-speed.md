@@ -33,8 +33,17 @@ All had TLS, 64 partitions and only the quick compiler, on a machine that was ov
 | --- | --- | --- | --- | --- | --- |
 | `88827692` | `run.py`, seed 1 | 5 | 51,191 | 7 cuts and a pause | the finding |
 | `3a784016` and the fix | `run.py`, seed 3 | 6 | 175,991 | 12 cuts, 2 pauses, and 4 stops, of which 2 harmed disks | held |
+| the same | `run.py`, seed 5 | 5 | 79,211 | a kill of all, 3 pauses, 2 paused clients, and a loss of two disks | held |
+| the same | `leaver.py` | 5 | 20,206 reads, 3,420 pairs of updates | 30 cuts | held |
+| `fd831ad7` | `run.py --sparse`, seed 8 | 7 | 157,241 | 10 cuts, 5 pauses, and twice a restart followed by a loss of two disks | held |
+| `fd831ad7` | `run.py`, seed 11 | 5 | 80,716 | 11 cuts, 3 pauses, 3 paused clients and a kill | held |
+| `94a9559e` | `run.py`, seed 21 | 5 | 133,187 | 10 cuts, 2 pauses and 2 kills | held |
+| `94a9559e` | `leaver.py` | 5 | 15,083 reads, 2,280 pairs of updates | 20 cuts | held |
 
-**Can the check fail?** One build had four faults at once: the mutants `acknowledge-under-a-leavers-lease`, `show-an-epoch-before-it-has-spread` and `forget-a-lost-nodes-producers`, and an owner that ignores turns.
+A producer's batch counts as two calls: its sending and its outcome. After the fix, 1,939 ordered queries were judged.
+The cluster was always healthy again within 51 s. But in the worst run no read was fresh for 70 s, around the kill of all, and in another for 35 s. No control says how much of that was the machine.
+
+**Can the check fail?** `doctor.py` falsified a record in twelve ways, and each was caught. One build had four faults at once: the mutants `acknowledge-under-a-leavers-lease`, `show-an-epoch-before-it-has-spread` and `forget-a-lost-nodes-producers`, and an owner that ignores turns.
 `run.py` caught none of them in five cuts. Its readers got few answers from the leaver, probably because it cuts host by host, too slowly. So `leaver.py` was written.
 In 15 cuts that found 144 reads that lacked an update, and 19 pairs out of order. **Neither script caught the other two mutants,** so these runs say little about epochs shown too early, or about a lost node's producers.
 
@@ -71,6 +80,10 @@ The old forms of the changed scripts were run on the new code. Those that gained
 | `SlowSyncsTest`, `P6Fresh`, `LostProducersTest`, `TwoBrokersTest`, `OffHeapFormsTest`, `PlainJsonTest`, `FramesTest` | Stricter or wider. |
 | `ScaleTest`, `LimitsTest`, `RespReadsTest`, `WideReadsTest` | As strict, at the new linger and limits. `EXISTS` no longer fetches a row, so other commands stand in. |
 | `CommitGroupPaceTest`, `PacingTest`, `PollCyclesTest`, `HeadroomTest`, `StarvationTest`, parts of `PacketsTest` and `WorkerPoolTest` | Gone with their mechanisms. They tested pacing, and no promise. |
+| `MemoryAccountTest` | As strict: the same limits, in a process of its own. |
+| `KafkaSinkTest.aFollowerKeepsItsNow…` | As strict: a failing client now ends the run. A misnamed output no longer writes the cursor file. |
+| `CommitGroupsTest` | New, and only reformatted since. It keeps the case of a lone caller, who must not wait. |
+| `format-5.txt` | A component's name differs, and no byte. |
 | `DialectTest` | It has lost its case of a reply that comes after its read was given up. That concerns only `bench`. |
 | The other tests of the client, the gateway, the node and storage | Only new signatures and messages. |
 
