@@ -18,9 +18,9 @@ The named rows go first, so such a job delays only its followers' deletes.
 
 ## What is still wrong
 
-- To an account with only `read:job=main`, `job list` and `table list` show the other jobs as `down`. An account that is limited to a named job is refused both commands.
+- To an account with only `read:job=main`, `job list` and `table list` show the other jobs as `down` (`SeveralJobsTest` has it as expected to fail). An account that is limited to a named job is refused both commands.
 - Any account that may read something gets every job's field names from `GET /v1/tables`. It gets no rows.
-- A post of events to a paused job had no answer after 8 s. The manual says that it is refused as busy.
+- A post of events to a paused job is refused as busy only after 10 s.
 
 ## What held
 
@@ -34,10 +34,11 @@ The named rows go first, so such a job delays only its followers' deletes.
 | A dead letter of a followed output, sent again after a fix | Applied once. |
 | A backup with a paused follower that was behind, restored into a new cluster | The follower stayed paused, and got its missing record once. |
 | An Avro backfill of 90,000 events in event time, in a named job, with the registry down halfway. Then a backup, a deploy, a pause, a rollback and a kill of all; and a restore of that backup. | Both clusters had the exact total of events and timers, and no dead letter. |
+| An erasure while all processes of an unnamed job stood still, and again after a sixth node had joined and another was drained | The first deleted the row, and failed with that job's name. After the second no file had the key. |
 | A pause for longer than a silent stream is waited for | The watermark stood still, and no event was late. |
 
 The last was a wrong guess: a pause looked as if it would let the watermark pass the streams that it refuses.
 
 ## Not checked
 
-Protobuf, `drain` and `retire` with named jobs, the loss of one node during a command, the table commands at the memory limit, an erasure beside a job that is down, the dashboard, and any speed.
+Protobuf, `retire` with named jobs, the loss of one node during a command, the table commands at the memory limit, the dashboard, and any speed.

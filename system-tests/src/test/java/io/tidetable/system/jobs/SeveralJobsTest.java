@@ -226,6 +226,24 @@ class SeveralJobsTest {
         assertThat(session.get("blue", "ed").row()).hasToString("{\"sum\":11}");
     }
 
+    /** A job whose status is forbidden counts as one that does not answer. Once that is mended, assert the opposite. */
+    @Test
+    void expectedToFailAJobThatAnAccountMayNotReadIsNotCalledDown() throws IOException {
+        String secret = AccountsFile.add(
+                new ClusterFolder(teams.cluster().dir()).secrets().accounts(),
+                "main-only",
+                List.of(Grant.parse("read:job=main")));
+        await().atMost(Teams.PATIENCE).ignoreExceptions().untilAsserted(() -> {
+            try (Tidetable limited =
+                    Tidetable.connect(teams.cluster().clientOptions().withCredentials("main-only", secret))) {
+                assertThat(Futures.await(limited.status()).jobs())
+                        .extracting(job -> job.name() + " " + job.state())
+                        .contains("red down");
+            }
+        });
+        assertThat(teams.listed("red").get("state").asString()).isEqualTo("running");
+    }
+
     @Test
     void rightsCanBeLimitedToAJobOrATable() throws Exception {
         String secret = AccountsFile.add(
