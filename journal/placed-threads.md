@@ -48,7 +48,7 @@ The noisy machine had hidden 5 ms of update p99. In a trace of 3 s, request thre
 The relief crew now runs at nice 1, which the kernel counts apart.
 
 That was half of the cause. At 1.25x the relief crew still worked in about one second of fifteen, and each such run had a second with an update p99 over 50 ms. `sched_setattr` ignores the nice value that comes with the idle policy,
-so the idle workers counted as normal threads too. They now become nice first.
+so the idle workers counted as normal threads too. They now become nice first. At 1.5x, in three pairs of 15 s, that took update p99 from 49, 43 and 41 ms to 31, 21 and 40, and stale reads from 39%, 1.7% and 21% to 0.7%, 0 and 0.
 
 **One optimising compiler thread in place of three** was to keep one node's compiling from filling the unclaimed cores. At 1.25x, 46 s into the load, the compilers then took 0.5 cores in place of 0.24, and update p99 was 34 to 53 ms against 20 and 24. Dropped.
 
