@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReadBuffers extends AdaptiveRecvByteBufAllocator {
     private static final int PEER_READ_BYTES = 256 << 10;
 
+    /** As for a socket's own allocator. Any other reads one buffer a turn, and leaves the rest of a packet waiting. */
+    private static final int READS_PER_TURN = 16;
+
     private final class Reusing extends DelegatingHandle implements ExtendedHandle {
         Reusing(Handle sizer) {
             super(sizer);
@@ -36,6 +39,7 @@ public final class ReadBuffers extends AdaptiveRecvByteBufAllocator {
 
     public ReadBuffers() {
         super(PacketBuffers.BYTES, PacketBuffers.BYTES, PEER_READ_BYTES);
+        maxMessagesPerRead(READS_PER_TURN);
     }
 
     /** Call once the connection has turned out to be a client's, with the buffers of its loop. */
