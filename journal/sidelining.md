@@ -21,7 +21,7 @@ The independent check and the `slow-node` scenario showed four ways in which tha
 | Let a node join only once its disk passes a test | Only a member learns which of its pieces are obsolete, so a disk that its own data had filled would never pass. It may also hold history that another node needs. |
 | Judge disks by the journal's latency | That includes the wait for the protocol thread, so a flooded node would look like a slow disk. An idle disk has no figure at all. |
 | Judge them by the latency of lineage | It grows with a hot partition's bytes, and the verdict would follow that partition from node to node. |
-| Keep the node as a member with no seats and no input, and judge all disks by the same trial write | Chosen. The [rules](../docs/operations.md#fenced-nodes) are in the manual. |
+| Keep the node as a member with no seats and no input, and judge all disks by the same trial write | Chosen. The [rules](../docs/runbook.md#fenced-nodes) are in the manual. |
 
 Only the last was built. A member without seats writes nothing, so it costs no outage while it waits. That a node is sidelined is in the control state,
 because members must know it to refuse input, and a new controller must not hand the seats straight back. That made the state's format 2.
