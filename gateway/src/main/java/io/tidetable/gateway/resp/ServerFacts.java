@@ -70,7 +70,7 @@ final class ServerFacts {
                 "role:master",
                 "",
                 "# Cluster",
-                "cluster_enabled:0",
+                "cluster_enabled:1",
                 ""));
     }
 

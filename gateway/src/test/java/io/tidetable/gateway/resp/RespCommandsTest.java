@@ -36,6 +36,12 @@ class RespCommandsTest {
                 .returns((byte) 'b', read -> read.key()[0]);
     }
 
+    /** redis-py 4 asks for the slots only after it has found this line. */
+    @Test
+    void infoSaysThatClusterCommandsWork() throws IOException {
+        assertThat(talk("INFO\r\n")).contains("\r\ncluster_enabled:1\r\n");
+    }
+
     @Test
     void aRowIsAHashInResp2() throws IOException {
         talk(resp(
