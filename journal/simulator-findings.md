@@ -99,3 +99,18 @@ and all that the first had written expired. The barrier now waits for that major
 
 Seed 6949, of 60,000 on an unreleased build, ended with 320 KB of journal files on a quiet node, where 2 KB are usual. A snapshot had held an outage's pending updates, and the next one was due only after as many bytes again.
 No answer was wrong. An oversize snapshot is now replaced at the next commit.
+
+## A run of 100,000 seeds
+
+On commit `0fb32b7d`, **the first 100,000 seeds all passed**, in 20 shares of `simulator/simulate run FIRST COUNT`, and all 46 mutants were caught. A core runs about 170 seeds a minute.
+Rare races have shown in 1 seed of 100,000, so run it after any change to the protocol.
+
+| reached | count |
+| --- | --- |
+| committed epochs | 6,799,109 |
+| writes acknowledged | 50,852,186 |
+| writes refused for good, and never applied | 7,768,715 |
+| reads compared with the model | 47,659,432 |
+| reads that the model could not judge: rows that expire, or behind a write of unknown fate | 3,409,961 |
+| elections | 332,615 |
+| runs beyond the promise that lost data, and said so | 5,059 |

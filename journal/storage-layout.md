@@ -73,3 +73,16 @@ each node copied files that were 2 to 11% full and about to die. Epochs' lineage
 
 The limit for lineage that is still emptying is now three times the most that has been live, which the disk had to be sized for anyway, and it covers a large store's small files too.
 On the Turin the lag did not rise while files were copied, so **it is not shown that this caused the Milan's stale seconds.**
+
+## The speed of the store alone
+
+Storage alone, on 8 cores of a virtual machine with one ext4 disk, by `experiments/buffered-io/StorageLoad.java`. One run each, on an earlier release that had no scrub.
+
+| load | result |
+| --- | --- |
+| five stores at once, each writing 75 MB/s of lineage, 50 MB/s of checkpoints and 500 appends/s | 0.85 cores in all |
+| journal append beside that | p50 0.35 ms, p99 2.6 ms, p99.9 5.8 ms |
+| 1.5 MB of lineage beside that | p50 1.5 ms, p99 16 ms |
+| opening 6.8 GB in 254,000 chunks | 2.5 s |
+| reading 50,000 scattered chunks of 10 KB | 0.76 s |
+| reading 4,096 parts of 1 MiB into a cold heap | 3.0 s |
