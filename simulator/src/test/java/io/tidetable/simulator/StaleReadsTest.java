@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** P6: which input makes reads stale although no epoch is late, and which must not. */
 class StaleReadsTest extends Script {
@@ -333,16 +334,17 @@ class StaleReadsTest extends Script {
         assertThat(staleShare(() -> ask(taker, differing))).isZero();
     }
 
-    /** A node that has just been added is such a member, and its code is cold. */
-    @Test
-    void aMemberThatOwnsNothingAndReportsLateMakesNoReadStale() {
+    /** A node that has just been added is such a member, and its code is cold. The epoch waits out only the shorter pause. */
+    @ParameterizedTest
+    @ValueSource(ints = {200, 300})
+    void aMemberThatOwnsNothingAndReportsLateMakesNoReadStale(int pauseMillis) {
         assertThat(answer(leader(), new Request.HandOver(0, taker.name))).isInstanceOf(Reply.Done.class);
         world.timeline.runFor(10 * SECOND);
         untilSent(ToExecutor.Tick.class, () -> {});
         world.timeline.runFor(100 * MILLI);
         ask(leader(), move(0));
         untilSent(ToExecutor.Tick.class, () -> taker.setPaused(true));
-        world.timeline.after(200 * MILLI, () -> taker.setPaused(false));
+        world.timeline.after(pauseMillis * MILLI, () -> taker.setPaused(false));
 
         for (int step = 0; step < 100; step++) {
             world.timeline.runFor(10 * MILLI);

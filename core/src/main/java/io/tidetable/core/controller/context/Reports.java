@@ -80,6 +80,10 @@ public final class Reports {
         leftOut = asked.stream().filter(peer -> !reports.containsKey(peer)).toList();
     }
 
+    public boolean wasLeftOut(Peer member) {
+        return leftOut.contains(member);
+    }
+
     /** In order of arrival. */
     public Map<Peer, ToController.Report> byMember() {
         return reports;

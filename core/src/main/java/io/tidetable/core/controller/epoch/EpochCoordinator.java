@@ -146,7 +146,12 @@ public final class EpochCoordinator {
     }
 
     public void reported(Peer from, ToController.Report report) {
-        if (phase != Phase.GATHERING || report.tick() != tick) return;
+        if (report.tick() != tick) return;
+        if (phase != Phase.GATHERING) {
+            // An epoch that went without this report makes no read fresh, so the next one does not wait for the beat.
+            if (reports.wasLeftOut(from)) beat.tickAtOnce(context.now());
+            return;
+        }
         if (report.age().lagNanos() != ToController.Lag.FOLLOWS)
             freshness.lagged(from, report.age().lagNanos());
         tasks.reported(from, report, context.now() - tickNanos);
