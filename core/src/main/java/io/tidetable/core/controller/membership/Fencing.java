@@ -52,13 +52,16 @@ public final class Fencing {
     private final Backoff backoff = new Backoff();
     private long replacedNanos;
 
+    /** When so many nodes last lacked the job that none could be fenced for it. */
+    private long jobScarceNanos;
+
     public Fencing(LeaderContext context, HeartbeatTracker tracker, FailureDetector detector) {
         this.context = context;
         this.tracker = tracker;
         this.detector = detector;
         state = context.state();
         stallNanos = context.tuning().stallAfter().toNanos();
-        replacedNanos = context.now() - stallNanos;
+        replacedNanos = jobScarceNanos = context.now() - stallNanos;
         state.fenced().forEach(node -> backoff.begin(node, PROBATION_STALLS * stallNanos, context.now()));
     }
 
@@ -83,7 +86,7 @@ public final class Fencing {
 
     private Optional<Decision> judgeFit(Peer peer, Set<Peer> out) {
         if (diskFull(peer)) return Optional.of(diskFailed(peer.name()));
-        if (lacksJob(peer) && canDoWithout(peer, out)) {
+        if (lacksJobThatOthersHave(peer, out)) {
             begin(peer.name(), PROBATION_STALLS);
             LOG.warn("fencing {}: it cannot load the job", peer.name());
             return Optional.of(new Decision.FenceKeepingHistory(peer.name(), false));
@@ -158,6 +161,13 @@ public final class Fencing {
     private boolean lacksJob(Peer member) {
         HeartbeatTracker.Heard heard = tracker.latest(member);
         return heard != null && heard.heartbeat().vitals().lacksJob();
+    }
+
+    /** Nodes try to load a job again at different times. So when the job loads again everywhere, the last nodes get time to try. */
+    private boolean lacksJobThatOthersHave(Peer peer, Set<Peer> out) {
+        if (!lacksJob(peer)) return false;
+        if (!canDoWithout(peer, out)) jobScarceNanos = context.now();
+        return context.now() - jobScarceNanos >= stallNanos;
     }
 
     private boolean canDoWithout(Peer peer, Set<Peer> out) {
