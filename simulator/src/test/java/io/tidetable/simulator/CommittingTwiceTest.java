@@ -35,8 +35,6 @@ class CommittingTwiceTest extends Script {
 
     @Test
     void aPauseOfNearlyAnIntervalLeavesReadsFreshAndALongerStallDoesNot() {
-        // From a tick, so that no commit lies at the edge of the count.
-        untilSent(ToExecutor.Tick.class, () -> {});
         long before = state.committed();
         world.timeline.runFor(5 * SECOND);
         assertThat(state.committed() - before).isEqualTo(20);
@@ -106,20 +104,11 @@ class CommittingTwiceTest extends Script {
         assertThat(((Reply.Saved) answer(owner, delete(2))).stamp()).isLessThanOrEqualTo(restoredBy);
     }
 
-    /**
-     * No read may be stale, unless the simulator draws long delays that do not fit in the slack beside a beat, the pause and an
-     * epoch. Reads may then be stale for just that excess.
-     */
     private void assertFreshThroughPause(Server paused, int millis, Server reader, String when) {
         world.timeline.after(millis * MILLI, () -> paused.setPaused(false));
-        var _ = world.dice.takeLongDelayNanos();
-        long slackNanos = (975 - 250 - millis - 50) * MILLI;
         for (int i = 0; i < 300; i++) {
             world.timeline.runFor(10 * MILLI);
-            if (!stale(reader)) continue;
-            slackNanos -= world.dice.takeLongDelayNanos();
-            assertThat(slackNanos).as("the slack at a stale read, %s", when).isNegative();
-            slackNanos += 10 * MILLI;
+            assertThat(stale(reader)).as(when).isFalse();
         }
     }
 

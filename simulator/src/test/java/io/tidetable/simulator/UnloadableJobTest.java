@@ -94,7 +94,9 @@ class UnloadableJobTest extends Script {
 
         within(30, () -> world.servers.stream().allMatch(Server::ready));
         commitAnEvent();
-        assertThat(state.fenced()).as("the nodes that were the last to try again").isEmpty();
+        assertThat(state.fenced())
+                .as("the nodes that were the last to try again")
+                .isEmpty();
     }
 
     private void deployUnloadableOn(List<Server> servers) {

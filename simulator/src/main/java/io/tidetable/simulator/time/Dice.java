@@ -10,8 +10,6 @@ import java.util.SplittableRandom;
 public final class Dice {
     private final SplittableRandom random;
     private boolean longDelays = true;
-    private long stretchedNanos;
-    private long longestRetransmissionNanos;
 
     public Dice(long seed) {
         this.random = new SplittableRandom(seed);
@@ -39,23 +37,12 @@ public final class Dice {
     public long around(long typical) {
         long bits = random.nextLong();
         long delay = typical / 4 + ((typical * 3 / 2 * (bits & 1023)) >> 10);
-        if (!longDelays || (bits >>> 58) != 0) return delay;
-        stretchedNanos += delay * 7;
-        return delay * 8;
+        return longDelays && (bits >>> 58) == 0 ? delay * 8 : delay;
     }
 
     /** How long TCP takes to try again. */
     public long retransmission() {
-        long nanos = spread(Timeline.MICRO, (longDelays ? 200 : 1) * Timeline.MILLI);
-        longestRetransmissionNanos = Math.max(longestRetransmissionNanos, nanos);
-        return nanos;
-    }
-
-    /** The most that the long delays since the last call can have added to a chain of steps with one retransmission. */
-    public long takeLongDelayNanos() {
-        long nanos = stretchedNanos + longestRetransmissionNanos;
-        stretchedNanos = longestRetransmissionNanos = 0;
-        return nanos;
+        return spread(Timeline.MICRO, (longDelays ? 200 : 1) * Timeline.MILLI);
     }
 
     /** Ends the rare long delays, for a script that times steps to within less than one of those. */
