@@ -133,7 +133,7 @@ public abstract class UpdateCall extends RowCall<Saved> {
             onJudged(judged.epoch());
             if (judged.applied())
                 succeed(saved(judged.stamp(), judged.position(), judged.remembered(), judged.keysKnownSinceMillis()));
-            else finish(new UnmetConditionException(judged.epoch()));
+            else finish(new UnmetConditionException(judged.epoch(), Objects.requireNonNull(resolved)));
             return;
         }
         Reply.Saved answer = (Reply.Saved) reply;
