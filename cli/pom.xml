@@ -104,7 +104,7 @@
             </goals>
             <configuration>
               <includeGroupIds>io.tidetable</includeGroupIds>
-              <includeArtifactIds>tidetable-api,tidetable-wire,tidetable-client,tidetable-core,tidetable-engine,tidetable-net,tidetable-storage,tidetable-consensus,tidetable-gateway,tidetable-kafka,tidetable-node,tidetable-tools,tidetable-testkit</includeArtifactIds>
+              <excludeArtifactIds>tidetable-bench,tidetable-tidewater</excludeArtifactIds>
               <useRepositoryLayout>true</useRepositoryLayout>
               <copyPom>true</copyPom>
               <outputDirectory>${project.build.directory}/maven</outputDirectory>
