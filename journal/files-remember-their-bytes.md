@@ -17,7 +17,7 @@ The first case cannot be told from growth by content. No detector could have fix
 
 ## The rule
 
-[The manual](../docs/data.md#which-files-go-on) has it. Each batch commits a `FileState` with its events. Two indexes, by path and by first event, find the candidates by name, so that an account
+[The manual](../docs/data.md#moved-edited-and-rotated-files) has it. Each batch commits a `FileState` with its events. Two indexes, by path and by first event, find the candidates by name, so that an account
 which may only ingest needs no listing of streams.
 
 ## Options

@@ -165,7 +165,8 @@ public final class ResendCommand extends OneJobCommand {
     }
 
     private String whyKept(Tidetable client, DeadLetter letter) {
-        if (letter.taker().isEmpty()) return "they hold no event, and only report something, such as a failed update or a gap in a Kafka topic. Delete each with: update dead_letters KEY --delete";
+        if (letter.taker().isEmpty())
+            return "they hold no event, and only report something, such as a failed update or a gap in a Kafka topic. Delete each with: update dead_letters KEY --delete";
         if (letter.stage().equals(SinkState.STAGE))
             return "they are records of an output, which Kafka refused. Produce them yourself, or delete them";
         if (letter.undecoded() && decoder(client, letter).isEmpty())
