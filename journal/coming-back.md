@@ -41,7 +41,7 @@ A failover takes about two epochs' time. So an early one helps only where epochs
 Levelling had been switched off while any node was fenced, which under constant pauses is always. It seems to cost freshness there. We guess that a partition that has just moved lacks a standby, and did not trace it.
 
 On real processes, 15 nodes on eight cores are short enough of processor time that the early limit seldom applies. With 4,096 partitions and the quick compiler alone, a failover took 310 to 790 ms, of which 140 to 470 went to starting logs.
-[The manual](../docs/failure-scenarios.md#weather) has those figures. The first `CatchUp` looked at every claim on every beat of every node, which took 9% of the protocol threads' time.
+[Another entry](earlier-failure-runs.md#weather) has those figures. The first `CatchUp` looked at every claim on every beat of every node, which took 9% of the protocol threads' time.
 
 ## Disks and overload
 

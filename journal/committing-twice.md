@@ -1,6 +1,6 @@
 # Committing twice an interval, and the time after the tick
 
-All figures are from five nodes on six cores of a virtual machine, with the load on the other two. [The manual](../docs/failure-scenarios.md#pauses-overload-and-bulk-work) has the results of the scenarios.
+All figures are from five nodes on six cores of a virtual machine, with the load on the other two. [Another entry](earlier-failure-runs.md#pauses-overload-and-bulk-work) has the results of the scenarios.
 
 ## The switch
 

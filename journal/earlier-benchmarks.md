@@ -45,7 +45,7 @@ The last two runs were 20 minutes apart, so they neither show nor rule out that 
 
 In the overloaded standard run at 1.5x, two epochs were also read unmarked over a second after an event that they lacked was sent ([P6](../docs/guarantees.md) counts from when a node holds it).
 
-![The bot load at 2x](../docs/scenarios/bot-2x.svg)
+![The bot load at 2x](plots/bot-2x.svg)
 
 ### Where the processor time goes
 

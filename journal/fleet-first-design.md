@@ -1,6 +1,6 @@
 # The first design on a fleet
 
-This was the manual's page for `403aa4e`. [fleet.md](fleet.md) tells how the runs came about, and [docs/fleet.md](../docs/fleet.md) has today's.
+This was the manual's page for `403aa4e`. [fleet.md](fleet.md) tells how the runs came about, and [fleet-of-0.7.md](fleet-of-0.7.md) has later ones.
 
 The goal is 1x Tidewater at the service levels on 90 two-core servers: 4,096 partitions, and 40 million viewers with N = 512, about 90 GB of rows.
 
@@ -74,9 +74,9 @@ At second 602, two servers got SIGKILL and lost their data. They were neighbours
 | other partitions, p99 of the worst second | reads 399 ms, updates 1,991 ms |
 | failed requests, wrong answers, other nodes expelled | 0 |
 
-The target of 4 s is for a quarter of this load on seven nodes ([failure scenarios](../docs/failure-scenarios.md#dead-nodes)); the fleet misses it, as it did [on quiet hosts](fleet.md#two-deaths-on-the-second-fleet).
+The target of 4 s is for a quarter of this load on seven nodes ([failure scenarios](earlier-failure-runs.md#dead-nodes)); the fleet misses it, as it did [on quiet hosts](fleet.md#two-deaths-on-the-second-fleet).
 
-![The standard run on 90 servers](../docs/scenarios/fleet-dead-pair.svg)
+![The standard run on 90 servers](plots/fleet-dead-pair.svg)
 
 ### The earlier commit on the same machines
 
@@ -167,7 +167,7 @@ Repair then sends each partition to two nodes, and reads queue behind it on mach
 **A second run of each was far worse: all keys were served after 21 and 24 s**, and 11,000 and 40,000 requests passed their 10 s deadline. No answer was wrong.
 The hosts were crowded, and the same machines took 2.8 to 20.6 s to load a partition (median 3.9). Those runs also built the debt in a burst of 60 s, just after a restart, and tried a slower repair.
 
-![16 heirs](../docs/scenarios/fleet-wide-node.svg)
+![16 heirs](plots/fleet-wide-node.svg)
 
 ## Method
 

@@ -63,8 +63,52 @@ Those readers had also all chosen the first eight servers, which are the voters.
 
 It puts the first question to a build without a trace: both loads for three minutes, each with a death, an eighth of the reads through the Redis port, and every answer checked.
 
-The build was `baf4c0a7`, and [the manual](../docs/fleet.md) has the figures. **The answer is no, not yet:** 3.1% and 1.6% of reads were stale. Each death accounts for under half a point of that.
+The build was `baf4c0a7`, and [the last section](#the-figures-of-the-last-fleet) has the figures. **The answer is no, not yet:** 3.1% and 1.6% of reads were stale. Each death accounts for under half a point of that.
 Over a fifth of the standard run's stale reads came in its first four seconds, and 2,137 in its last fifty. We do not know whether that was the JVMs warming up or the hosts.
 The worst server lost 0.3 to 0.4 cores to its host, against 0.7 on the first two fleets, so some of the gain is the hosts'. No older build was run beside it.
 
 The three fleets took 182 core-hours.
+
+## The figures of the last fleet
+
+The machines are virtual, on shared hosts, and linked by tunnels that run on the machines' own cores. Hosts differ twofold in speed. Machines with a real network card have not been tried.
+Each figure is from one run of 180 s, with 11 million rows of N = 32, default settings and TLS. An eighth of the reads went through the Redis port.
+
+### Under load
+
+The floor is a bare echo for reads, and three fsyncs for updates. The floor ran alone for 24 s on the same machines, at the same rates.
+The slowest load machine sets a p99 over all machines, so the rows of the median machine are the fairer comparison. For Tidetable those rows give the median second, and for the floor the whole run.
+
+| | standard | viral | the floor | target |
+| --- | --- | --- | --- | --- |
+| reads marked stale | **3.1%** | **1.6%** | | under 1% |
+| read p50, ms | 5.0 | 4.4 | 2.2 | |
+| read p99 on the median load machine, ms | **26** | 24 | 17 | 25, which is 1.5 times the floor's |
+| the same on the machines with a Redis reader | 56 to 94 | 39 to 62 | | |
+| read p99 of all reads, ms | 71 | 48 | | |
+| update p50, ms | 15 | 15 | 6.5 | |
+| update p99 on the median load machine, ms | **60** | **63** | 40 | 59 |
+| update p99 of all updates, ms | 68 | 114 | | |
+| median from tick to commit, ms | 287 | 235 | | |
+| wrong answers, failed requests, and old reads that were not marked | 0 | 0 | | 0 |
+| packets that the median server sends in a second | 5,600 | 4,950 | | |
+| cores on the median server: busy, the node's, withheld by its host | 1.25, 0.41, 0.10 | 1.20, 0.40, 0.11 | | |
+
+An epoch's work takes a server about 10 ms. But the epoch waits eight times for the slowest server, and at most moments some host has stopped a server for 30 to 50 ms. Reads turn stale when an epoch takes about 500 ms.
+A pipelined Redis connection gets its replies in order, so each reply also waits for the slowest owner of the reads before it.
+
+While the rows were loaded and the JVMs were cold, two servers were fenced, and one of them was also removed and rejoined. No server was fenced in the measured time.
+
+### Deaths and overload
+
+| one server is killed | standard | viral |
+| --- | --- | --- |
+| longest time without a new epoch | 0.9 s | 1.0 s |
+| stale reads, as seconds' worth of all reads | 0.9 | 0.8 |
+| three copies exist again after | 4.8 s | 3.0 s |
+
+Two deaths at once, overload, and rows of 2 KB have been tried on a fleet only with [earlier builds](fleet-of-0.5.md).
+
+### The simulator beside real fleets
+
+With events alone, 28 servers took 70 ms from tick to commit, where the simulator gives 39. Under the whole load, 82 servers took 146 ms, where it gives 63 for their events.

@@ -102,7 +102,7 @@ When two nodes die, some partitions lose their standby too, and are loaded from 
 
 These are single runs on the slowest of the machines above, at the same load, which missed its p99s before the fault too. **Both miss their targets**, which are reads that hold p99 throughout and updates that hold it again within 10 s.
 
-| | `stuttering-node` | [`slow-node`](../docs/scenarios/slow-node.svg) |
+| | `stuttering-node` | [`slow-node`](plots/slow-node.svg) |
 | --- | --- | --- |
 | passed over after | 14 s | 4.4 s |
 | longest time without a new epoch | 2.0 s | 2.1 s |
@@ -110,7 +110,7 @@ These are single runs on the slowest of the machines above, at the same load, wh
 
 ## Resizing at a twentieth of Tidewater
 
-| | `resize` | [`rolling-restart`](../docs/scenarios/rolling-restart.svg) |
+| | `resize` | [`rolling-restart`](plots/rolling-restart.svg) |
 | --- | --- | --- |
 | `--seconds` | 70 | 120 |
 | steps | even 37 s after two were added; drained and retired in 19 s | about 20 s a node |

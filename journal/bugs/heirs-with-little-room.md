@@ -1,6 +1,6 @@
 # Heirs with little room stopped all input
 
-**Found in** [the failure scenarios](../../docs/failure-scenarios.md) and [the fault runs](../independent-check.md), and shown by a model testing real nodes with small limits.
+**Found in** [the failure scenarios](../earlier-failure-runs.md) and [the fault runs](../independent-check.md), and shown by a model testing real nodes with small limits.
 
 **How it showed.** One of five nodes had less memory than the rest. After another's death it owned ten partitions, as each survivor did, and was at its limit. All input stopped for good, while the others were at 0.55.
 With all survivors full, the repair did not begin for 12 s.

@@ -1,6 +1,6 @@
 # Planned work makes reads stale, and overload passes over healthy nodes (open)
 
-Found in [the failure scenarios](../../docs/failure-scenarios.md) and [on a fleet](../fleet.md).
+Found in [the failure scenarios](../earlier-failure-runs.md) and [on a fleet](../fleet.md).
 
 **Shows:** five nodes shared four cores with a load of 20,000 events a second, which left no read stale. Then 35% of reads were stale beside exports, 21% while two nodes were added, and 69% during a drain.
 The commands and the new nodes' cold JVMs used the same cores. Under a load that left the cluster 24 s behind, a healthy node was passed over as silent in one run of two.
