@@ -72,13 +72,14 @@ final class Outbox {
 
     /** Steps keep to the clock, so that clients which share a loop share its wake-ups. */
     private void stepLater() {
-        var unused = loop.schedule(
-                this::step, stepNanos - Math.floorMod(System.nanoTime(), stepNanos), TimeUnit.NANOSECONDS);
+        long now = System.nanoTime();
+        long next = Math.floorDiv(now, stepNanos) + 1;
+        var unused = loop.schedule(() -> step(next), next * stepNanos - now, TimeUnit.NANOSECONDS);
     }
 
-    private void step() {
+    private void step(long planned) {
         emptySteps++;
-        packets.beginStep(Math.floorDiv(System.nanoTime(), stepNanos));
+        packets.beginStep(planned, Math.floorDiv(System.nanoTime(), stepNanos));
         try {
             drain();
         } finally {

@@ -35,6 +35,7 @@ final class Packets {
     private int gatheringLinks;
     private volatile boolean anyGathers;
     private long step;
+    private long heldFromStep;
     private boolean isUpdate;
     private boolean inStep;
     private boolean sendQueued;
@@ -58,7 +59,7 @@ final class Packets {
     void written(Next packet) {
         boolean held = inStep && packet.gathers && packet.writtenStep >= step - 2 * STEPS;
         if (packet.dueStep == NOTHING_UNSENT) unsent.add(packet);
-        packet.dueStep = Math.min(packet.dueStep, held ? step + (isUpdate ? UPDATE_STEPS : STEPS) - 1 : step);
+        packet.dueStep = Math.min(packet.dueStep, held ? heldFromStep + (isUpdate ? UPDATE_STEPS : STEPS) - 1 : step);
         packet.onlyUpdates &= isUpdate;
         packet.writtenStep = step;
         if (inStep || sendQueued) return;
@@ -69,8 +70,13 @@ final class Packets {
         });
     }
 
-    /** Steps are numbered by the clock, so a late step holds nothing longer. */
-    void beginStep(long number) {
+    /**
+     * Steps are numbered by the clock, so a late step holds nothing longer.
+     *
+     * @param planned the number that the step would have had on time. The calls that it takes may have waited since then.
+     */
+    void beginStep(long planned, long number) {
+        heldFromStep = planned;
         step = number;
         inStep = true;
     }

@@ -25,6 +25,19 @@ class PacketsTest {
     }
 
     @Test
+    void theDelayOfALateStepCountsAsTimeHeld() {
+        packets.gather(link, true);
+        steps(1, 1);
+        step = 4;
+        packets.beginStep(1, step);
+        packets.written(link);
+        packets.endStep();
+        step++;
+        steps(4, 1);
+        assertThat(sentAt).containsExactly(0L, 5L);
+    }
+
+    @Test
     void aRareRequestIsNotHeld() {
         packets.gather(link, true);
         steps(50, 20);
@@ -43,7 +56,7 @@ class PacketsTest {
     void anUpdateWaitsOnlyAmongReads() {
         packets.gather(link, true);
         for (; step < 9; step++) {
-            packets.beginStep(step);
+            packets.beginStep(step, step);
             packets.expect(true);
             packets.written(link);
             packets.expect(false);
@@ -56,7 +69,7 @@ class PacketsTest {
 
     private void steps(int count, int stepsPerRequest) {
         for (int i = 0; i < count; i++, step++) {
-            packets.beginStep(step);
+            packets.beginStep(step, step);
             packets.expect(false);
             if (i % stepsPerRequest == 0) packets.written(link);
             packets.endStep();
