@@ -180,7 +180,7 @@ final class FailoverTest {
             cluster.kill(0, 1);
             await().untilAsserted(
                             () -> assertThat(cluster.node(cluster.leader()).log.problem())
-                                    .contains("short of copies until the voters of [n0, n1]"));
+                                    .contains("short of copies until the voters of [n0, n1] are replaced"));
             cluster.candidates(2, 3, 4, 5, 6);
             await().until(() -> cluster.node(cluster.leader()).log.problem().isEmpty());
             assertThat(cluster.node(cluster.leader()).log.voters()).containsExactly("n2", "n3", "n4", "n5", "n6");

@@ -100,7 +100,7 @@ public final class StatusText {
                 "Totals      %,d events, %,d updates, %,d dead letters, %,d aborted epochs (under this controller)",
                 totals.events(), totals.updates(), totals.deadLetters(), totals.abortedEpochs());
         add(
-                "Stragglers  %,d attempts discarded, %,d takeovers, %,d partitions moved, %,d nodes set aside",
+                "Stragglers  %,d attempts discarded, %,d takeovers, %,d partitions moved, %,d nodes fenced",
                 totals.discardedAttempts(), totals.shadowTakeovers(), totals.partitionsMoved(), totals.nodesSetAside());
     }
 

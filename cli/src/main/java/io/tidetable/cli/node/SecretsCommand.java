@@ -42,7 +42,8 @@ public final class SecretsCommand {
         command.commandLine()
                 .getOut()
                 .printf(
-                        "Made %s. Copy it to every node, for --secrets.%nClients trust %s. The admin's credentials are in %s.%n",
+                        "Made %s. Copy it to every node, for --secrets, but leave out authority.p12 and admin.credentials.%n"
+                                + "Clients trust %s. The admin's credentials are in %s.%n",
                         folder, secrets.authority(), secrets.adminCredentials());
     }
 

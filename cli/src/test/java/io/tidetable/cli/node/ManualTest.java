@@ -40,9 +40,13 @@ class ManualTest {
                 .toList();
         assertThat(literals).isNotEmpty();
         for (var row : literals) {
-            NodeSettings set = LEAST.with(row.getKey(), row.getValue().replace("`", ""))
-                    .applyTo(new NodeSettings(), "the manual");
-            assertThat(set.config()).as(row.getKey()).usingRecursiveComparison().ignoringFields("protocol.founding.job").isEqualTo(unset.config());
+            NodeSettings set =
+                    LEAST.with(row.getKey(), row.getValue().replace("`", "")).applyTo(new NodeSettings(), "the manual");
+            assertThat(set.config())
+                    .as(row.getKey())
+                    .usingRecursiveComparison()
+                    .ignoringFields("protocol.founding.job")
+                    .isEqualTo(unset.config());
             assertThat(set.config().protocol().founding().job().jar())
                     .as(row.getKey())
                     .hasSameSizeAs(unset.config().protocol().founding().job().jar());

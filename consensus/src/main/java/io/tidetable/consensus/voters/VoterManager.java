@@ -356,7 +356,7 @@ public final class VoterManager {
     private void noteUnfilled(List<Voter> voters) {
         if (!voters.isEmpty())
             problem = "the control log is short of copies until the voters of "
-                    + voters.stream().map(Voter::node).distinct().toList() + " are filled again";
+                    + voters.stream().map(Voter::node).distinct().toList() + " are replaced";
     }
 
     private long whileAdrift(Census census) {
