@@ -33,7 +33,7 @@ The new test made an older one miss an output's 15 seconds. The controller rests
 ## A lost block
 
 It was real: of three groups of two blocks, the middle one could turn to zeros unreported. A file's groups only bound its block size. But the file `cluster` is one block long, in every release, so it tells the size on the folder's first file system.
-A folder that was written on a third file system with larger blocks, and then moved again, may now be reported as damaged when it is not.
+A folder that was written on a third file system with larger blocks, and then moved again, could then be reported as damaged when it was not. [A later check](final-check-of-meetings.md) ended that.
 
 ## Resends in the outside check
 

@@ -5,6 +5,7 @@ import io.tidetable.core.spi.storage.ClusterIdStore;
 import io.tidetable.core.spi.storage.DamageLog;
 import io.tidetable.core.spi.storage.Journal;
 import io.tidetable.core.spi.storage.Scrubber;
+import io.tidetable.storage.folder.BlockSizes;
 import io.tidetable.storage.folder.ClusterIdFile;
 import io.tidetable.storage.folder.Folder;
 import io.tidetable.storage.folder.SetAside;
@@ -50,7 +51,8 @@ public final class Storage implements Closeable {
             disk.syncFolder();
             var aside = new SetAside(disk);
             var clusterIdFile = new ClusterIdFile(disk, tasks, aside, damage, seed);
-            folder = new Folder(disk, sizes, threads, tasks, new Buffers(disk, sizes), clusterIdFile, aside, damage);
+            var blockSizes = new BlockSizes(disk, clusterIdFile);
+            folder = new Folder(disk, sizes, threads, tasks, new Buffers(disk, sizes), clusterIdFile, blockSizes, aside, damage);
             aside.takeBack(clusterIdFile, folder.buffers());
             journal = new FileJournal(folder, seed);
             chunks = new LoggedChunks(folder, journal);

@@ -52,6 +52,21 @@ class BlockSizeTest {
         assertThat(moved.damage.latest()).contains("some chunks in lineage-");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {16, 64, 256})
+    void paddingFromAStayOnLargerBlocksIsNoDamage(int blockBytes) throws IOException {
+        Rig between = open(written(), 1024);
+        for (int epoch = CHUNKS + 1; epoch <= CHUNKS + 3; epoch++) {
+            between.put(List.of(new HistoryChunk(Rig.lineage(0, epoch), List.of(new byte[80]))), () -> {});
+            between.settle();
+        }
+
+        Rig moved = open(between.disk.contents(), blockBytes);
+
+        assertThat(moved.damage.count()).isZero();
+        assertThat(moved.read(moved.held(1))).hasSize(CHUNKS + 3);
+    }
+
     private static NavigableMap<String, byte[]> written() throws IOException {
         return written(CHUNKS, 80, GROUP_BYTES);
     }

@@ -57,7 +57,8 @@ public final class ClusterIdFile implements ClusterIdStore {
         cluster = bytes.getLong(12);
         secret = bytes.getLong(20);
         try (Disk.File file = disk.open(FILE)) {
-            firstBlockBytes = file.size();
+            boolean fitsThisDisk = file.size() == Frame.roundUp(FILE_BYTES, disk.blockBytes());
+            firstBlockBytes = fitsThisDisk ? disk.blockBytes() : file.size();
         }
     }
 

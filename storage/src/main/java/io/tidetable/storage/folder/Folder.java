@@ -16,6 +16,7 @@ public record Folder(
         Tasks tasks,
         Buffers buffers,
         ClusterIdFile clusterIdFile,
+        BlockSizes blockSizes,
         SetAside aside,
         DamageLog damage) {
     /** Writes that may wait for one thread. The protocol's own limits stop far short of it. */

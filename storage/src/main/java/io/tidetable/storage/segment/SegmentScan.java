@@ -6,7 +6,6 @@ import io.tidetable.storage.io.FrameReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 
 /**
  * What a file of chunks holds at opening.
@@ -39,25 +38,12 @@ record SegmentScan(Segment segment, List<Place> places, boolean holes, boolean b
                 at = expected;
             }
             // A whole block of zeros is no padding, but a lost write.
-            holes |= longestPadding > 0 && longestPadding >= blockBytes(folder, groupStarts);
+            holes |= longestPadding > 0 && longestPadding >= folder.blockSizes().ofFileAlignedTo(Long.lowestOneBit(groupStarts));
             segment.diskBytes = size;
             segment.end = places.isEmpty() ? 0 : places.getLast().end();
             segment.frames = places.size();
             return new SegmentScan(segment, places, holes, reader.wordAt(expected) == segment.marker);
         }
-    }
-
-    /**
-     * The block size with which a file was written. The folder may have been moved, so that is the size on its first file system
-     * or on this one. Each group starts at a multiple of the size, which is all that is known if neither fits.
-     */
-    private static long blockBytes(Folder folder, long groupStarts) {
-        long largest = Long.lowestOneBit(groupStarts);
-        return LongStream.of(
-                        folder.clusterIdFile().firstBlockBytes(), folder.disk().blockBytes())
-                .filter(bytes -> bytes > 0 && bytes <= largest)
-                .max()
-                .orElse(largest);
     }
 
     boolean unreadable() {
