@@ -46,6 +46,18 @@ public final class Plays implements Job {
                 .keyBy(player)
                 .fold("see", seen, (play, row, context) -> row.add(times, 1));
 
+        // Kafka and files fill this source. Each page's visits are numbered from 0.
+        var visits = job.source("visits");
+        var page = visits.key("page");
+        var number = visits.integer("number");
+        var views = job.table("views");
+        var count = views.integer("count");
+        var misplaced = views.integer("misplaced");
+        visits.keyBy(page).fold("view", views, (visit, row, context) -> {
+            if (visit.get(number) != row.get(count)) row.add(misplaced, 1);
+            row.add(count, 1);
+        });
+
         // Updates set these timers.
         var alarms = job.table("alarms");
         var rung = alarms.integer("rung");
