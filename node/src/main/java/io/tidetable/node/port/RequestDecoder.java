@@ -10,6 +10,7 @@ import io.tidetable.node.port.released.Dialect;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.codec.Codec;
 import io.tidetable.wire.codec.MalformedException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ final class RequestDecoder extends ByteToMessageDecoder {
 
     /** A length, a tag and an id. */
     private static final int HEAD_BYTES = Integer.BYTES + Short.BYTES + Long.BYTES;
+
+    private static final int TICKETED_HEAD_BYTES = HEAD_BYTES + Short.BYTES;
+    private static final short TICKETED_TAG = Codec.tag(Request.Ticketed.class);
 
     private static final int HELLO_BYTES = 1024;
     /** Frames up to this size are not charged to the budget. */
@@ -100,7 +104,9 @@ final class RequestDecoder extends ByteToMessageDecoder {
         if (length < HEAD_BYTES - Integer.BYTES || (length > HELLO_BYTES && !listener.isKnown()))
             throw new MalformedException("a frame of " + length + " bytes cannot come here");
         if (in.readableBytes() < HEAD_BYTES) return false;
-        long id = in.getLong(in.readerIndex() + HEAD_BYTES - Long.BYTES);
+        int headBytes = headBytes(in, length);
+        if (in.readableBytes() < headBytes) return false;
+        long id = in.getLong(in.readerIndex() + headBytes - Long.BYTES);
         if (length > Limits.FRAME_BYTES) {
             skip(
                     length,
@@ -118,6 +124,12 @@ final class RequestDecoder extends ByteToMessageDecoder {
             skip(length, id, Refusal.BUSY, "too many large requests are arriving at this node");
         }
         return true;
+    }
+
+    /** A request with a ticket has a second tag before its id. */
+    private static int headBytes(ByteBuf in, long length) {
+        boolean hasTicket = in.getShort(in.readerIndex() + Integer.BYTES) == TICKETED_TAG;
+        return hasTicket && Integer.BYTES + length >= TICKETED_HEAD_BYTES ? TICKETED_HEAD_BYTES : HEAD_BYTES;
     }
 
     private void read(ByteBuf frame, long id) {

@@ -10,6 +10,7 @@ import io.tidetable.node.Station;
 import io.tidetable.node.security.SecretsFolder;
 import io.tidetable.node.security.Tls;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
@@ -197,8 +198,24 @@ class ClientPortTest {
 
         assertRefused(released.call(new Request.ScanKeys(2, 0, 0, 1, 0)), Refusal.INVALID, "'backup'");
         assertRefused(released.call(new Request.Ticketed(restore, 1, 1)), Refusal.INVALID, "'restore'");
+        var mark = new Reply.StreamChecksums(new Reply.StreamOffset(0, "restore-resumed", 1), List.of());
+        assertRefused(released.call(new Request.RestoreStream(5, 0, mark)), Refusal.INVALID, "'restore'");
         assertRefused(released.call(resend), Refusal.INVALID, "'dead-letters resend'");
         assertThat(anonymous().call(resend)).isEqualTo(new Reply.Done(4));
+    }
+
+    @Test
+    void theLastReleasesEraseDrainAndRewindAreRefused() throws IOException {
+        setup.node = (request, caller) -> caller.reply(new Reply.Done(request.id()));
+        RawClient released = connect();
+        released.helloIn(Format.V5);
+
+        assertRefused(released.call(new Request.GetPurge(2, 0)), Refusal.INVALID, "'erase'");
+        assertRefused(released.call(new Request.Purge(3, 1)), Refusal.INVALID, "'erase'");
+        assertRefused(released.call(new Request.Ticketed(new Request.Drain(5, "n1", true), 1, 1)), Refusal.INVALID, "'drain'");
+        var rewind = new Request.Deploy(6, Deployment.ofParameters(List.of()).basedOn(1));
+        assertRefused(released.call(new Request.Ticketed(rewind, 1, 1)), Refusal.INVALID, "'rewind'");
+        assertRefused(anonymous().call(new Request.GetPurge(4, 0)), Refusal.UNAUTHENTICATED, "need credentials");
     }
 
     @Test
@@ -234,6 +251,15 @@ class ClientPortTest {
         assertThat((Request.Update) handled.getFirst())
                 .returns(true, Request.Update::timed)
                 .returns(77L, Request.Update::beforeNanos);
+    }
+
+    @Test
+    void aBadFrameWithATicketIsRefusedUnderItsRequestsId() throws IOException {
+        RawClient client = anonymous();
+        byte[] frame = Request.CODEC.encode(new Request.Ticketed(new Request.AcceptClock(7), 1, 1));
+        client.sendFrame(Arrays.copyOf(frame, frame.length - 1));
+
+        assertThat(client.receive()).isInstanceOf(Reply.Refused.class).returns(7L, Reply::id);
     }
 
     @Test

@@ -22,17 +22,24 @@ final class Version5 implements Dialect {
     private final Codec<Reply> replies = Codec.of(Reply.class, Format.V5);
     private final Codec<RetiredRequest> retiredRequests = Codec.of(RetiredRequest.class, Format.V5);
     private final Codec<RetiredReply> retiredReplies = Codec.of(RetiredReply.class, Format.V5);
-    private final Set<Short> retiredTags = Arrays.stream(RetiredRequest.class.getPermittedSubclasses())
-            .map(Codec::tag)
-            .collect(Collectors.toUnmodifiableSet());
+    private final Codec<RetiredDeploy.WithTicket> deploys = Codec.of(RetiredDeploy.WithTicket.class, Format.V5);
+    private final Set<Short> retiredTags = tagsOf(RetiredRequest.class);
+    private final Set<Short> deployTags = tagsOf(RetiredDeploy.class);
+    private final short ticketedTag = Codec.tag(Request.Ticketed.class);
 
     private Version5() {}
 
+    private static Set<Short> tagsOf(Class<?> sealedType) {
+        return Arrays.stream(sealedType.getPermittedSubclasses()).map(Codec::tag).collect(Collectors.toUnmodifiableSet());
+    }
+
     @Override
     public Request read(ByteBuf frame) {
-        return retiredTags.contains(frame.getShort(frame.readerIndex()))
-                ? retiredRequests.readAll(frame).current()
-                : requests.readAll(frame);
+        short tag = frame.getShort(frame.readerIndex());
+        if (retiredTags.contains(tag)) return retiredRequests.readAll(frame).current();
+        if (tag == ticketedTag && deployTags.contains(frame.getShort(frame.readerIndex() + Short.BYTES)))
+            return deploys.readAll(frame.skipBytes(Short.BYTES)).current();
+        return requests.readAll(frame);
     }
 
     @Override
