@@ -52,7 +52,8 @@ public final class Storage implements Closeable {
             var aside = new SetAside(disk);
             var clusterIdFile = new ClusterIdFile(disk, tasks, aside, damage, seed);
             var blockSizes = new BlockSizes(disk, clusterIdFile);
-            folder = new Folder(disk, sizes, threads, tasks, new Buffers(disk, sizes), clusterIdFile, blockSizes, aside, damage);
+            folder = new Folder(
+                    disk, sizes, threads, tasks, new Buffers(disk, sizes), clusterIdFile, blockSizes, aside, damage);
             aside.takeBack(clusterIdFile, folder.buffers());
             journal = new FileJournal(folder, seed);
             chunks = new LoggedChunks(folder, journal);

@@ -212,7 +212,10 @@ class ClientPortTest {
 
         assertRefused(released.call(new Request.GetPurge(2, 0)), Refusal.INVALID, "'erase'");
         assertRefused(released.call(new Request.Purge(3, 1)), Refusal.INVALID, "'erase'");
-        assertRefused(released.call(new Request.Ticketed(new Request.Drain(5, "n1", true), 1, 1)), Refusal.INVALID, "'drain'");
+        assertRefused(
+                released.call(new Request.Ticketed(new Request.Drain(5, "n1", true), 1, 1)),
+                Refusal.INVALID,
+                "'drain'");
         var rewind = new Request.Deploy(6, Deployment.ofParameters(List.of()).basedOn(1));
         assertRefused(released.call(new Request.Ticketed(rewind, 1, 1)), Refusal.INVALID, "'rewind'");
         assertRefused(anonymous().call(new Request.GetPurge(4, 0)), Refusal.UNAUTHENTICATED, "need credentials");

@@ -38,7 +38,8 @@ record SegmentScan(Segment segment, List<Place> places, boolean holes, boolean b
                 at = expected;
             }
             // A whole block of zeros is no padding, but a lost write.
-            holes |= longestPadding > 0 && longestPadding >= folder.blockSizes().ofFileAlignedTo(Long.lowestOneBit(groupStarts));
+            holes |= longestPadding > 0
+                    && longestPadding >= folder.blockSizes().ofFileAlignedTo(Long.lowestOneBit(groupStarts));
             segment.diskBytes = size;
             segment.end = places.isEmpty() ? 0 : places.getLast().end();
             segment.frames = places.size();

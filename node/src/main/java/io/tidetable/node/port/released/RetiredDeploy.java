@@ -40,7 +40,9 @@ sealed interface RetiredDeploy {
             implements RetiredDeploy {
         @Override
         public Deployment deployment() {
-            return Deployment.ofParameters(parameters).withoutParameters(dropped).basedOn(version);
+            return Deployment.ofParameters(parameters)
+                    .withoutParameters(dropped)
+                    .basedOn(version);
         }
     }
 }

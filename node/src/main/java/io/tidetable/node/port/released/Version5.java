@@ -30,7 +30,9 @@ final class Version5 implements Dialect {
     private Version5() {}
 
     private static Set<Short> tagsOf(Class<?> sealedType) {
-        return Arrays.stream(sealedType.getPermittedSubclasses()).map(Codec::tag).collect(Collectors.toUnmodifiableSet());
+        return Arrays.stream(sealedType.getPermittedSubclasses())
+                .map(Codec::tag)
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     @Override

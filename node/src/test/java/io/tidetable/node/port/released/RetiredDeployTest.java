@@ -22,12 +22,18 @@ class RetiredDeployTest {
 
     @Test
     void aDeployKeepsTheParametersThatItDrops() {
-        assertReadAs("48cb6b0800000000000000010109010161016201016300000000000000020000000000000003", Deployment.of(JOB).withoutParameters(List.of("c")));
+        assertReadAs(
+                "48cb6b0800000000000000010109010161016201016300000000000000020000000000000003",
+                Deployment.of(JOB).withoutParameters(List.of("c")));
     }
 
     @Test
     void aChangeOfParametersKeepsTheVersionThatItIsBasedOn() {
-        assertReadAs("48cb19da000000000000000101016101620101630000000400000000000000020000000000000003", Deployment.ofParameters(PARAMETERS).withoutParameters(List.of("c")).basedOn(4));
+        assertReadAs(
+                "48cb19da000000000000000101016101620101630000000400000000000000020000000000000003",
+                Deployment.ofParameters(PARAMETERS)
+                        .withoutParameters(List.of("c"))
+                        .basedOn(4));
     }
 
     private static void assertReadAs(String frame, Deployment deployment) {
