@@ -61,7 +61,9 @@ def true_record():
                      "causes": [MALFORMED, THROWN]},
         "deploy": {"op": "drill", "kind": "deploy", "clash_accepted": False},
         "hang": {"op": "drill", "kind": "hang", "key": "b-0", "problems": [HUNG]},
-        "replay": {"op": "drill", "kind": "dice", "problems": [DIFFERED]},
+        "replay": {"op": "drill", "kind": "dice", "problems": [DIFFERED], "rolled": [20, 30]},
+        "status": {"op": "status", "problems": []},
+        "halted": {"op": "halted", "problems": [DIFFERED]},
         "memory": {"op": "drill", "kind": "memory", "made": 640, "problems": [FULL]},
         "foreign": {"op": "foreign", "node": "n1", "exit": 1, "log": "its folder belongs to another cluster"},
         "survey": {"op": "survey", "stage": "then", "rows": {KEYS[0]: rows()[0]},
@@ -154,6 +156,12 @@ class DrillsTest(unittest.TestCase):
 
     def test_a_replay_whose_partition_was_not_named(self):
         self.assertEqual(doctored("replay", problems=["run accept-replay"]), {"drills"})
+
+    def test_a_replay_that_the_dice_do_not_explain(self) -> None:
+        of_a_standby = "n3: table 'viewers', partition 18, epoch 26 replayed to another digest"
+        for other in (DIFFERED.replace("accounts", "viewers"), DIFFERED.replace("epoch 26", "epoch 30"), of_a_standby):
+            for entry in ("replay", "halted", "status"):
+                self.assertEqual(doctored(entry, problems=[DIFFERED, other]), {"drills"})
 
     def test_memory_that_never_pushed_back(self):
         self.assertEqual(doctored("memory", problems=[]), {"drills"})

@@ -1,6 +1,7 @@
 """Checks of what operators and the load generator were told. Each yields a sentence for every violation in a History."""
 import math
 import re
+from collections.abc import Iterator
 
 from .ledger_checks import wrong_accounts, wrong_letters
 from .promises import difference
@@ -15,10 +16,18 @@ def asks_to_accept(problems):
     return any("accept-replay" in problem for problem in problems)
 
 
+def unexplained_replays(problems: list[str], rolled: list[range]) -> Iterator[str]:
+    """The problems that speak of a differing replay, by an owner or a standby, outside the table and the epochs of the dice."""
+    for problem in problems:
+        if asks_to_accept([problem]) or "replayed to another digest" in problem:
+            found = re.search(r"table 'accounts', partition \d+, epoch (\d+) ", problem)
+            if not (found and any(int(found[1]) in epochs for epochs in rolled)):
+                yield problem
+
+
 def blames_only_dice(problems: list[str], rolled: list[range]) -> bool:
     """Whether status asks to accept replays, and each of them is of an epoch in which dice may have been rolled."""
-    asked = [re.search(r"table 'accounts', partition \d+, epoch (\d+) ", problem) for problem in problems if asks_to_accept([problem])]
-    return bool(asked) and all(found and any(int(found[1]) in epochs for epochs in rolled) for found in asked)
+    return asks_to_accept(problems) and not any(unexplained_replays(problems, rolled))
 
 
 def is_at_memory_limit(problems):
@@ -30,17 +39,19 @@ def names_a_loss(problems):
 
 
 def drills(history):
-    """Status names what is wrong, and what must be refused is."""
+    """Status names what is wrong, only the dice make a replay differ, and what must be refused is."""
     for drill in history.entries["drill"]:
         kind, problems = drill["kind"], drill.get("problems")
         if kind == "deploy" and drill["clash_accepted"]:
             yield "a jar with another vector length was deployed"
         if kind == "hang" and not names_hang(problems, drill["key"]):
             yield f"status did not name the stage and key {drill['key']} that hung: {problems}"
-        if kind == "dice" and asks_to_accept(problems) and not re.search(r"'accounts'.*partition \d+.*epoch \d+", str(problems)):
-            yield f"status did not name the table, partition and epoch whose replay differed: {problems}"
         if kind == "memory" and not is_at_memory_limit(problems):
             yield f"input was not pushed back on after {drill['made']} rows of 256 KiB: {problems}"
+    rolled = [range(*drill["rolled"]) for drill in history.entries["drill"] if drill["kind"] == "dice"]
+    told = {problem for op in ("drill", "status", "halted") for entry in history.entries[op] for problem in entry.get("problems") or ()}
+    for problem in unexplained_replays(sorted(told), rolled):
+        yield f"a replay differed, and status does not name the table and an epoch of a dice drill: {problem}"
     for start in history.entries["foreign"]:
         if start["exit"] in (None, 0) or "another cluster" not in start["log"]:
             yield f"{start['node']} did not refuse another cluster's disk: exit {start['exit']}, log {start['log'][-300:]!r}"

@@ -30,13 +30,19 @@ class OnCall(Client):
         super().__init__(probe.recorder, "on-call", has_session=False)
         self.probe = probe
         self.rolled: list[range] = []
+        self.is_on_duty = False
 
     def step(self) -> None:
-        if self.rolled:
-            problems = self.http.call(self.any_node(), "/v1/status", timeout=2.0)["answer"].get("problems", [])
-            if blames_only_dice(problems, self.rolled):
-                self.probe.commands.run("accept-replay")
+        if self.is_on_duty:
+            self.accept_dice(self.http.call(self.any_node(), "/v1/status", timeout=2.0)["answer"].get("problems", []))
         time.sleep(1)
+
+    def accept_dice(self, problems: list[str]) -> None:
+        """`accept-replay` accepts every replay that differs, so it is given only if the dice explain them all. Any other is a bug."""
+        if asks_to_accept(problems):
+            self.run.record.add("halted", problems=problems)
+        if blames_only_dice(problems, self.rolled):
+            self.probe.commands.run("accept-replay")
 
 
 class Operator(Client):
@@ -123,12 +129,14 @@ class Operator(Client):
         problems = self._problems_once(asks_to_accept, roll, DICE_SECONDS)
         self.probe.deploy(self.probe.edition)
         rolled = range(first, self._epoch() + 1)
+        self._on_call.is_on_duty = False
+        self._on_call.rolled.append(rolled)
         commits = 0
 
         def is_calm():
             nonlocal commits
-            if asks_to_accept(self._problems()):
-                self.probe.commands.run("accept-replay")
+            if asks_to_accept(asked := self._problems()):
+                self._on_call.accept_dice(asked)
                 commits = 0
             elif self.trapper.send():
                 self.trapper.write(1)
@@ -136,8 +144,8 @@ class Operator(Client):
             return commits > DICE_AFTERMATH_COMMITS and self.trapper.send()
 
         self.run.await_("status to stop asking for accept-replay, and input to commit", is_calm)
-        self._on_call.rolled.append(rolled)
-        return {"problems": problems}
+        self._on_call.is_on_duty = True
+        return {"problems": problems, "rolled": [rolled.start, rolled.stop]}
 
     def memory(self):
         """Makes rows until input is pushed back on. Then reads and deletes them, and the batch that was held must commit."""

@@ -28,7 +28,8 @@ With the probe job:
     follow   follower, and a call's fields; epoch (up to which it has all), missed and changes of a page that it kept
     times    epochs, each with its batch time
     deploy   edition, t0 (of the first try), t1
-    drill    kind, t0, and what status or the command said
+    drill    kind, t0, and what status or the command said; for dice also rolled (the first epoch that may hold dice, and the first after them)
+    halted   problems, of a status that asked for accept-replay
     letters  causes, of all dead letters at the end
     restored backup, and the rows, books and causes with which a restored cluster ended
 
