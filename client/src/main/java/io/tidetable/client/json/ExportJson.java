@@ -13,6 +13,7 @@ import io.tidetable.wire.catalog.Deadlines;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
@@ -24,6 +25,8 @@ import tools.jackson.core.JsonToken;
  * {@code "fields"}.
  */
 public final class ExportJson {
+    private static final int PART_BYTES = 1 << 20;
+
     public static final String FIELDS = "fields";
 
     static final String KEY = "key";
@@ -68,6 +71,25 @@ public final class ExportJson {
     /** @param fieldsOf gives a row's "fields" as JSON in ASCII, or null if it has none */
     public static int write(
             JsonText out, RowPage page, long epoch, Expiry expiry, @Nullable Function<Row, @Nullable String> fieldsOf) {
+        return write(out, page, epoch, expiry, fieldsOf, () -> {});
+    }
+
+    /**
+     * Hands the same lines over, about a mebibyte at a time. A packed vector leaves out its last zeros, so the text of one
+     * page can take gigabytes.
+     */
+    public static int writeInParts(
+            Consumer<byte[]> parts, RowPage page, long epoch, Expiry expiry, @Nullable Function<Row, @Nullable String> fieldsOf) {
+        JsonText text = new JsonText((int) Math.min(4L * page.bytes().length, 2 * PART_BYTES));
+        int rows = write(text, page, epoch, expiry, fieldsOf, () -> {
+            if (text.size() >= PART_BYTES) parts.accept(text.take());
+        });
+        if (text.size() > 0) parts.accept(text.take());
+        return rows;
+    }
+
+    private static int write(
+            JsonText out, RowPage page, long epoch, Expiry expiry, @Nullable Function<Row, @Nullable String> fieldsOf, Runnable afterLine) {
         byte[] bytes = page.bytes();
         Schema given = page.table();
         boolean dated = hasDeadline(given);
@@ -98,6 +120,7 @@ public final class ExportJson {
                     : fieldsOf.apply(new Row(own, Arrays.copyOfRange(bytes, row, in.position())));
             if (fields != null) out.name(FIELDS).raw(fields);
             out.raw("}\n");
+            afterLine.run();
         }
         return rows;
     }

@@ -75,6 +75,17 @@ public final class JsonText {
         return Arrays.copyOf(bytes, size);
     }
 
+    int size() {
+        return size;
+    }
+
+    /** Returns the text so far, and starts again. */
+    byte[] take() {
+        byte[] text = toBytes();
+        size = 0;
+        return text;
+    }
+
     @Override
     public String toString() {
         return new String(bytes, 0, size, StandardCharsets.UTF_8);

@@ -4,7 +4,6 @@ import io.tidetable.client.RowPage;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.TidetableException;
 import io.tidetable.client.json.ExportJson;
-import io.tidetable.client.json.JsonText;
 import io.tidetable.storage.io.Durably;
 import io.tidetable.tools.text.Progress;
 import io.tidetable.wire.Catalog;
@@ -81,9 +80,7 @@ public final class TableExport {
         var layouts = PackedRecords.areIn(table) ? PackedRecords.layouts(table, source.catalog()) : null;
         try (Progress progress = Progress.ofRecords(table, Progress.UNKNOWN)) {
             Consumer<RowPage> writer = page -> {
-                JsonText text = new JsonText(4 * page.bytes().length);
-                int count = ExportJson.write(text, page, source.epoch(), source.expiry(), layouts);
-                append(out, finish.apply(text.toBytes()));
+                int count = ExportJson.writeInParts(lines -> append(out, finish.apply(lines)), page, source.epoch(), source.expiry(), layouts);
                 rows.add(count);
                 progress.add(count);
             };
