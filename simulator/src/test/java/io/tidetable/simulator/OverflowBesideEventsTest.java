@@ -16,6 +16,9 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.tidetable.core.message.Message;
 import org.junit.jupiter.api.Test;
 
 /** P2: an add that is answered as saved is applied, whatever the events of the running epoch do to its field. */
@@ -35,12 +38,11 @@ class OverflowBesideEventsTest extends SmallEpochs {
         world.timeline.runFor(2 * SECOND);
     }
 
-    @Test
-    void anAddThatComesWhileTheEpochRunsGoesBeforeItsEvents() {
+    @ParameterizedTest @ValueSource(classes = {ToExecutor.Shuffles.class, ToController.Ran.class}) void anAddThatComesWhileTheEpochRunsGoesBeforeItsEvents(Class<? extends Message> step) {
         List<Reply> posted = raiseAfter(0);
         untilSent(ToExecutor.Opening.class, () -> {});
         delayShuffles(20 * MILLI);
-        untilSent(ToExecutor.Shuffles.class, () -> {});
+        untilSent(step, () -> {});
         // A steady flow of adds must not keep the epoch from committing.
         for (int i = 0; i < 20; i++) {
             add();

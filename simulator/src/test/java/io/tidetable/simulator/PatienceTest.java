@@ -38,22 +38,15 @@ class PatienceTest extends SettlingScript {
         assertThat(state.routingVersion()).isEqualTo(routingVersion);
     }
 
-    /** The limit is four late check periods. A rare long task can stretch three epochs that far, and no less may get the node fenced. */
     @Test
     void threeLateEpochsAreBorne() {
         long epoch = state.committed();
         node.handicaps.workSlowdown = 600;
         node.handicaps.trafficClassDelayNanos[TrafficClass.EPOCH.ordinal()] = 50 * MILLI;
-        within(10, () -> state.committed() > epoch);
-        boolean[] lateForLong = {false};
-        world.timeline.after(3 * world.setup.tuning().roundNanos(), () -> {
-            assertThat(state.routingVersion()).isEqualTo(routingVersion);
-            lateForLong[0] = state.committed() <= epoch + 3;
-        });
         within(10, () -> state.committed() >= epoch + 3);
         node.handicaps.workSlowdown = 1;
         node.handicaps.trafficClassDelayNanos[TrafficClass.EPOCH.ordinal()] = 0;
         world.timeline.runFor(15 * SECOND);
-        if (!lateForLong[0]) assertThat(state.routingVersion()).isEqualTo(routingVersion);
+        assertThat(state.routingVersion()).isEqualTo(routingVersion);
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.simulator.job.Extra;
+import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
 import java.util.List;
@@ -39,10 +40,12 @@ class RepeatedFaultsTest extends SmallEpochs {
         within(5, () -> !update.isEmpty());
         killEachOwnerInTurn(500);
         long stalledAt = state.committed();
-        world.timeline.every(SECOND, () -> addOne(2));
-        within(10, () -> state.committed() > stalledAt);
-        world.timeline.runFor(2 * SECOND);
-        assertThat(countNow()).isEqualTo(2);
+        // An idle cluster commits no epochs, so another row gets updates.
+        var other = new Ledger.Key(Ledger.ACCOUNTS, "other");
+        int[] number = {2};
+        world.timeline.every(SECOND, () -> addOne(other, number[0]++));
+        within(10, () -> state.committed() > stalledAt + 2);
+        assertThat(countNow()).isEqualTo(1);
     }
 
     @Test

@@ -17,6 +17,8 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each node in turn hands over as it does at SIGTERM, stops, and starts again, under load. */
 class RollingRestartTest extends Script {
@@ -32,8 +34,9 @@ class RollingRestartTest extends Script {
         super(Mode.FAULTS, setup(6, 24, 2, true));
     }
 
-    @Test
-    void noEpochIsAbortedAndNoReadIsStale() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noEpochIsAbortedAndNoReadIsStale(boolean waitsForStatus) {
         try (trial) {
             serve();
             world.timeline.every(50 * MILLI, this::produce);
@@ -43,7 +46,14 @@ class RollingRestartTest extends Script {
             var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 1000);
             world.timeline.every(20 * MILLI, () -> reads.add(ask(owner(partition(ACCOUNT)), read)));
 
-            world.servers.forEach(this::restart);
+            for (Server node : world.servers) {
+                restart(node);
+                if (waitsForStatus) awaitReadyForRestart();
+                else {
+                    world.timeline.runFor(5 * SECOND);
+                    trial.awaitWhole();
+                }
+            }
 
             assertThat(reads.stream().flatMap(List::stream))
                     .filteredOn(Reply.Row.class::isInstance)
@@ -141,6 +151,9 @@ class RollingRestartTest extends Script {
         within(1, () -> state.member(node.name) == null);
         node.start();
         within(10, node::ready);
+    }
+
+    private void awaitReadyForRestart() {
         assertThat(status().readyForRestart()).isFalse();
         trial.await(() -> status().readyForRestart() ? "" : "the next node may not be restarted");
         assertThat(status().healthy()).isTrue();

@@ -19,6 +19,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.tidetable.core.message.Message;
 import org.junit.jupiter.api.Test;
 
 /** What a standby does for one row. Seeds check that whatever standbys answer keeps the promises. */
@@ -108,14 +111,13 @@ class StandbyTest {
             assertThat(ownersRow()).isEqualTo(row);
         }
 
-        @Test
-        void itTakesBackAnEpochThatIsAborted() {
+        @ParameterizedTest @ValueSource(classes = {ToExecutor.Shuffles.class, ToController.Ran.class}) void itTakesBackAnEpochThatIsAborted(Class<? extends Message> step) {
             commitMove(0);
             standby().handicaps.standbyDelayNanos = 100 * MILLI;
             List<Reply> acknowledged = ask(leader(), move(1));
             long aborted = state.nextEpoch();
 
-            untilSent(ToExecutor.Shuffles.class, world.control::depose);
+            untilSent(step, world.control::depose);
             within(5, () -> !acknowledged.isEmpty());
 
             assertThat(state.recentlyCommitted(aborted)).isFalse();

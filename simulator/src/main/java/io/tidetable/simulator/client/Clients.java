@@ -37,8 +37,10 @@ public final class Clients {
 
     /** @param unruly whether clients also hedge, resend for no reason and ask the wrong node */
     public void start(boolean unruly) {
-        for (int i = dice.between(1, 3); i > 0; i--)
-            new Producer(this, "s" + i, unruly, unruly && dice.chance(0.4)).start();
+        for (int i = dice.between(1, 3); i > 0; i--) {
+            new Producer(this, "s" + i, unruly, false).start();
+            if (unruly && dice.chance(0.4)) new Producer(this, "r" + i, false, true).start();
+        }
         for (int i = dice.between(2, 3); i > 0; i--) new Session(this, unruly).start();
     }
 

@@ -49,7 +49,7 @@ final class Producer {
         this.dice = clients.dice;
         this.connections = new Connections(clients);
         this.stream = stream;
-        this.unruly = unruly && !reports;
+        this.unruly = unruly;
         this.paceNanos = dice.spread(100 * Timeline.MILLI, 600 * Timeline.MILLI);
         this.server = clients.anyServer();
         if (reports) keepContact();

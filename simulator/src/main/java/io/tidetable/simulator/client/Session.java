@@ -27,6 +27,7 @@ final class Session {
     private final Map<Ledger.Key, Long> stamps = new HashMap<>();
     private final Map<Ledger.Key, Long> lastCounts = new HashMap<>();
     private long highestEpoch;
+    private int steps;
 
     Session(Clients clients, boolean unruly) {
         this.clients = clients;
@@ -46,9 +47,9 @@ final class Session {
         else if (choice < 65) read(key, needed(key), false, _ -> {});
         else if (choice < 85) read(expiring() ? clients.anyKey(Ledger.LATELY) : key, 0, false, _ -> {});
         else if (choice < 93) read(key, needed(key), false, this::readOthersAt);
-        else if (choice < 95) readAgain();
-        else if (choice < 98) readOnceSpread(key);
+        else if (choice < 97) readAgain();
         else sync();
+        if (++steps % 32 == 0) readOnceSpread(key);
     }
 
     private void update(Ledger.Key key) {

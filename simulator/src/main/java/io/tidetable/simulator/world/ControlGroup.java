@@ -28,6 +28,7 @@ public final class ControlGroup {
     private ControlLog.Machine machine = Node.newMachine();
     private @Nullable ControlMember leader;
     private List<String> successors = List.of();
+    private boolean handOversSucceed;
     private long electionAt;
     private boolean commitDue;
     private long stalledUntil;
@@ -85,9 +86,14 @@ public final class ControlGroup {
         });
     }
 
-    /** As with Ratis, the lead goes to one of those voters. Any other may win if none of them can. */
+    /** From now on a chosen successor answers in time, and so wins as it does with Ratis. */
+    public void letHandOversSucceed() {
+        handOversSucceed = true;
+    }
+
+    /** Any voter may win, as when the chosen one does not answer, until {@link #letHandOversSucceed}. */
     void handOver(List<String> preferred) {
-        successors = preferred;
+        successors = handOversSucceed ? preferred : List.of();
         depose();
     }
 
