@@ -2,6 +2,7 @@
 import contextlib
 import fcntl
 import os
+import shutil
 import signal
 import struct
 import subprocess
@@ -55,6 +56,13 @@ class Machine:
     def switch_on(self) -> None:
         run("mount", "-o", "loop,discard,noinit_itable", self._image, self.disk)
         run("ip", "link", "set", self.name, "master", SWITCH)
+
+    def leave_no_room_to_spill(self) -> None:
+        """A node spills no rows into the last tenth of its disk. The file that takes the rest takes nothing of the host's disk."""
+        usage = shutil.disk_usage(self.disk)
+        with (self.disk / "other-data").open("wb") as file:
+            os.posix_fallocate(file.fileno(), 0, usage.free - usage.total // 10)
+            os.fsync(file.fileno())
 
     def start(self, log_name: str, *words: object) -> None:
         """The process and all that it starts end with the machine's power."""

@@ -17,7 +17,7 @@ RECOVERY_LIMIT = 120
 # Once anything is stuck the run has failed, and only its evidence is left to gather.
 LIMIT_ONCE_STUCK = 10
 ODD_ENDINGS = {1: "é", 2: "☃😀", 3: '"', 4: "\\", 5: "\t x"}
-DRILLS_CAUSE = re.compile("marked stale|has waited|Kafka source|user code|not deterministic|memory is at its limit")
+DRILLS_CAUSE = re.compile("marked stale|has waited|Kafka source|user code|not deterministic|memory is at its limit|memory is short")
 # Status lists these among its problems also while it is healthy.
 NOTICE = re.compile("^note: |damage was found")
 

@@ -80,6 +80,9 @@ class TimetableRun:
     def _found(self) -> None:
         run(TIDETABLE, "secrets", "create", self._secrets, "--hosts", ",".join(machine.host for machine in self.machines))
         for machine in self.machines:
+            # The memory drill must reach the limit, and rows that move to disk never would.
+            if not self.plan.viewers:
+                machine.leave_no_room_to_spill()
             self._boot(machine)
         for seeds in filter(None, (self._nodes, self._spare_nodes)):
             run(TIDETABLE, "found", f"--secrets={self._secrets}", f"--seeds={seeds}")
