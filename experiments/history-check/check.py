@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """check.py FOLDER judges a record of Load.java. Exit code 1: a promise is broken. Lines marked "note" are admitted by the manual."""
-import bisect, collections, itertools, json, re, sys
+import bisect, collections, itertools, json, os, re, sys
 
 S, INF = 10**9, float("inf")
 FIELDS = "u0 u1 u2 u3 e0 e1 e2 e3 last cas".split()
 
 
 def load(folder):
-    return [json.loads(line) for name in ("a", "b", "final", "faults") for line in open(f"{folder}/{name}.jsonl")]
+    names = ["a", "b", "final", "faults"] + ["crowd"] * os.path.exists(f"{folder}/crowd.jsonl")
+    return [json.loads(line) for name in names for line in open(f"{folder}/{name}.jsonl")]
 
 
 def bits(row, at): return sum(row[at + i] << 62 * i for i in range(4)) if row else 0
@@ -50,6 +51,7 @@ def judge(record):
         if "res" in r: need("H2/R10/L2 no answer outside the manual's list", r["res"] != "odd", r)
         if r["k"] in ("u", "r") and r["p"] == "java": need("L1 a call ends by its deadline (3 s allowed)", r["t1"] - r["t0"] < 13 * S, r)
     for r in kinds["oops"]: need("the load itself ran without an error", False, r)
+    if kinds["start"][0].get("crowd"): need("P1/P2 the crowd's rows hold each of its writes once", [r["wrong_rows"] for r in kinds["crowd"]] == [0], kinds["crowd"])
     for r in kinds["crash"]: need("no node ends by itself", False, r)
     for r in kinds["healthy"]: need("C24 healthy within two minutes", r["ok"], r)
 
@@ -278,6 +280,8 @@ def main(folder, show=2):
     broken, judged = judge(record)
     calls = collections.Counter((r["k"], r.get("p", "java"), r["res"] + (" stale" if r.get("stale") else "")) for r in record if "res" in r)
     print(sum(calls.values()), "calls:", "; ".join(f"{' '.join(k)} {n}" for k, n in sorted(calls.items())))
+    for r in record:
+        if r["k"] == "crowd": print("the crowd:", {k: v for k, v in r.items() if k not in ("k", "t0", "t1")})
     for rule in sorted(judged):
         print(f"{len(broken.get(rule, ())):6} of {judged[rule]:8}  {rule}")
         for evidence in broken.get(rule, ())[:0 if rule.startswith("note") else show]:

@@ -19,10 +19,12 @@ p.add_argument("--sparse", action="store_true", help="writes in short bursts, ea
 p.add_argument("--sums", action="store_true", help="adds that overflow too")
 p.add_argument("--whole", action="store_true", help="each fault waits until the cluster is healthy")
 p.add_argument("--defaults", action="store_true", help="4,096 partitions and the shipped JVM options")
+p.add_argument("--crowd", type=float, default=0, metavar="SCALE", help="a further load with that share of Tidewater's rates")
 p.add_argument("settings", nargs="*", help="after --, flags for the nodes")
 a = p.parse_args()
 rng = random.Random(a.seed)
 if a.sparse: os.environ["SPARSE"] = "1"
+if a.crowd: a.settings.append("--param=crowd=1")
 if a.sums: os.environ["SUMS"] = "1"
 
 
@@ -112,11 +114,12 @@ def keep(v):
 
 
 with Cluster(a.nodes, a.settings, quick=not a.defaults) as c:
-    sh(f"{c.jdk}/bin/javac", "-proc:none", "-cp", "cli/target/lib/*", "-d", f"{c.dir}/classes", *(f"{HERE}/{name}.java" for name in ("Load", "Batches", "Sentries")))
+    sh(f"{c.jdk}/bin/javac", "-proc:none", "-cp", "cli/target/lib/*", "-d", f"{c.dir}/classes", *(f"{HERE}/{name}.java" for name in ("Load", "Batches", "Sentries", "Crowd")))
     for v in c.nodes: keep(v)
     faults, began = open(f"{c.dir}/faults.jsonl", "w"), now()
     note(k="start", t0=began, t1=began, **vars(a))
     loads = [c.java(host, "Load", c.dir, c.port, c.n, side, stdin=subprocess.PIPE, stderr=open(f"{c.dir}/{side}.log", "w")) for host, side in ((101, "a"), (102, "b"))]
+    if a.crowd: loads.append(c.java(101, "Crowd", c.dir, c.port, c.n, a.crowd, stdin=subprocess.PIPE, stderr=open(f"{c.dir}/crowd.log", "w")))
     time.sleep(10)
     while now() < began + a.seconds * 1e9:
         fault(rng.choice(a.faults.split(",")))
