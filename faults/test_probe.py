@@ -64,7 +64,7 @@ def true_record():
         "replay": {"op": "drill", "kind": "dice", "problems": [DIFFERED], "rolled": [20, 30]},
         "status": {"op": "status", "problems": []},
         "halted": {"op": "halted", "problems": [DIFFERED]},
-        "memory": {"op": "drill", "kind": "memory", "made": 640, "problems": [FULL]},
+        "memory": {"op": "drill", "kind": "memory", "made": 640, "cold_bytes": 0, "problems": [FULL]},
         "foreign": {"op": "foreign", "node": "n1", "exit": 1, "log": "its folder belongs to another cluster"},
         "survey": {"op": "survey", "stage": "then", "rows": {KEYS[0]: rows()[0]},
                    "statuses": {"a": {"healthy": False, "problems": [LOST]}}},
@@ -165,6 +165,7 @@ class DrillsTest(unittest.TestCase):
 
     def test_memory_that_never_pushed_back(self):
         self.assertEqual(doctored("memory", problems=[]), {"drills"})
+        self.assertEqual(doctored("memory", problems=[], cold_bytes=1 << 30), set())
 
     def test_a_foreign_disk_that_was_accepted(self):
         self.assertEqual(doctored("foreign", exit=None), {"drills"})

@@ -7,6 +7,9 @@ from .ledger_checks import wrong_accounts, wrong_letters
 from .promises import difference
 from .replay import MARK
 
+# Nodes that have moved so much of the memory drill's rows to disk need not push back on input.
+ENOUGH_COLD_BYTES = 256 << 20
+
 
 def names_hang(problems, key):
     return any("post_entries" in problem and f"'{key}'" in problem for problem in problems)
@@ -46,7 +49,7 @@ def drills(history):
             yield "a jar with another vector length was deployed"
         if kind == "hang" and not names_hang(problems, drill["key"]):
             yield f"status did not name the stage and key {drill['key']} that hung: {problems}"
-        if kind == "memory" and not is_at_memory_limit(problems):
+        if kind == "memory" and not is_at_memory_limit(problems) and drill["cold_bytes"] < ENOUGH_COLD_BYTES:
             yield f"input was not pushed back on after {drill['made']} rows of 256 KiB: {problems}"
     rolled = [range(*drill["rolled"]) for drill in history.entries["drill"] if drill["kind"] == "dice"]
     told = {problem for op in ("drill", "status", "halted") for entry in history.entries[op] for problem in entry.get("problems") or ()}

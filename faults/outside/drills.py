@@ -7,7 +7,7 @@ import time
 from typing import Any
 
 from .clients import Client, row_path
-from .drill_checks import asks_to_accept, blames_only_dice, is_at_memory_limit, names_hang
+from .drill_checks import ENOUGH_COLD_BYTES, asks_to_accept, blames_only_dice, is_at_memory_limit, names_hang
 from .ledger import EDITIONS
 from .ledger_clients import Auditor
 from .record import OK
@@ -148,17 +148,24 @@ class Operator(Client):
         return {"problems": problems, "rolled": [rolled.start, rolled.stop]}
 
     def memory(self):
-        """Makes rows until input is pushed back on. Then reads and deletes them, and the batch that was held must commit."""
+        """Makes rows until input is pushed back on, or many are on disk. Then reads and deletes them, and the batch that was held must commit."""
         self.run.upset = True
-        first = self._sacks
-        problems = self._problems_once(is_at_memory_limit, lambda: self._sacks - first < MOST_SACKS and self._send_sacks())
+        first, cold_bytes = self._sacks, 0
+
+        def is_far_enough(problems: list[str]) -> bool:
+            nonlocal cold_bytes
+            nodes = self.http.call(self.any_node(), "/v1/status", timeout=2.0)["answer"].get("nodes", [])
+            cold_bytes = sum(((node.get("load") or {}).get("spill") or {}).get("bytes", 0) for node in nodes)
+            return is_at_memory_limit(problems) or cold_bytes >= ENOUGH_COLD_BYTES
+
+        problems = self._problems_once(is_far_enough, lambda: self._sacks - first < MOST_SACKS and self._send_sacks())
         made = self._sacks
         self._send_sacks()
         self.run.await_("a read at the memory limit", lambda: "epoch" in self._call(f"ballast:{self.run.prefix}{first}")["answer"])
         self._delete_sacks(first, made)
         self.run.await_("input, after deletes have freed memory", self._send_sacks)
         self._delete_sacks(made, self._sacks)
-        return {"problems": problems, "made": made - first}
+        return {"problems": problems, "made": made - first, "cold_bytes": cold_bytes}
 
     def _send_sacks(self):
         names = (json.dumps({"name": f"{self.run.prefix}{self._sacks + n}"}) for n in range(SACKS_A_BATCH))
