@@ -1,0 +1,3 @@
+# The final check of the promises
+
+Its runs are yet to be made.
