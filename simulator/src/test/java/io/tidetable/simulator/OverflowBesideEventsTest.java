@@ -4,6 +4,7 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.simulator.job.Extra;
@@ -16,10 +17,9 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.tidetable.core.message.Message;
-import org.junit.jupiter.api.Test;
 
 /** P2: an add that is answered as saved is applied, whatever the events of the running epoch do to its field. */
 class OverflowBesideEventsTest extends SmallEpochs {
@@ -38,7 +38,9 @@ class OverflowBesideEventsTest extends SmallEpochs {
         world.timeline.runFor(2 * SECOND);
     }
 
-    @ParameterizedTest @ValueSource(classes = {ToExecutor.Shuffles.class, ToController.Ran.class}) void anAddThatComesWhileTheEpochRunsGoesBeforeItsEvents(Class<? extends Message> step) {
+    @ParameterizedTest
+    @ValueSource(classes = {ToExecutor.Shuffles.class, ToController.Ran.class})
+    void anAddThatComesWhileTheEpochRunsGoesBeforeItsEvents(Class<? extends Message> step) {
         List<Reply> posted = raiseAfter(0);
         untilSent(ToExecutor.Opening.class, () -> {});
         delayShuffles(20 * MILLI);

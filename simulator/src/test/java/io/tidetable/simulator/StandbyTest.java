@@ -4,6 +4,7 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.Placement;
@@ -19,10 +20,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.tidetable.core.message.Message;
-import org.junit.jupiter.api.Test;
 
 /** What a standby does for one row. Seeds check that whatever standbys answer keeps the promises. */
 class StandbyTest {
@@ -111,7 +111,9 @@ class StandbyTest {
             assertThat(ownersRow()).isEqualTo(row);
         }
 
-        @ParameterizedTest @ValueSource(classes = {ToExecutor.Shuffles.class, ToController.Ran.class}) void itTakesBackAnEpochThatIsAborted(Class<? extends Message> step) {
+        @ParameterizedTest
+        @ValueSource(classes = {ToExecutor.Shuffles.class, ToController.Ran.class})
+        void itTakesBackAnEpochThatIsAborted(Class<? extends Message> step) {
             commitMove(0);
             standby().handicaps.standbyDelayNanos = 100 * MILLI;
             List<Reply> acknowledged = ask(leader(), move(1));

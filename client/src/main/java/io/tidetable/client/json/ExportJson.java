@@ -79,7 +79,11 @@ public final class ExportJson {
      * page can take gigabytes.
      */
     public static int writeInParts(
-            Consumer<byte[]> parts, RowPage page, long epoch, Expiry expiry, @Nullable Function<Row, @Nullable String> fieldsOf) {
+            Consumer<byte[]> parts,
+            RowPage page,
+            long epoch,
+            Expiry expiry,
+            @Nullable Function<Row, @Nullable String> fieldsOf) {
         JsonText text = new JsonText((int) Math.min(4L * page.bytes().length, 2 * PART_BYTES));
         int rows = write(text, page, epoch, expiry, fieldsOf, () -> {
             if (text.size() >= PART_BYTES) parts.accept(text.take());
@@ -89,7 +93,12 @@ public final class ExportJson {
     }
 
     private static int write(
-            JsonText out, RowPage page, long epoch, Expiry expiry, @Nullable Function<Row, @Nullable String> fieldsOf, Runnable afterLine) {
+            JsonText out,
+            RowPage page,
+            long epoch,
+            Expiry expiry,
+            @Nullable Function<Row, @Nullable String> fieldsOf,
+            Runnable afterLine) {
         byte[] bytes = page.bytes();
         Schema given = page.table();
         boolean dated = hasDeadline(given);

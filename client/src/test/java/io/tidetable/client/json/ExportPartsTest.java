@@ -23,7 +23,8 @@ class ExportPartsTest {
         ExportJson.write(whole, page, 7);
 
         List<byte[]> parts = new ArrayList<>();
-        assertThat(ExportJson.writeInParts(parts::add, page, 7, ExportJson.Expiry.NONE, null)).isEqualTo(26);
+        assertThat(ExportJson.writeInParts(parts::add, page, 7, ExportJson.Expiry.NONE, null))
+                .isEqualTo(26);
 
         assertThat(parts).map(part -> part.length).allMatch(bytes -> bytes < 2 << 20);
         var joined = new ByteArrayOutputStream();

@@ -80,7 +80,8 @@ public final class TableExport {
         var layouts = PackedRecords.areIn(table) ? PackedRecords.layouts(table, source.catalog()) : null;
         try (Progress progress = Progress.ofRecords(table, Progress.UNKNOWN)) {
             Consumer<RowPage> writer = page -> {
-                int count = ExportJson.writeInParts(lines -> append(out, finish.apply(lines)), page, source.epoch(), source.expiry(), layouts);
+                int count = ExportJson.writeInParts(
+                        lines -> append(out, finish.apply(lines)), page, source.epoch(), source.expiry(), layouts);
                 rows.add(count);
                 progress.add(count);
             };
