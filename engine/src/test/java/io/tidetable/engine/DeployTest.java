@@ -144,7 +144,7 @@ class DeployTest {
         assertRefused(
                 FIRST,
                 job -> job.source("s").map(job.table("t"), (_, _) -> {}),
-                "a map after source 's' leads to no stage");
+                "a map after source 's' leads to no stage: send its records to a fold or an output");
     }
 
     private static void assertRefused(Job before, Job next, String cause) {

@@ -174,13 +174,14 @@ public final class IngestCommand extends OneJobCommand {
     private IOException cutShort(Exception cause, @Nullable String stream) {
         String how =
                 streamName == null && stream != null ? " with the same input and --finished --stream " + stream : "";
+        String advice = "";
         if (cause instanceof RefusedException refused && refused.reason() == Refusal.LATE)
-            how += " with --accept-late, which makes dead letters of the late events,";
+            advice = " Add --accept-late, which makes dead letters of the late events.";
         if (cause instanceof RefusedException refused && refused.reason() == Refusal.LEAP)
-            how += " with the dates mended, or with --accept-leap if the leap is real,";
+            advice = " Correct the dates first, or add --accept-leap if the leap is real.";
         return new IOException(
                 String.valueOf(cause.getMessage()).replaceFirst("\\.$", "")
-                        + ". Part of the input may be committed: run this again" + how + " to go on from there.",
+                        + ". Part of the input may be committed: run this again" + how + " to go on from there." + advice,
                 cause);
     }
 
