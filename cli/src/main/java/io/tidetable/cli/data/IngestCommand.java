@@ -181,7 +181,8 @@ public final class IngestCommand extends OneJobCommand {
             advice = " Correct the dates first, or add --accept-leap if the leap is real.";
         return new IOException(
                 String.valueOf(cause.getMessage()).replaceFirst("\\.$", "")
-                        + ". Part of the input may be committed: run this again" + how + " to go on from there." + advice,
+                        + ". Part of the input may be committed: run this again" + how + " to go on from there."
+                        + advice,
                 cause);
     }
 

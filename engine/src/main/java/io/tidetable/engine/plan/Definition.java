@@ -193,7 +193,8 @@ public final class Definition implements JobBuilder {
                             || name.equals(JobSpec.PAUSED.name()),
                     "the job has no parameter '" + name + "'; it has " + askedFor);
         require(mayBeEmpty || !all(DeclaredTable.class).isEmpty(), "the job declares no table");
-        for (DeclaredFlow flow : deadEnds) require(!flow.steps.isEmpty(), flow.origin + " leads to no stage: send its records to a fold or an output");
+        for (DeclaredFlow flow : deadEnds)
+            require(!flow.steps.isEmpty(), flow.origin + " leads to no stage: send its records to a fold or an output");
         for (DeclaredSchema schema : schemas) Catalogs.checkSize(schema.toString(), schema.fields);
     }
 }

@@ -32,7 +32,7 @@ import org.HdrHistogram.Histogram;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
-/** The benchmark of docs/kafka.md, which {@code bench/data-rates kafka} runs. */
+/** The benchmark of docs/performance.md, which {@code bench/data-rates kafka} runs. */
 final class KafkaRate {
 
     private static final int BEACON_MILLIS = 10;

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * The benchmark of docs/outputs.md: it gives a running cluster a sink, and reads the topic until the nodes have had no input for
+ * The benchmark of outputs: it gives a running cluster a sink, and reads the topic until the nodes have had no input for
  * a while. It runs only when named, as {@code bench/outputs} does.
  */
 class SinkRate {
