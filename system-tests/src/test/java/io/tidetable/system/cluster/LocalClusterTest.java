@@ -88,6 +88,13 @@ class LocalClusterTest {
                     .isEqualTo("rw-------");
             assertThat(run("found", "--config", dir.resolve("n1.conf").toString()))
                     .contains("nothing was founded");
+
+            // Without a usable folder, the retired node ends before the others have a controller.
+            cluster.stop();
+            PathUtils.deleteDirectory(leaving.dir());
+            Files.createFile(leaving.dir());
+            cluster.revive();
+            assertThat(cluster.node("n3").process()).isEmpty();
         }
         assertThat(LocalCluster.open(dir).nodes())
                 .allMatch(node -> node.process().isEmpty());

@@ -5,6 +5,7 @@ import io.tidetable.client.Operator;
 import io.tidetable.client.TidetableException;
 import io.tidetable.wire.Problem;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JobStatus;
 import io.tidetable.wire.view.TopicProgress;
 import java.io.IOException;
@@ -18,8 +19,10 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -39,12 +42,16 @@ final class Readiness {
 
     private static final Duration BROKERS_ANSWER = Duration.ofSeconds(15);
 
+    private static final Duration CONTROLLER_ANSWERS = Duration.ofSeconds(30);
+
+    private final ClusterFolder folder;
     private final ClientOptions client;
     private final Optional<SSLSocketFactory> tls;
     private long lastIncompleteNanos = System.nanoTime();
     private Optional<Status> stale = Optional.empty();
 
     Readiness(ClusterFolder folder) throws IOException {
+        this.folder = folder;
         client = folder.clientOptions().withTimeout(TIMEOUT);
         tls = folder.usesTls() ? Optional.of(trusting(folder.secrets().authority())) : Optional.empty();
     }
@@ -91,11 +98,20 @@ final class Readiness {
         return stale.map(Status::problems).orElse(List.of());
     }
 
-    boolean isRetired(LocalNode node) {
-        return status().stream()
-                .flatMap(status -> status.nodes().stream())
-                .anyMatch(member ->
-                        member.id().equals(node.id()) && member.state().equals("retired"));
+    /** Only a controller is sure to know, so this waits for one while the other nodes may still be starting. */
+    boolean isRetired(LocalNode node) throws IOException {
+        if (Files.exists(folder.unfounded())) return false;
+        Set<String> retired = new HashSet<>();
+        Await.until(CONTROLLER_ANSWERS, () -> {
+            Optional<Status> status = ask(cluster -> cluster.status(JobDirectory.MAIN));
+            status.stream()
+                    .flatMap(answer -> answer.nodes().stream())
+                    .filter(member -> member.state().equals("retired"))
+                    .forEach(member -> retired.add(member.id()));
+            return status.filter(answer -> !answer.controller().isEmpty()).isPresent()
+                    || folder.nodes().stream().allMatch(other -> other.process().isEmpty());
+        });
+        return retired.contains(node.id());
     }
 
     String problems(List<LocalNode> nodes) {
