@@ -71,6 +71,11 @@ final class Scheduler {
 
     private static final Map<Function, MethodHandle> LINKED = new ConcurrentHashMap<>();
 
+    /** Workers ask for their core thousands of times a second, and only a constant handle compiles to a plain call. */
+    private static final class CurrentCore {
+        static final MethodHandle FUNCTION = new Function("sched_getcpu", List.of()).link();
+    }
+
     private Scheduler() {}
 
     /** The cores on which this thread may run, in ascending order. The list is empty if the system does not say. */
@@ -88,7 +93,11 @@ final class Scheduler {
     }
 
     static int currentCore() {
-        return call("sched_getcpu", List.of());
+        try {
+            return (int) CurrentCore.FUNCTION.invokeExact();
+        } catch (Throwable e) {
+            throw new InternalError(e);
+        }
     }
 
     static int idOfThisThread() {
