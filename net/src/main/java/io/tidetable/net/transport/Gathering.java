@@ -49,11 +49,6 @@ public final class Gathering {
         return pays;
     }
 
-    /** Whether the node lacks ample time. That begins at a lower load than gathering does. */
-    public boolean isBusy() {
-        return busy;
-    }
-
     /**
      * The time from one turn of a network thread to its next, or 0 if the thread should not sleep. Sleeping leaves the core to batch
      * work. Without batch work, sleeping would only slow down callers that wait for each answer.

@@ -42,7 +42,7 @@ class GatheringTest {
     void aLoadNearTheLimitNeitherBeginsNorEndsIt() {
         gathering.review(0.25, 2, SECOND);
         assertThat(gathering.pays()).isFalse();
-        assertThat(gathering.isBusy()).isTrue();
+        assertThat(gathering.lingerDivisor()).isEqualTo(2);
         gathering.review(0.1, 2, SECOND);
         gathering.review(0.25, 2, SECOND);
         assertThat(gathering.pays()).isTrue();

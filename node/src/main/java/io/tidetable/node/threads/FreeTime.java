@@ -25,8 +25,11 @@ public final class FreeTime implements AutoCloseable {
     /** Cores are crowded if threads of normal priority leave less than this share of them. */
     private static final double MIN_LEFT = 0.2;
 
-    /** Request threads never fill their own cores this far. Some other program is there too. */
+    /** The cores that a node keeps for its requests are full if less than this share of them is left. */
     private static final double MIN_LEFT_BESIDE_REQUESTS = 0.05;
+
+    /** If those cores are full, and the request threads have used less than this share of them, some other program is there too. */
+    private static final double MIN_OWN_SHARE = 0.7;
 
     private final Gathering gathering;
     private final List<Integer> allowed = Scheduler.allowedCores();
@@ -95,11 +98,11 @@ public final class FreeTime implements AutoCloseable {
         gathering.noteIdleShare(times.idleSince(before, allowed));
         gathering.review(Math.min(times.idleSince(before, allowed), unused), share, elapsed);
         boolean crowded = times.leftSince(before, allowed) < MIN_LEFT;
-        boolean contested = times.leftSince(before, placement.requestCores()) < MIN_LEFT_BESIDE_REQUESTS;
-        ThreadPlacement.Use use = placement.use();
-        yielding.review(times.idleSince(before, allowed), (double) use.workerNanos() / elapsed);
-        double requestCores = (double) use.requestNanos() / elapsed;
-        placement.place(gathering.isBusy() && !crowded && !contested ? requestCores : 0);
+        ThreadPlacement.Use use = placement.use(elapsed);
+        boolean contested = times.leftSince(before, placement.requestCores()) < MIN_LEFT_BESIDE_REQUESTS
+                && placement.shareUsed(use) < MIN_OWN_SHARE;
+        yielding.review(times.idleSince(before, allowed), use.workers());
+        placement.place(crowded || contested ? ThreadPlacement.Use.NONE : use);
         keptForRequests = placement.requestCores();
     }
 }

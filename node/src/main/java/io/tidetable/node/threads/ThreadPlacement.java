@@ -16,6 +16,8 @@ import java.util.regex.Pattern;
 final class ThreadPlacement {
     private static final Pattern REQUEST_THREAD = Pattern.compile("(clients|protocol|journal)-\\d.*");
 
+    private static final Pattern CLIENT_LOOP = Pattern.compile("clients-\\d.*");
+
     private static final Pattern WORKER = Pattern.compile("(worker|relief)-.*");
 
     /** This thread runs for about a millisecond at a time. With a short slice it does not wait for a compiler's long one to end. */
@@ -26,6 +28,12 @@ final class ThreadPlacement {
 
     /** Beyond this share of their cores, request threads wait too long for one another. */
     private static final double MAX_USE = 0.9;
+
+    /** The other request threads rejoin the client loops only once so much of a core is to spare, or they would move every second. */
+    private static final double REJOINING_MARGIN = 0.1;
+
+    /** A client loop with a core to itself waits for no other thread, so the loop may pass {@link #MAX_USE} and fill that core. */
+    private static final double LOOP_ALLOWANCE = 0.15;
 
     /** Below this share of one core, request threads gain too little to keep other nodes off that core. */
     private static final double MIN_USE = 0.2;
@@ -43,6 +51,7 @@ final class ThreadPlacement {
 
     private static final class Placed {
         final boolean servesRequests;
+        final boolean isClientLoop;
         final boolean startsProcesses;
         final boolean isWorker;
         List<Integer> cores = List.of();
@@ -51,6 +60,7 @@ final class ThreadPlacement {
         Placed(SystemThread thread) {
             String name = thread.name();
             servesRequests = REQUEST_THREAD.matcher(name).matches();
+            isClientLoop = CLIENT_LOOP.matcher(name).matches();
             isWorker = WORKER.matcher(name).matches();
             startsProcesses = STARTS_PROCESSES.matcher(name).matches();
             if (servesRequests || BRIEF_QUERIES.matcher(name).matches())
@@ -67,6 +77,20 @@ final class ThreadPlacement {
     private final double share;
     private final Map<SystemThread, Placed> threads = new HashMap<>();
     private boolean everPlaced;
+    private Plan plan = Plan.NONE;
+
+    /**
+     * @param cores how many cores the node keeps for its requests
+     * @param loopsOnly whether only the client loops run on those cores, and not the other request threads
+     */
+    record Plan(int cores, boolean loopsOnly) {
+        static final Plan NONE = new Plan(0, false);
+    }
+
+    /** How many cores each kind of thread has kept busy. The client loops count among the request threads too. */
+    record Use(double requests, double clientLoops, double workers) {
+        static final Use NONE = new Use(0, 0, 0);
+    }
 
     /** @param share how many of the allowed cores are this node's */
     ThreadPlacement(CoreClaims claims, List<Integer> allowed, double share) {
@@ -88,14 +112,33 @@ final class ThreadPlacement {
         return held == needed + 1 && use > needed * (MAX_USE - MIN_USE) ? held : needed;
     }
 
+    /**
+     * Redis and HTTP clients can make the request threads outgrow the cores that the node may keep. The client loops then keep those
+     * cores alone, since a busy loop that the system places waits for tens of milliseconds. See journal/stalls-of-unplaced-threads.md.
+     */
+    static Plan planFor(Use use, Plan last, double share) {
+        double margin = last.loopsOnly ? REJOINING_MARGIN : 0;
+        int forAll = coresFor(use.requests + margin, last.cores, share);
+        if (forAll > 0 || use.clientLoops < use.requests / 2) return new Plan(forAll, false);
+        int forLoops = coresFor(use.clientLoops - LOOP_ALLOWANCE, last.cores, share);
+        return new Plan(forLoops, forLoops > 0);
+    }
+
+    /** The share of the node's own cores that the threads on those cores have used. */
+    double shareUsed(Use use) {
+        return (plan.loopsOnly ? use.clientLoops : use.requests) / Math.max(1, plan.cores);
+    }
+
     List<Integer> requestCores() {
         return claims.own();
     }
 
-    /** @param use how many cores the request threads keep busy, or 0 to leave all threads to the system */
-    void place(double use) throws IOException {
-        claims.hold(coresFor(use, claims.own().size(), share));
+    /** @param use {@link Use#NONE} leaves all threads to the system */
+    void place(Use use) throws IOException {
+        plan = planFor(use, plan, share);
+        claims.hold(plan.cores);
         List<Integer> own = claims.own();
+        if (own.isEmpty()) plan = Plan.NONE;
         everPlaced |= !own.isEmpty();
         if (!everPlaced) return;
         List<Integer> open = own.isEmpty() ? allowed : claims.open();
@@ -105,7 +148,7 @@ final class ThreadPlacement {
         threads.forEach((thread, placed) -> {
             List<Integer> cores;
             if (own.isEmpty() || placed.startsProcesses) cores = allowed;
-            else if (placed.servesRequests) cores = own;
+            else if (plan.loopsOnly ? placed.isClientLoop : placed.servesRequests) cores = own;
             else if (!roomy) cores = allowed;
             else cores = placed.isWorker ? open : unclaimed;
             if (!cores.equals(placed.cores)) Scheduler.confine(thread.id(), cores);
@@ -113,14 +156,13 @@ final class ThreadPlacement {
         });
     }
 
-    record Use(long requestNanos, long workerNanos) {}
-
-    /** Lists the threads anew, and returns for how long they have run since the last call. */
-    Use use() {
+    /** Lists the threads anew, and returns what they have used in the time since the last call. */
+    Use use(long elapsedNanos) {
         List<SystemThread> running = SystemThread.all();
         threads.keySet().retainAll(Set.copyOf(running));
-        long requestNanos = 0;
-        long workerNanos = 0;
+        double requestNanos = 0;
+        double loopNanos = 0;
+        double workerNanos = 0;
         for (SystemThread thread : running) {
             Placed placed = threads.computeIfAbsent(thread, Placed::new);
             if (!placed.servesRequests && !placed.isWorker) continue;
@@ -128,7 +170,8 @@ final class ThreadPlacement {
             placed.processorNanos = Math.max(before, thread.processorNanos());
             if (placed.isWorker) workerNanos += placed.processorNanos - before;
             else requestNanos += placed.processorNanos - before;
+            if (placed.isClientLoop) loopNanos += placed.processorNanos - before;
         }
-        return new Use(requestNanos, workerNanos);
+        return new Use(requestNanos / elapsedNanos, loopNanos / elapsedNanos, workerNanos / elapsedNanos);
     }
 }

@@ -2,6 +2,8 @@ package io.tidetable.node.threads;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.node.threads.ThreadPlacement.Plan;
+import io.tidetable.node.threads.ThreadPlacement.Use;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,6 +36,29 @@ class ThreadPlacementTest {
     }
 
     @Test
+    void busyClientLoopsKeepTheirCoreWhenAllRequestThreadsNoLongerFit() {
+        Plan together = new Plan(1, false);
+        Plan loopsOnly = new Plan(1, true);
+        assertThat(ThreadPlacement.planFor(new Use(0.85, 0.6, 0), together, 1.6))
+                .isEqualTo(together);
+        assertThat(ThreadPlacement.planFor(new Use(0.95, 0.7, 0), together, 1.6))
+                .isEqualTo(loopsOnly);
+        assertThat(ThreadPlacement.planFor(new Use(1.2, 0.98, 0), loopsOnly, 1.6))
+                .isEqualTo(loopsOnly);
+        assertThat(ThreadPlacement.planFor(new Use(0.85, 0.6, 0), loopsOnly, 1.6))
+                .isEqualTo(loopsOnly);
+        assertThat(ThreadPlacement.planFor(new Use(0.7, 0.5, 0), loopsOnly, 1.6))
+                .isEqualTo(together);
+        assertThat(ThreadPlacement.planFor(Use.NONE, loopsOnly, 1.6)).isEqualTo(Plan.NONE);
+    }
+
+    @Test
+    void aBusyProtocolThreadIsNotPutAmongTheWorkers() {
+        assertThat(ThreadPlacement.planFor(new Use(0.95, 0.3, 0), new Plan(1, false), 1.6))
+                .isEqualTo(Plan.NONE);
+    }
+
+    @Test
     void nodesClaimDifferentCoresAndAllOrNone() throws IOException {
         try (CoreClaims first = new CoreClaims(folder.resolve("claims"), CORES);
                 CoreClaims second = new CoreClaims(folder.resolve("claims"), CORES)) {
@@ -54,14 +79,22 @@ class ThreadPlacementTest {
         List<Integer> allowed = Scheduler.allowedCores();
         try (CoreClaims claims = new CoreClaims(folder.resolve("claims"), allowed);
                 ExecutorService loop = Executors.newSingleThreadExecutor(
-                        Thread.ofPlatform().name("clients-9-9").factory())) {
+                        Thread.ofPlatform().name("clients-9-9").factory());
+                ExecutorService protocol = Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().name("protocol-9-9").factory())) {
+            assertThat(protocol.submit(Scheduler::allowedCores).get()).isEqualTo(allowed);
             assertThat(loop.submit(Scheduler::allowedCores).get()).isEqualTo(allowed);
             ThreadPlacement placement = new ThreadPlacement(claims, allowed, 2);
-            assertThat(placement.use().requestNanos()).isNotNegative();
-            placement.place(0.5);
+            assertThat(placement.use(1_000_000_000).requests()).isNotNegative();
+            placement.place(new Use(0.5, 0.3, 0));
             assertThat(loop.submit(Scheduler::allowedCores).get()).hasSize(1).isEqualTo(claims.own());
             assertThat(Scheduler.allowedCores()).isEqualTo(allowed);
-            placement.place(0);
+            assertThat(protocol.submit(Scheduler::allowedCores).get()).isEqualTo(claims.own());
+            placement.place(new Use(0.95, 0.7, 0));
+            assertThat(loop.submit(Scheduler::allowedCores).get()).hasSize(1).isEqualTo(claims.own());
+            if (allowed.size() > 1)
+                assertThat(protocol.submit(Scheduler::allowedCores).get()).doesNotContainAnyElementsOf(claims.own());
+            placement.place(Use.NONE);
             assertThat(loop.submit(Scheduler::allowedCores).get()).isEqualTo(allowed);
         }
     }

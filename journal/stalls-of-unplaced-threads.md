@@ -1,0 +1,55 @@
+# Stalls of unplaced threads
+
+## The problem
+
+With every read through the Redis port or through HTTP, the main job missed its limits even at 0.5x. Most seconds had a read p99 under 10 ms, and a few had 70 to 190 ms. Those stalls hit updates too.
+The suspects were a wait for an epoch to be revealed, a wait for an account's own updates, storms of hedged reads, the compiler, the collector and the generator.
+
+The floor is far lower. Five nodes use 5.3 of their eight cores at 1x with Redis readers, and a read's own way takes about 3.3 ms.
+
+## The trace
+
+A temporary build logged, for each 100 ms: slow lists by owner, waits for a reveal, hedges, repeated reads, and whether the node had [placed its threads](placed-threads.md).
+Beside it ran the JVMs' logs of safepoints, and a sampler of each client loop's running and waiting time. One cluster changed its rules every 3 or 4 s.
+The runs had 1 million viewers and 300,000 videos, and no wrong answer. Other work loaded the machine's other half.
+
+| Redis readers at 1x, p99 of each second | read, ms | update, ms |
+| --- | --- | --- |
+| threads placed, 12 s | 6 to 13 | 11 to 20 |
+| placed, and hedges only after 60 ms, 18 s | 6 to 23 | 12 to 28 |
+| not placed, and hedges only after 60 ms, 17 s | 27 to 120 | 18 to 49 |
+
+So the stalls come whenever a node leaves its threads to the system. In such a stall, all five client loops were runnable and waiting for 50 to 80 ms of each 100, while one to three cores idled.
+The test machine's kernel starts with `sched_vcpu_pack=15`, and seems to gather threads on few cores. Another kernel may stall less; none was tried.
+A pipelined read needs all five loops, so it meets the longest of their waits. A Java read needs one loop.
+
+A node gave up its placement in three cases, and Redis and HTTP readers lead into each:
+
+| old rule | why these readers met it | new rule |
+| --- | --- | --- |
+| Half of the cores are free | 0.5x takes about half of the cores. | Free cores do not matter. Request threads that use a fifth of a core are placed. |
+| The request threads use over 0.9 of the one core that a node of five may keep | HTTP at 0.5x takes 0.8 to 1.07. | The client loop keeps the core, and the other request threads move to the unclaimed cores. |
+| Under 5% of that core is left, which was taken for another program | The node's own use and the host's steal add up to that. | It counts only if the node's own use is under 70%. |
+
+Only the second case was seen to happen by itself in these traces. The other two follow from the code and the measured loads.
+
+| HTTP readers at 0.5x, p99 of each second | read, ms | update, ms |
+| --- | --- | --- |
+| the old rules, 8 s | 35 to 118 | 24 to 43 |
+| the client loop keeps the core, 8 s | 7 to 14 | 19 to 38 |
+
+## What lost
+
+**Always giving the loop the core alone.** With Redis readers at 1.5x, that took a usual second's read p99 from 8-12 to 5-8 ms, and raised update p99 from 14-20 to 20-51 ms. So the threads part only when they no longer fit.
+
+**Later hedges.** A late list becomes a call for each of its rows, and every stall had thousands of those. But they follow a stall and do not cause it: the first table's second row is no better than its first.
+
+## The other suspects
+
+| suspect | finding |
+| --- | --- |
+| Waits for a reveal | 0 to 7 ms for each epoch while threads are placed. One wait of 141 ms came in 32 s at 1.5x. |
+| Waits for the account's own updates | No read was handed back by its owner in a second without a stall. The benchmark's readers never update. |
+| The collector | Warm nodes' safepoints took up to 17 ms, and mostly under 3. In the first minute they took up to 102 ms, nearly all of it to reach the safepoint. |
+| The compiler | It takes 2 cores in the first minute, and reads are stale for 25 to 45 s after a cold start under load. |
+| The generator | Its threads ran half of the time, and mostly waited under 5 ms of each 100. |
