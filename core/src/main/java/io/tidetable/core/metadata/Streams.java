@@ -7,6 +7,7 @@ import io.tidetable.core.metadata.decision.StreamTime;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.catalog.SinkState;
+import io.tidetable.wire.jobs.Feed;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -37,7 +38,9 @@ final class Streams {
 
     private boolean underClosure(StreamId stream) {
         String name = stream.name();
-        if (name.startsWith(Catalog.RESEND_PREFIX) || SinkState.isStream(name)) return false;
+        // Resends, sinks and feeds cannot go on under another name.
+        if (name.startsWith(Catalog.RESEND_PREFIX) || SinkState.isStream(name) || name.equals(Feed.STREAM))
+            return false;
         return prefixLengths.stream()
                 .takeWhile(length -> length <= name.length())
                 .mapToObj(
