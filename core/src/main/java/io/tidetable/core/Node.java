@@ -51,7 +51,7 @@ public final class Node {
         disk = new DiskProbe(context);
         membership = new Membership(context, lease, disk, this::stateChanged);
         forwarder = new Forwarder(context, lease, membership);
-        leadership = new Leadership(config, ports);
+        leadership = new Leadership(config, ports, lease);
     }
 
     /** What each voter applies the control log to. */

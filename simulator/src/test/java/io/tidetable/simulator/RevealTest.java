@@ -1,6 +1,7 @@
 package io.tidetable.simulator;
 
 import static io.tidetable.simulator.time.Timeline.MILLI;
+import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.job.Ledger;
@@ -124,6 +125,27 @@ class RevealTest extends AccountScript {
         world.timeline.runFor(
                 ((Reply.AtEpoch) answer(leader(), new Request.AwaitEpoch(0, before + 1, 2000))).revealedInNanos());
         assertThat(epochOf(pooled(OTHER))).isGreaterThan(before);
+    }
+
+    /** That epoch cannot spread before the old controller's read lease has ended. */
+    @Test
+    void aNewControllerHidesItsFirstEpochWhileTheEpochBeforeIsFresh() {
+        Server owner = owner(partition(OTHER));
+        while (world.control.leader().orElse(owner).equals(owner)) {
+            world.control.depose();
+            world.timeline.runFor(3 * SECOND);
+        }
+        answer(owner, move(events++));
+        long before = state.committed();
+        answer(owner, new Request.AwaitEpoch(0, before, 2000));
+        leader().kill();
+        produce(owner, move(events++));
+        within(1, () -> state.committed() > before);
+
+        for (int millis = 0; millis < 100; millis++) {
+            assertThat(epochOf(pooled(OTHER))).isEqualTo(before);
+            world.timeline.runFor(MILLI);
+        }
     }
 
     private void assertOnlyThePoolGets(long stamp, Server server, Request.Read read) {

@@ -79,14 +79,14 @@ final class Controller {
     private long proposedNanos;
     private boolean installed;
 
-    Controller(LeaderContext context, SenderDirectory senders, ToMember.Hiccups hiccups) {
+    Controller(LeaderContext context, SenderDirectory senders, ToMember.Hiccups hiccups, long inheritedFreshNanos) {
         this.context = context;
         state = context.state();
         var detector = new FailureDetector(state, context.tuning());
         pauses = new OwnPauses(detector.patience(), context.now());
         tracker = new HeartbeatTracker(context, detector);
         missing = new MissingSenders(context, senders);
-        freshness = new Freshness(context, missing);
+        freshness = new Freshness(context, missing, inheritedFreshNanos);
         leases = new Leases(context, tracker, freshness);
         fencing = new Fencing(context, tracker, detector);
         admissions = new Admissions(context, tracker, fencing);

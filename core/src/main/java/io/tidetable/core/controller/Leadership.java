@@ -3,6 +3,7 @@ package io.tidetable.core.controller;
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.input.SenderDirectory;
+import io.tidetable.core.member.Lease;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.metadata.ClusterState;
@@ -17,13 +18,15 @@ import org.jspecify.annotations.Nullable;
 public final class Leadership implements ControlLog.Listener {
     private final NodeConfig config;
     private final Ports ports;
+    private final Lease lease;
     private final SenderDirectory senders = new SenderDirectory();
     private ToMember.Hiccups hiccups = ToMember.Hiccups.NONE;
     private @Nullable Controller controller;
 
-    public Leadership(NodeConfig config, Ports ports) {
+    public Leadership(NodeConfig config, Ports ports, Lease lease) {
         this.config = config;
         this.ports = ports;
+        this.lease = lease;
     }
 
     @Override
@@ -35,7 +38,7 @@ public final class Leadership implements ControlLog.Listener {
 
     private void takeLead(ClusterState state) {
         following();
-        controller = new Controller(new LeaderContext(config, ports, state), senders, hiccups);
+        controller = new Controller(new LeaderContext(config, ports, state), senders, hiccups, lease.freshNanos());
         controller.start();
     }
 

@@ -42,6 +42,7 @@ public final class Freshness {
     private final LeaderContext context;
     private final ClusterState state;
     private final MissingSenders missing;
+    private final long inheritedFreshNanos;
     private final Map<Peer, Input> inputs = new LinkedHashMap<>();
 
     /** Of the latest tick: each member's lag, and once the epoch has ended, the reports whose ranges it took. */
@@ -61,7 +62,9 @@ public final class Freshness {
     private boolean ended;
     private boolean first = true;
 
-    public Freshness(LeaderContext context, MissingSenders missing) {
+    /** @param inheritedFreshNanos the last {@link #freshNanos} that an earlier controller told this node */
+    public Freshness(LeaderContext context, MissingSenders missing, long inheritedFreshNanos) {
+        this.inheritedFreshNanos = inheritedFreshNanos;
         this.missing = missing;
         this.context = context;
         state = context.state();
@@ -211,6 +214,11 @@ public final class Freshness {
     /** All input that reached the cluster before this is committed. */
     public long closedTimestampNanos() {
         return closedTimestampNanos;
+    }
+
+    /** About when the members' reads turn stale. After an election they still go by what the last controller told them. */
+    public long freshUntilNanos() {
+        return Lease.freshUntil(Math.max(freshNanos, inheritedFreshNanos), state.intervalNanos());
     }
 
     /** All that was sent before this is committed. */

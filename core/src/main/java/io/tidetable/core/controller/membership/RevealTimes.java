@@ -2,7 +2,6 @@ package io.tidetable.core.controller.membership;
 
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.input.Freshness;
-import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.RecentPeak;
 import io.tidetable.core.message.ToMember;
 import java.util.concurrent.TimeUnit;
@@ -73,7 +72,7 @@ final class RevealTimes {
         // The news that the epoch has spread takes the same way as the commit did.
         newest.putOff(
                 2 * spreadTimes.greatestNanos(context.now()),
-                Lease.freshUntil(freshness.freshNanos(), context.state().intervalNanos()));
+                freshness.freshUntilNanos());
     }
 
     Moment newest() {
