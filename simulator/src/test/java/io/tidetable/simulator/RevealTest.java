@@ -4,6 +4,7 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.message.ToController;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.ReadOptions;
@@ -125,6 +126,19 @@ class RevealTest extends AccountScript {
         world.timeline.runFor(
                 ((Reply.AtEpoch) answer(leader(), new Request.AwaitEpoch(0, before + 1, 2000))).revealedInNanos());
         assertThat(epochOf(pooled(OTHER))).isGreaterThan(before);
+    }
+
+    @Test
+    void aControllerThatIsBusyPastTheMomentDoesNotPutItOff() {
+        long before = state.committed();
+        produce(leader(), move(events++));
+        untilSent(ToController.Follows.class, () -> {});
+        assertThat(state.committed()).isGreaterThan(before);
+        Objects.requireNonNull(leader().incarnation()).holdUp(150 * MILLI);
+        Objects.requireNonNull(follower().incarnation()).holdUp(160 * MILLI);
+
+        assertThat(answer(leader(), new Request.AwaitEpoch(0, before + 1, 2000)))
+                .isEqualTo(new Reply.AtEpoch(0, state.committed()));
     }
 
     /** That epoch cannot spread before the old controller's read lease has ended. */

@@ -45,7 +45,10 @@ final class RevealTimes {
             atNanos = laterNanos;
             var reveal = new ToMember.Reveal(version, atNanos);
             context.state().members().forEach(member -> context.send(member.peer(), reveal));
-            context.after(delayNanos / 2, () -> putOff(GROWTH * delayNanos, lastNanos));
+            context.after(delayNanos / 2, () -> {
+                // Once the moment has passed, reads are waiting for the new epoch, and a later moment would hold them.
+                if (context.now() < atNanos) putOff(GROWTH * delayNanos, lastNanos);
+            });
         }
     }
 
@@ -70,9 +73,7 @@ final class RevealTimes {
         if (!poolsRead) return;
         poolsRead = false;
         // The news that the epoch has spread takes the same way as the commit did.
-        newest.putOff(
-                2 * spreadTimes.greatestNanos(context.now()),
-                freshness.freshUntilNanos());
+        newest.putOff(2 * spreadTimes.greatestNanos(context.now()), freshness.freshUntilNanos());
     }
 
     Moment newest() {
