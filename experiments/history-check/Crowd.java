@@ -45,7 +45,7 @@ class Crowd extends Load {
         dir = args[0]; port = Integer.parseInt(args[1]); nodes = Integer.parseInt(args[2]); side = "crowd";
         double share = Double.parseDouble(args[3]) / TICKS_A_SECOND;
         out = Files.newBufferedWriter(Path.of(dir, "crowd.jsonl"));
-        Tidetable client = connect("admin");
+        Tidetable client = connect("secrets/admin");
         List<Producer> producers = new ArrayList<>();
         while (producers.size() < PRODUCERS) producers.add(client.producer("throng"));
         for (Producer producer : producers) eachTick(() -> {
