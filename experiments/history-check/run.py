@@ -7,7 +7,7 @@ sys.path.append(f"{HERE}/../../bugs/lib/history")
 from cluster import Cluster, now, sh
 import check
 
-ALL = "isolate,split,oneway,link,link1,bridge,reset,flap,pause,pause,kill,term,wipe,rollback,clientcut,clientpause,splitreset"
+ALL = "isolate,split,oneway,link,link1,bridge,reset,flap,pause,pause,kill,term,wipe,rollback,clientcut,clientpause,splitreset,lossy,stutter,cutkill"
 p = argparse.ArgumentParser()
 p.add_argument("--nodes", type=int, default=5)
 p.add_argument("--seconds", type=int, default=180)
@@ -64,6 +64,7 @@ def fault(kind: str, chosen: list[int] | None = None) -> None:
     other = leader if leader in rest and rng.random() < .6 else rng.choice(rest)
     seconds = float(rng.choice(a.lengths.split(",")))
     cuts = {"isolate": both(victims, rest), "reset": both(victims, rest), "flap": both(victims, rest),
+            "lossy": both(victims, rest), "cutkill": both(victims[:1], [i for i in c.nodes if i != victims[0]]),
             "split": both(victims + [102], rest) + both([101], victims),
             "splitreset": both(victims + [102], rest) + both([101], victims),
             "oneway": rng.choice([[(v, r) for v in victims for r in rest], [(r, v) for v in victims for r in rest]]),
@@ -73,14 +74,19 @@ def fault(kind: str, chosen: list[int] | None = None) -> None:
     t0 = now()
     if kind in cuts:
         for _ in range(4 if kind == "flap" else 1):
-            hosts = c.cut(cuts[kind], "reject with tcp reset" if kind.endswith("reset") else "drop")
+            hosts = c.cut(cuts[kind], "reject with tcp reset" if kind.endswith("reset") else "numgen random mod 100 < 20 drop" if kind == "lossy" else "drop")
             t0 = now()
             alert()
+            if kind == "cutkill":
+                time.sleep(rng.uniform(.1, 1.2))
+                c.kill(other)
+                c.start(other)
             time.sleep(rng.uniform(.4, 1.5) if kind == "flap" else seconds)
             t1 = now()
             c.heal(hosts)
             note(k="fault", kind=kind, t0=t0, t1=t1, victims=victims, other=other, leader=leader, s=round((t1 - t0) / 1e9, 1))
             if kind == "flap": time.sleep(rng.uniform(.2, 1))
+        if kind == "cutkill": healthy()
         return
     if kind == "pause":
         for v in victims: c.signal(v, signal.SIGSTOP)
@@ -88,6 +94,13 @@ def fault(kind: str, chosen: list[int] | None = None) -> None:
         time.sleep(seconds)
         for v in victims: c.signal(v, signal.SIGCONT)
         alert()
+    elif kind == "stutter":
+        for v in rng.choices(c.nodes, k=8):
+            c.signal(v, signal.SIGSTOP)
+            alert()
+            time.sleep(rng.uniform(.2, .9))
+            c.signal(v, signal.SIGCONT)
+            time.sleep(rng.uniform(.1, 1))
     elif kind == "clientpause":
         loads[1].send_signal(signal.SIGSTOP)
         time.sleep(min(seconds, 2.5))
