@@ -23,24 +23,38 @@ So the stalls come whenever a node leaves its threads to the system. In such a s
 The test machine's kernel starts with `sched_vcpu_pack=15`, and seems to gather threads on few cores. Another kernel may stall less; none was tried.
 A pipelined read needs all five loops, so it meets the longest of their waits. A Java read needs one loop.
 
-A node gave up its placement in three cases, and Redis and HTTP readers lead into each:
+A node gave up its placement in three cases:
 
-| old rule | why these readers met it | new rule |
+| old rule | how these readers can meet it | new rule |
 | --- | --- | --- |
-| Half of the cores are free | 0.5x takes about half of the cores. | Free cores do not matter. Request threads that use a fifth of a core are placed. |
+| Half of the cores are free | Loads of 0.3x to 0.5x leave up to 48% of the cores idle, which is near that line. | Free cores do not matter. Request threads that use a fifth of a core are placed. |
 | The request threads use over 0.9 of the one core that a node of five may keep | HTTP at 0.5x takes 0.8 to 1.07. | The client loop keeps the core, and the other request threads move to the unclaimed cores. |
 | Under 5% of that core is left, which was taken for another program | The node's own use and the host's steal add up to that. | It counts only if the node's own use is under 70%. |
 
-Only the second case was seen to happen by itself in these traces. The other two follow from the code and the measured loads.
+Only the second case was seen to happen by itself in these traces. The other two follow from the code and the measured loads, and their own gains were not measured.
 
 | HTTP readers at 0.5x, p99 of each second | read, ms | update, ms |
 | --- | --- | --- |
 | the old rules, 8 s | 35 to 118 | 24 to 43 |
 | the client loop keeps the core, 8 s | 7 to 14 | 19 to 38 |
 
+## What it costs elsewhere
+
+| the old rules against the new, in turn | old | new |
+| --- | --- | --- |
+| `HMGET` pipelined by 32 with no other load, thousands a second, in three timings of about 1 s | 602, 413, 515 | 566, 472, 626 |
+| the same, not pipelined | 49, 37, 34 | 40, 44, 48 |
+| Cold nodes that meet HTTP readers at 0.4x at once, one run of 46 s each: read p50, s | 16.9 | 10.7 |
+| the same: update p99, ms | 3,604 | 346 |
+| the same: stale reads, millions | 1.0 | 1.3 |
+
+The first two rows differ by less than their noise. The cold nodes were overloaded for the whole run under both rules, since uncompiled code and the compiler filled all eight cores.
+
 ## What lost
 
 **Always giving the loop the core alone.** With Redis readers at 1.5x, that took a usual second's read p99 from 8-12 to 5-8 ms, and raised update p99 from 14-20 to 20-51 ms. So the threads part only when they no longer fit.
+
+**A fixed core for each protocol thread that has left its loop,** with the journal thread staying. The one run was overloaded while the host took 0.3 to 1.4 cores away, so it showed nothing. That is still the next thing to try.
 
 **Later hedges.** A late list becomes a call for each of its rows, and every stall had thousands of those. But they follow a stall and do not cause it: the first table's second row is no better than its first.
 
