@@ -155,6 +155,8 @@ class RevealTest extends AccountScript {
         leader().kill();
         produce(owner, move(events++));
         within(1, () -> state.committed() > before);
+        untilSent(ToController.Follows.class, () -> {});
+        Objects.requireNonNull(leader().incarnation()).holdUp(30 * MILLI);
 
         for (int millis = 0; millis < 100; millis++) {
             assertThat(epochOf(pooled(OTHER))).isEqualTo(before);

@@ -68,7 +68,7 @@ public final class ReadLeases {
 
     /** Call after each decision, before it is sent to the members. If it is a commit, they learn when its epoch will be revealed. */
     public void announceReveal() {
-        if (epoch != state.wholeEpoch()) reveals.committed();
+        if (epoch != state.wholeEpoch()) reveals.committed(spreadVersion < notableVersion);
     }
 
     /** Call after each decision, once it has been sent to the members. They confirm each commit and each routing version. */

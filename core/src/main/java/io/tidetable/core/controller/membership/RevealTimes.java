@@ -67,13 +67,18 @@ final class RevealTimes {
         if (nanos < longestDelayNanos()) spreadTimes.note(nanos, context.now() + MEMORY_NANOS);
     }
 
-    /** Call before a commit is sent to the members. Its epoch is hidden only if pools are reading, and while the epoch before is fresh. */
-    void committed() {
+    /**
+     * Call before a commit is sent to the members. Its epoch is hidden only if pools are reading, and while the epoch before is fresh.
+     *
+     * @param heldUp whether an earlier decision has yet to spread, as while a lost node's read lease runs
+     */
+    void committed(boolean heldUp) {
         newest = new Moment();
         if (!poolsRead) return;
         poolsRead = false;
         // The news that the epoch has spread takes the same way as the commit did.
-        newest.putOff(2 * spreadTimes.greatestNanos(context.now()), freshness.freshUntilNanos());
+        long delayNanos = heldUp ? longestDelayNanos() : 2 * spreadTimes.greatestNanos(context.now());
+        newest.putOff(delayNanos, freshness.freshUntilNanos());
     }
 
     Moment newest() {
