@@ -294,3 +294,5 @@ The suspects are the shorter commit groups, the later start of gathering and `Wo
 
 A repeat of the newer commit's bot run on another machine fell behind too, while that host withheld 814 s from its 32 cores. Its control did not finish.
 The relief crew did half of the workers' work there, and update p99 was 194 ms, so `Yielding` may relieve too readily in an overload.
+
+[Later runs](what-limits-the-load.md) tested these suspects, and found no regression.
