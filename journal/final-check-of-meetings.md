@@ -47,6 +47,7 @@ The nine had failed to start because the checker ran another cluster on their po
 | 2, with Kafka and the files | Passed. |
 | 3, the earlier script, by mistake | Passed. |
 | 4, at `865e5214`, with all old commands | Failed on a wrong expectation: the old `rewind` gives up by itself, with "not being read yet", before a node can refuse it. |
+| 5, at `1ddaf666` | Passed. |
 
 ## Meetings
 
@@ -68,6 +69,8 @@ Clusters had five or six nodes, 5 to 12 partitions a job, and light load.
 | An upstream removed and deployed anew while a node was down, and later restored alone | The copy followed. The returning node served no old row, old cursors were refused, and the output's feed waited and said why. |
 | `import --no-changes` into a published table, and `table delete` of a copy | Refused. |
 | A backup of 0.6.0 restored as a named job, and a cluster's `main` restored into `dev` | Both ended with the backup's count of rows. The rows were not compared. |
+
+`./run-tests long` passed at `46f241bb`, in its only run.
 
 The drain and the erasure that were meant to be under way at the upgrade had both ended before the kill, so those two cases show little.
 
