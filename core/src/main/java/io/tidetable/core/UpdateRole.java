@@ -5,10 +5,10 @@ import io.tidetable.core.member.Lease;
 import io.tidetable.core.message.ToLog;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.wal.GroupCommit;
-import io.tidetable.core.wal.HiddenUpdates;
-import io.tidetable.core.wal.LogCopies;
 import io.tidetable.core.wal.OwnedLogs;
 import io.tidetable.core.wal.Updates;
+import io.tidetable.core.wal.copy.HiddenUpdates;
+import io.tidetable.core.wal.copy.LogCopies;
 
 /** Logs the updates of the partitions that this node owns, and keeps its copies of its replica sets' logs. */
 final class UpdateRole implements Role {

@@ -12,7 +12,7 @@ import io.tidetable.core.message.ToReplicator;
 import io.tidetable.core.metadata.Placement;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.cluster.TrafficClass;
-import io.tidetable.core.wal.EncodedTails;
+import io.tidetable.core.wal.format.EncodedTails;
 import io.tidetable.simulator.job.Write;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;

@@ -2,9 +2,9 @@ package io.tidetable.core.read;
 
 import io.tidetable.core.member.Context;
 import io.tidetable.core.spi.Caller;
-import io.tidetable.core.wal.HiddenUpdates;
-import io.tidetable.core.wal.LogCopies;
 import io.tidetable.core.wal.OwnedLogs;
+import io.tidetable.core.wal.copy.HiddenUpdates;
+import io.tidetable.core.wal.copy.LogCopies;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;

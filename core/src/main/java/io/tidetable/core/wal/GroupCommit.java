@@ -6,6 +6,7 @@ import io.tidetable.core.message.ToLog;
 import io.tidetable.core.metadata.ReplicaSet;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.cluster.TrafficClass;
+import io.tidetable.core.wal.format.EncodedEntries;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,6 +68,11 @@ public final class GroupCommit {
 
     public GroupCommit(Context context) {
         this.context = context;
+    }
+
+    /** Commit groups keep to the wall clock, so that where clocks agree a follower syncs its owners' commit groups together. */
+    public static long untilNext(long wallNanos, long commitGroupNanos) {
+        return commitGroupNanos - Math.floorMod(wallNanos, commitGroupNanos);
     }
 
     void add(OwnedLog log, EpochUpdates updates, int number, FlatEntry entry) {

@@ -14,6 +14,7 @@ import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.replica.Replicas;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.cluster.TrafficClass;
+import io.tidetable.core.wal.format.EncodedTails;
 import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.RowUpdateReader;
 import java.nio.charset.StandardCharsets;

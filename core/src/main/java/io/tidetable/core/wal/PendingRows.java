@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * | seven times: fingerprint: 4, stamp: 4 | unused: 4, the highest stamp that had to make room: 4 |
  * </pre>
  */
-final class PendingRows {
+public final class PendingRows {
     private static final int SLOTS_PER_PARTITION = 32;
     private static final int MAX_SLOTS = 1 << 17;
     private static final int ENTRIES = 7;
@@ -76,7 +76,7 @@ final class PendingRows {
     }
 
     /** Stands for one account's updates of one row. Its lowest bits depend on the account alone. */
-    static long key(String account, long rowHash) {
+    public static long key(String account, long rowHash) {
         return ((rowHash + account.hashCode()) * 0x9e3779b97f4a7c15L & ~ACCOUNT_MASK)
                 | (account.hashCode() & ACCOUNT_MASK);
     }

@@ -55,7 +55,7 @@ final class UpdateInbox {
         if (commitGroupNanos > 0) {
             context.host()
                     .urgentlyAfter(
-                            untilNextCommitGroup(context.host().wallNanos(), commitGroupNanos), this::commitGroup);
+                            GroupCommit.untilNext(context.host().wallNanos(), commitGroupNanos), this::commitGroup);
             return;
         }
         if (!rest()) context.host().urgentlyAfter(0, this::commitGroup);
@@ -65,11 +65,6 @@ final class UpdateInbox {
     private synchronized boolean rest() {
         commitGroupDue = !batches.isEmpty();
         return !commitGroupDue;
-    }
-
-    /** Commit groups keep to the wall clock, so that where clocks agree a follower syncs its owners' commit groups together. */
-    static long untilNextCommitGroup(long wallNanos, long commitGroupNanos) {
-        return commitGroupNanos - Math.floorMod(wallNanos, commitGroupNanos);
     }
 
     private int drain() {

@@ -1,2 +1,2 @@
-/** The update log: as the owner, who orders and acknowledges updates, and as one of the copies that save them. */
+/** The update log at a partition's owner, who orders updates, sends them to the copies and acknowledges them. */
 package io.tidetable.core.wal;

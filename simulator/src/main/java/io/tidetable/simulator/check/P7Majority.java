@@ -4,7 +4,7 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToLog;
-import io.tidetable.core.wal.LogCopies;
+import io.tidetable.core.wal.copy.LogCopies;
 import io.tidetable.simulator.job.Tokens;
 import io.tidetable.simulator.time.Show;
 import io.tidetable.simulator.world.Server;

@@ -1,4 +1,4 @@
-package io.tidetable.core.wal;
+package io.tidetable.core.wal.format;
 
 import io.tidetable.core.message.FlatEntry;
 import io.tidetable.wire.Packed;
@@ -9,14 +9,14 @@ import java.util.Arrays;
 import java.util.List;
 
 /** A {@link JournalRecord.Entries} in the making, as bytes, so that an entry can join several for the price of a copy. */
-final class EncodedEntries {
+public final class EncodedEntries {
     /** The record's format and tag, and a count of zero in one byte. */
     private static final byte[] EMPTY = JournalRecord.CODEC.encode(new JournalRecord.Entries(List.of()));
 
     /** A buffer that large updates have grown beyond this is not kept. */
     private static final int KEPT_BYTES = 256 << 10;
 
-    interface Visitor {
+    public interface Visitor {
         void take(long term, FlatEntry entry);
     }
 
@@ -25,20 +25,20 @@ final class EncodedEntries {
     private int count;
 
     /** Reads a record of the current format in place. */
-    static void forEach(byte[] record, Visitor visitor) {
+    public static void forEach(byte[] record, Visitor visitor) {
         var in = new PackedReader(record, EMPTY.length - 1, record.length);
         var entry = new FlatEntry();
         for (int left = in.length(), at = in.position(); left > 0; left--, at = entry.end())
             visitor.take((long) BigEndian.LONGS.get(record, at), entry.open(record, at + Long.BYTES));
     }
 
-    void clear() {
+    public void clear() {
         if (bytes.length > KEPT_BYTES) bytes = new byte[0];
         used = 0;
         count = 0;
     }
 
-    void add(long term, FlatEntry entry) {
+    public void add(long term, FlatEntry entry) {
         int end = used + Long.BYTES + entry.length();
         if (end > bytes.length) bytes = Arrays.copyOf(bytes, Math.max(end, 2 * bytes.length));
         BigEndian.LONGS.set(bytes, used, term);
@@ -46,7 +46,7 @@ final class EncodedEntries {
         count++;
     }
 
-    byte[] toRecord() {
+    public byte[] toRecord() {
         int headBytes = EMPTY.length - 1;
         byte[] record = Arrays.copyOf(EMPTY, headBytes + Varint.varintSize(count) + used);
         System.arraycopy(bytes, 0, record, Packed.putVarint(record, headBytes, count), used);

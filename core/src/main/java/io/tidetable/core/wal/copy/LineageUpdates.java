@@ -1,9 +1,10 @@
-package io.tidetable.core.wal;
+package io.tidetable.core.wal.copy;
 
 import io.tidetable.core.lineage.Lineage;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.spi.storage.ChunkBatch;
 import io.tidetable.core.spi.storage.HistoryChunk;
+import io.tidetable.core.wal.PendingRows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,8 +1,9 @@
-package io.tidetable.core.wal;
+package io.tidetable.core.wal.copy;
 
 import io.tidetable.core.member.Context;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.storage.Journal;
+import io.tidetable.core.wal.GroupCommit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +37,7 @@ final class JournalGate {
         // The owner's clock may be a little ahead.
         long sent = now + commitGroupNanos / (2 * COMMIT_GROUP_DIVISOR);
         if (commitGroupNanos > 0)
-            dueNanos.put(owner.incarnation(), sent + UpdateInbox.untilNextCommitGroup(sent, commitGroupNanos));
+            dueNanos.put(owner.incarnation(), sent + GroupCommit.untilNext(sent, commitGroupNanos));
         else dueNanos.remove(owner.incarnation());
         waiting.add(new Journal.Write(record, synced));
         long momentNanos =

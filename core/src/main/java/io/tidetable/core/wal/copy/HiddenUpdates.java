@@ -1,10 +1,11 @@
-package io.tidetable.core.wal;
+package io.tidetable.core.wal.copy;
 
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Spread;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.Layout;
 import io.tidetable.core.spi.storage.ChunkBatch;
+import io.tidetable.core.wal.PendingRows;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

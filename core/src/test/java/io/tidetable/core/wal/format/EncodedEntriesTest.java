@@ -1,4 +1,4 @@
-package io.tidetable.core.wal;
+package io.tidetable.core.wal.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

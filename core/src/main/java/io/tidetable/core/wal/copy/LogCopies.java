@@ -1,4 +1,4 @@
-package io.tidetable.core.wal;
+package io.tidetable.core.wal.copy;
 
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.DiskWatch;
@@ -13,6 +13,10 @@ import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.core.spi.storage.ChunkBatch;
 import io.tidetable.core.spi.storage.Journal;
+import io.tidetable.core.wal.PendingRows;
+import io.tidetable.core.wal.format.EncodedEntries;
+import io.tidetable.core.wal.format.EncodedTails;
+import io.tidetable.core.wal.format.JournalRecord;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

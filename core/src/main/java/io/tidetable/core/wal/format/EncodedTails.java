@@ -1,4 +1,4 @@
-package io.tidetable.core.wal;
+package io.tidetable.core.wal.format;
 
 import io.tidetable.core.message.FlatEntries;
 import io.tidetable.core.message.Tail;
@@ -30,7 +30,7 @@ public final class EncodedTails {
 
     private EncodedTails() {}
 
-    static byte[] write(List<Tail> tails) {
+    public static byte[] write(List<Tail> tails) {
         int size = HEAD_BYTES + Varint.varintSize(tails.size());
         for (Tail tail : tails)
             size += COUNT

@@ -1,4 +1,4 @@
-package io.tidetable.core.wal;
+package io.tidetable.core.wal.format;
 
 import io.tidetable.core.message.Tail;
 import io.tidetable.core.message.ToLog;
@@ -7,7 +7,7 @@ import io.tidetable.wire.codec.Tag;
 import java.util.List;
 
 /** What a member of replica sets writes to its journal. */
-sealed interface JournalRecord {
+public sealed interface JournalRecord {
     StoredCodec<JournalRecord> CODEC = StoredCodec.of(JournalRecord.class);
 
     /** New segments. */

@@ -1,8 +1,9 @@
-package io.tidetable.core.wal;
+package io.tidetable.core.wal.copy;
 
 import io.tidetable.core.message.FlatEntries;
 import io.tidetable.core.message.FlatEntry;
 import io.tidetable.core.message.Tail;
+import io.tidetable.core.wal.PendingRows;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

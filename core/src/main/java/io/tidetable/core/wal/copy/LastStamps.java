@@ -1,6 +1,7 @@
-package io.tidetable.core.wal;
+package io.tidetable.core.wal.copy;
 
 import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.wal.PendingRows;
 import io.tidetable.wire.RowUpdate;
 import java.util.HashMap;
 import java.util.Map;
