@@ -1,13 +1,13 @@
 package io.tidetable.client;
 
-import io.tidetable.wire.BatchKind;
-import io.tidetable.wire.BatchOptions;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
-import io.tidetable.wire.KafkaEntry;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
-import io.tidetable.wire.TimeRules;
+import io.tidetable.wire.batch.BatchKind;
+import io.tidetable.wire.batch.BatchOptions;
+import io.tidetable.wire.batch.KafkaEntry;
+import io.tidetable.wire.batch.TimeRules;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
@@ -59,7 +59,7 @@ public final class EventBatch {
         this.source = source;
         this.kind = kind;
         this.kafkaFormat = kafkaFormat;
-        mostEventBytes = kind.mostEntryBytes(source.name());
+        mostEventBytes = Limits.entryBytes(kind, source.name());
         fields = source.fields().toArray(Catalog.Field[]::new);
         starts = new int[fields.length];
         ends = new int[fields.length];

@@ -1,6 +1,6 @@
 package io.tidetable.client;
 
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import java.util.concurrent.CompletableFuture;
 
 /**

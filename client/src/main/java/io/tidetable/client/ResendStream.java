@@ -2,7 +2,7 @@ package io.tidetable.client;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.StoredCodec;
 import io.tidetable.wire.frame.Resent;
 

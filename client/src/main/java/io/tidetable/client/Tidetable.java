@@ -2,7 +2,7 @@ package io.tidetable.client;
 
 import io.tidetable.client.internal.Client;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -18,7 +18,7 @@ import io.tidetable.core.read.Reads;
 import io.tidetable.core.replica.Replicas;
 import io.tidetable.core.serve.RequestRouter;
 import io.tidetable.core.spi.cluster.Peer;
-import io.tidetable.wire.Problem;
+import io.tidetable.wire.view.Problem;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -3,8 +3,8 @@ package io.tidetable.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.spi.engine.Rows;
-import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.batch.BatchKind;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.tidetable.kafka.sink.KafkaSinks;
 import io.tidetable.node.jobs.ProcessRole;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.Problem;
+import io.tidetable.wire.view.Problem;
 import io.tidetable.wire.view.TopicProgress;
 import java.util.List;
 import java.util.function.Supplier;

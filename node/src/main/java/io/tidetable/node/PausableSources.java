@@ -4,7 +4,7 @@ import io.tidetable.core.spi.input.Sources;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.Problem;
+import io.tidetable.wire.view.Problem;
 import io.tidetable.wire.view.TopicProgress;
 import java.util.List;
 import java.util.OptionalLong;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.simulator.job.Extra;
-import io.tidetable.wire.BatchKind;
-import io.tidetable.wire.BatchOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.batch.BatchKind;
+import io.tidetable.wire.batch.BatchOptions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

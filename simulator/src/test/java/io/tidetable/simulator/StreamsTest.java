@@ -13,7 +13,7 @@ import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.jobs.Feed;
@@ -235,5 +236,14 @@ public record Catalog(
     /** The source's number, or -1. */
     public int sourceIndex(String name) {
         return sources.stream().map(Source::name).toList().indexOf(name);
+    }
+
+    /** Whether the source of that name takes batches of that kind. */
+    public static boolean takes(String source, BatchKind kind) {
+        return switch (kind) {
+            case EVENTS, KAFKA_RECORDS -> true;
+            case DATED_ROWS -> source.startsWith(IMPORT_PREFIX);
+            case RESENT_LETTERS -> source.equals(LETTER_SOURCE);
+        };
     }
 }

@@ -1,5 +1,8 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.batch.BatchKind;
+import io.tidetable.wire.batch.KafkaEntry;
+
 /** The stated limits that clients and nodes share. */
 public final class Limits {
     public static final int KEY_BYTES = 1024;
@@ -40,5 +43,10 @@ public final class Limits {
     /** The most that one event of that source takes. */
     public static int eventBytes(String source) {
         return source.equals(Catalog.LETTER_SOURCE) ? LETTER_BYTES : EVENT_BYTES;
+    }
+
+    /** The most bytes that one entry may take in a batch of that kind for that source. */
+    public static int entryBytes(BatchKind kind, String source) {
+        return eventBytes(source) + (kind == BatchKind.KAFKA_RECORDS ? KafkaEntry.HEADER_BYTES : 0);
     }
 }

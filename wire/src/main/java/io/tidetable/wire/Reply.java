@@ -1,6 +1,7 @@
 package io.tidetable.wire;
 
 import io.tidetable.wire.backup.TaskState;
+import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.Codec;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;

@@ -2,6 +2,8 @@ package io.tidetable.wire;
 
 import io.tidetable.wire.backup.BackupPlace;
 import io.tidetable.wire.backup.BackupTask;
+import io.tidetable.wire.batch.BatchOptions;
+import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.Codec;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;

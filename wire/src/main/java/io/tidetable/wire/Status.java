@@ -4,6 +4,7 @@ import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.jobs.JobStatus;
 import io.tidetable.wire.view.JobView;
+import io.tidetable.wire.view.Problem;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

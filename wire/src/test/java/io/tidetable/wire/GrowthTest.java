@@ -3,6 +3,7 @@ package io.tidetable.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.Codec;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;

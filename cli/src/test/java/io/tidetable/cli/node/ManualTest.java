@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.tools.settings.Settings;
-import io.tidetable.wire.Problem;
+import io.tidetable.wire.view.Problem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

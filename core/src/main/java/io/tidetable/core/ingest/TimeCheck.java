@@ -5,7 +5,7 @@ import io.tidetable.core.metadata.decision.StreamTime;
 import io.tidetable.core.spi.engine.WatermarkPosition;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.TimeRules;
+import io.tidetable.wire.batch.TimeRules;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;

@@ -7,7 +7,7 @@ import io.tidetable.core.metadata.decision.Span;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.metadata.decision.StreamTime;
 import io.tidetable.wire.PackedReader;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -9,12 +9,12 @@ import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.core.spi.engine.OutputDeadline;
 import io.tidetable.core.spi.input.Sources;
-import io.tidetable.wire.BatchKind;
-import io.tidetable.wire.Problem;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.BatchKind;
+import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.Tag;
+import io.tidetable.wire.view.Problem;
 import java.util.List;
 
 /** Messages for the controller. A node that is not the controller drops them. */

@@ -5,7 +5,7 @@ import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.metadata.decision.StreamTime;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.tidetable.core.replica;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.spi.engine.ColdRows;
 import io.tidetable.core.spi.engine.Rows;
-import io.tidetable.wire.Problem;
+import io.tidetable.wire.view.Problem;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -2,11 +2,11 @@ package io.tidetable.core.serve;
 
 import io.tidetable.core.metadata.decision.Span;
 import io.tidetable.core.read.View;
-import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.codec.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -28,8 +28,9 @@ final class RequestChecks {
         require(!batch.closes() || batch.count() == 0, "a batch that closes a stream has no events");
         String source = catalog.sources().get(batch.source()).name();
         BatchKind kind = batch.options().kind();
-        if (!kind.suits(source)) throw new MalformedException("source '" + source + "' takes no batch of " + kind);
-        int eventBytes = kind.mostEntryBytes(source);
+        if (!Catalog.takes(source, kind))
+            throw new MalformedException("source '" + source + "' takes no batch of " + kind);
+        int eventBytes = Limits.entryBytes(kind, source);
         require(
                 Packed.skipRecords(batch.events(), 0, batch.count(), eventBytes) == batch.events().length,
                 "a batch has more events than it says");

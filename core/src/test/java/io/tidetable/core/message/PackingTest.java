@@ -14,7 +14,7 @@ import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.core.spi.engine.Origins;
 import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.core.spi.engine.TimeNews;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -8,7 +8,7 @@ import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.plan.SourceWatermark;
 import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.tuple.Slots;
-import io.tidetable.wire.BatchKind;
+import io.tidetable.wire.batch.BatchKind;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;

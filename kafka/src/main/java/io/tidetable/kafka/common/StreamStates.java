@@ -6,7 +6,7 @@ import io.tidetable.client.Futures;
 import io.tidetable.client.OverlapException;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import java.util.concurrent.CompletableFuture;
 
 /** Changes the state of a stream whose offset only counts those changes. */

@@ -7,7 +7,7 @@ import io.tidetable.client.json.EventJson;
 import io.tidetable.kafka.common.RecordFormat;
 import io.tidetable.kafka.common.RegistrySettings;
 import io.tidetable.kafka.registry.RegistryValues;
-import io.tidetable.wire.KafkaEntry;
+import io.tidetable.wire.batch.KafkaEntry;
 import java.util.HashSet;
 import java.util.Set;
 

@@ -8,7 +8,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Partitioning;
-import io.tidetable.wire.Problem;
+import io.tidetable.wire.view.Problem;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.core.spi.input.Sources;
 import io.tidetable.kafka.common.KnownBrokers;
 import io.tidetable.kafka.common.SinkSettings;
-import io.tidetable.wire.Problem;
+import io.tidetable.wire.view.Problem;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.stream.Stream;

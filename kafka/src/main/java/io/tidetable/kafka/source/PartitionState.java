@@ -2,7 +2,7 @@ package io.tidetable.kafka.source;
 
 import io.tidetable.kafka.upgrade.ReleasedMarks;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.StoredCodec;
 import java.nio.ByteBuffer;
 import java.util.List;

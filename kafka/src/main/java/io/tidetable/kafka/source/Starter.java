@@ -11,7 +11,7 @@ import io.tidetable.kafka.upgrade.ReleasedMarks;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -7,7 +7,7 @@ import io.tidetable.kafka.common.StreamStates;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;

@@ -8,11 +8,11 @@ import io.tidetable.gateway.Gateway;
 import io.tidetable.gateway.http.PostedBatches;
 import io.tidetable.node.feeds.FeedSources;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Problem;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.jobs.JobDirectory;
+import io.tidetable.wire.view.Problem;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -3,9 +3,9 @@ package io.tidetable.node.jobs;
 import io.tidetable.core.spi.cluster.NameRegistry;
 import io.tidetable.core.spi.input.Sources;
 import io.tidetable.engine.jar.LoadGuard;
-import io.tidetable.wire.Problem;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.view.Problem;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -16,7 +16,7 @@ import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.Codec;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.frame.ReadFrames;

@@ -8,7 +8,7 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
 import io.tidetable.system.support.TeamJob;
 import io.tidetable.tools.cluster.LocalNode;
-import io.tidetable.wire.Problem;
+import io.tidetable.wire.view.Problem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package io.tidetable.system.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.tools.cluster.LocalNode;
-import io.tidetable.wire.Problem;
+import io.tidetable.wire.view.Problem;
 import io.tidetable.wire.view.TopicProgress;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.tidetable.client.ClusterFile;
-import io.tidetable.wire.Problem;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.view.JobView;
+import io.tidetable.wire.view.Problem;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;

@@ -6,7 +6,7 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.tools.input.Groups;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.catalog.SinkState;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -9,7 +9,7 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.tools.upgrade.ReleasedResendMarks;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.StoredCodec;
 import java.util.HashMap;
 import java.util.Map;

@@ -6,7 +6,7 @@ import io.tidetable.tools.input.Fingerprint;
 import io.tidetable.tools.input.LineListener;
 import io.tidetable.tools.input.Remarks;
 import io.tidetable.tools.input.Spool;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -5,8 +5,8 @@ import io.tidetable.client.OverlapException;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
-import io.tidetable.wire.BatchKind;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.BatchKind;
+import io.tidetable.wire.batch.StreamState;
 import java.util.concurrent.CompletableFuture;
 
 /** One stream that takes records one at a time, and passes over those that an earlier run committed. */

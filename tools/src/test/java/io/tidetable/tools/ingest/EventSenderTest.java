@@ -16,7 +16,7 @@ import io.tidetable.tools.input.Spool;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package io.tidetable.wire.catalog;
 
-import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.batch.BatchKind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

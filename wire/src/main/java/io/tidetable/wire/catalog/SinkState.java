@@ -2,7 +2,7 @@ package io.tidetable.wire.catalog;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.codec.StoredCodec;
 import java.util.Optional;

@@ -1,8 +1,8 @@
 package io.tidetable.wire.frame;
 
-import io.tidetable.wire.KafkaEntry;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.batch.KafkaEntry;
 import io.tidetable.wire.codec.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;

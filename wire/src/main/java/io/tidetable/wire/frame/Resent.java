@@ -1,10 +1,10 @@
 package io.tidetable.wire.frame;
 
-import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.KafkaEntry;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.batch.BatchKind;
+import io.tidetable.wire.batch.KafkaEntry;
 import io.tidetable.wire.codec.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;

@@ -1,10 +1,10 @@
 package io.tidetable.wire.upgrade;
 
-import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.KafkaEntry;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.batch.BatchKind;
+import io.tidetable.wire.batch.KafkaEntry;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.frame.Resent;
 import java.io.ByteArrayOutputStream;
@@ -108,7 +108,7 @@ public final class ReleasedBatch {
     }
 
     private static boolean isDatedRow(String source, byte[] entry) {
-        return BatchKind.DATED_ROWS.suits(source) && has(DATED_ROW, entry);
+        return Catalog.takes(source, BatchKind.DATED_ROWS) && has(DATED_ROW, entry);
     }
 
     private static boolean has(byte last, byte[] entry) {

@@ -1,2 +1,2 @@
-/** What the status shows of one job: its stages, its Kafka topics and its reads. */
+/** Parts of the status: the cluster's problems, and each job's stages, Kafka topics and reads. */
 package io.tidetable.wire.view;

@@ -2,10 +2,10 @@ package io.tidetable.client.internal.jobs;
 
 import io.tidetable.client.Futures;
 import io.tidetable.client.RefusedException;
-import io.tidetable.wire.Problem;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.jobs.JobStatus;
+import io.tidetable.wire.view.Problem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

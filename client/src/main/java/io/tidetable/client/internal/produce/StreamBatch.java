@@ -2,10 +2,10 @@ package io.tidetable.client.internal.produce;
 
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
-import io.tidetable.wire.BatchOptions;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.BatchOptions;
+import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.MalformedException;
 import java.nio.charset.StandardCharsets;
 

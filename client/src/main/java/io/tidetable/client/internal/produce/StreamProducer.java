@@ -9,7 +9,7 @@ import io.tidetable.client.Schema;
 import io.tidetable.client.TidetableException;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.wire.Refusal;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;

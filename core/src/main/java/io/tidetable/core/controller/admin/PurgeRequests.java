@@ -2,11 +2,11 @@ package io.tidetable.core.controller.admin;
 
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Decision;
-import io.tidetable.wire.Problem;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.erasure.ErasureState;
+import io.tidetable.wire.view.Problem;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

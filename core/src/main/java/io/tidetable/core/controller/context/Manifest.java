@@ -8,7 +8,7 @@ import io.tidetable.core.metadata.decision.Span;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.metadata.decision.StreamTime;
 import io.tidetable.core.spi.cluster.Peer;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -5,7 +5,7 @@ import io.tidetable.core.controller.time.EpochTime;
 import io.tidetable.core.controller.time.Restore;
 import io.tidetable.core.controller.time.TimerNotes;
 import io.tidetable.core.message.ToController;
-import io.tidetable.wire.Problem;
+import io.tidetable.wire.view.Problem;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

@@ -8,7 +8,7 @@ import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.wire.Limits;
-import io.tidetable.wire.Problem;
+import io.tidetable.wire.view.Problem;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;

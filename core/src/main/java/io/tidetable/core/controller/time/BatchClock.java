@@ -1,8 +1,8 @@
 package io.tidetable.core.controller.time;
 
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Problem;
 import io.tidetable.wire.Restoring;
+import io.tidetable.wire.view.Problem;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;

@@ -3,7 +3,7 @@ package io.tidetable.core.controller.time;
 import io.tidetable.core.controller.context.Reports;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Decision;
-import io.tidetable.wire.Problem;
+import io.tidetable.wire.view.Problem;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 

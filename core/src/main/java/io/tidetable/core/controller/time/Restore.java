@@ -1,8 +1,8 @@
 package io.tidetable.core.controller.time;
 
 import io.tidetable.core.metadata.ClusterState;
-import io.tidetable.wire.Problem;
 import io.tidetable.wire.Restoring;
+import io.tidetable.wire.view.Problem;
 import java.util.Optional;
 
 /** What a restore that is under way means for epochs. */

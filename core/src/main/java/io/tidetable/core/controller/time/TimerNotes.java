@@ -2,7 +2,7 @@ package io.tidetable.core.controller.time;
 
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.metadata.decision.StreamId;
-import io.tidetable.wire.Problem;
+import io.tidetable.wire.view.Problem;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

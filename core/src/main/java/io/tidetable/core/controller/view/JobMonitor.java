@@ -2,8 +2,8 @@ package io.tidetable.core.controller.view;
 
 import io.tidetable.core.message.JobActivity;
 import io.tidetable.core.spi.engine.StageWork;
-import io.tidetable.wire.Problem;
 import io.tidetable.wire.view.JobView;
+import io.tidetable.wire.view.Problem;
 import io.tidetable.wire.view.TopicProgress;
 import java.util.Comparator;
 import java.util.List;

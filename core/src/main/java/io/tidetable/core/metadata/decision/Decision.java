@@ -4,7 +4,7 @@ import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.engine.OutputClock;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.Tag;

@@ -1,7 +1,7 @@
 package io.tidetable.core.spi.engine;
 
-import io.tidetable.wire.BatchKind;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.erasure.KeyField;
 import java.util.List;
 

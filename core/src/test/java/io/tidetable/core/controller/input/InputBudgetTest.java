@@ -7,8 +7,8 @@ import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Span;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.metadata.decision.StreamTime;
-import io.tidetable.wire.BatchKind;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.BatchKind;
+import io.tidetable.wire.batch.StreamState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -6,7 +6,7 @@ import io.tidetable.client.Futures;
 import io.tidetable.client.OverlapException;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.StoredCodec;
 import java.util.HexFormat;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.tidetable.tools.ingest.stream;
 
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.StreamState;
+import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.codec.StoredCodec;
 import java.util.BitSet;

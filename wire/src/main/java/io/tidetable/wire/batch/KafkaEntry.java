@@ -1,4 +1,4 @@
-package io.tidetable.wire;
+package io.tidetable.wire.batch;
 
 import io.tidetable.wire.codec.MalformedException;
 import java.nio.ByteBuffer;
@@ -14,7 +14,7 @@ public enum KafkaEntry {
     /** The content is a packed event. */
     EVENT,
     /**
-     * The content is a {@link Packed} batch of events, from a JSON array. They share one entry because they share one offset. With
+     * The content is a {@link io.tidetable.wire.Packed} batch of events, from a JSON array. They share one entry because they share one offset. With
      * entries of their own, they could make a batch look as if each offset had one event, and a resend would be trimmed wrongly.
      */
     BUNDLE,

@@ -1,7 +1,7 @@
-package io.tidetable.wire;
+package io.tidetable.wire.batch;
 
 /**
- * What the sender of a {@link Request.Produce} says about its batch.
+ * What the sender of a {@link io.tidetable.wire.Request.Produce} says about its batch.
  *
  * @param kafkaFormat unless it is 0, the {@code KafkaFormat} in which the events were packed. No job that has another gets them.
  * @param sourceWidth unless it is 0, new events are refused once their source has more fields than this

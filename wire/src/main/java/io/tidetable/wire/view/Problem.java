@@ -1,4 +1,4 @@
-package io.tidetable.wire;
+package io.tidetable.wire.view;
 
 /**
  * One line of the status. A program goes by the code and the severity, since the text is for people and may change.
@@ -70,7 +70,7 @@ public record Problem(Code code, Severity severity, String text) {
         return severity == Severity.NOTE ? this : new Problem(code, severity, node + ": " + text);
     }
 
-    /** As {@link Status#problems} has it. */
+    /** As {@link io.tidetable.wire.Status#problems} has it. */
     public String line() {
         return severity == Severity.NOTE ? "note: " + text : text;
     }

@@ -1,0 +1,2 @@
+/** What a batch of events says about itself and its stream, beside the events. */
+package io.tidetable.wire.batch;
