@@ -1,6 +1,7 @@
 package io.tidetable.node;
 
 import io.tidetable.core.spi.Caller;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
@@ -31,7 +32,7 @@ final class Handover {
     /** Returns when no partition needs the node's copy and it does not lead, when the cluster cannot take its partitions, or at the deadline. */
     void run() throws InterruptedException {
         LOG.info("handing partitions over");
-        Reply reply = ask(new Request.HandOver(0, id));
+        Reply reply = ask(new AdminRequest.HandOver(0, id));
         boolean moving = reply instanceof Reply.Done;
         long patienceEndsNanos = System.nanoTime() + CONTROLLER_CHANGE.toNanos();
         while (moving) {

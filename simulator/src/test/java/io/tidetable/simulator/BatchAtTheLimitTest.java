@@ -10,6 +10,7 @@ import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
@@ -102,7 +103,7 @@ class BatchAtTheLimitTest extends SmallEpochs {
     /** This one makes as much, so the batch soon waits again. */
     @Test
     void aNewJobMayShowWhetherItMakesLess() {
-        assertThat(answer(leader(), new Request.Deploy(0, LedgerJob.deployment(LedgerJob.version(5)))))
+        assertThat(answer(leader(), new AdminRequest.Deploy(0, LedgerJob.deployment(LedgerJob.version(5)))))
                 .isInstanceOf(Reply.Done.class);
         untilItWaits();
     }

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,7 +20,7 @@ class ClocksTest extends Script {
     @BeforeEach
     void begin() {
         serve();
-        assertThat(answer(leader(), new Request.Deploy(0, LedgerJob.version(2))))
+        assertThat(answer(leader(), new AdminRequest.Deploy(0, LedgerJob.version(2))))
                 .isInstanceOf(Reply.Done.class);
         world.timeline.runFor(2 * SECOND);
     }
@@ -49,7 +49,7 @@ class ClocksTest extends Script {
         assertThat(batchTimeMillis() - before).isBetween(1000L, 20_000L);
         assertThat(status().problems()).anyMatch(problem -> problem.contains("accept-clock"));
 
-        assertThat(answer(follower(), new Request.AcceptClock(0))).isInstanceOf(Reply.Done.class);
+        assertThat(answer(follower(), new AdminRequest.AcceptClock(0))).isInstanceOf(Reply.Done.class);
         world.timeline.runFor(2 * SECOND);
         assertThat(batchTimeMillis() - before).isGreaterThan(AHEAD_MILLIS);
         assertThat(status().problems()).noneMatch(problem -> problem.contains("accept-clock"));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
@@ -36,18 +37,18 @@ class CurrentJobTest extends Script {
         Server cutOff = follower();
         for (Server other : world.servers) if (!other.equals(cutOff)) world.network.cut(other, cutOff);
 
-        assertThat(answer(leader(), new Request.Deploy(0, NEW_JOB))).isInstanceOf(Reply.Done.class);
+        assertThat(answer(leader(), new AdminRequest.Deploy(0, NEW_JOB))).isInstanceOf(Reply.Done.class);
 
-        assertRefused(answer(cutOff, new Request.GetJob(0)), Refusal.UNAVAILABLE);
+        assertRefused(answer(cutOff, new AdminRequest.GetJob(0)), Refusal.UNAVAILABLE);
         assertThat(answer(cutOff, new Request.GetMap(0))).matches(reply -> ((Reply.ClusterMap) reply).cutOff());
         assertRefused(answer(cutOff, new Request.Read(0, 0, 99, ACCOUNT.bytes(), 0, false, 0)), Refusal.UNAVAILABLE);
     }
 
     @Test
     void aChangeOfParametersKeepsTheJarThatWasDeployedJustBefore() {
-        ask(leader(), new Request.Deploy(0, NEW_JOB));
+        ask(leader(), new AdminRequest.Deploy(0, NEW_JOB));
 
-        var change = new Request.Deploy(0, Deployment.ofParameters(PARAMETERS));
+        var change = new AdminRequest.Deploy(0, Deployment.ofParameters(PARAMETERS));
         assertThat(answer(leader(), change)).isInstanceOf(Reply.Done.class);
 
         assertThat(state.job().spec().jar()).isEqualTo(NEW_JAR);
@@ -56,9 +57,9 @@ class CurrentJobTest extends Script {
 
     @Test
     void parametersThatWereWorkedOutFromAnEarlierJobAreRefused() {
-        var change = new Request.Deploy(
+        var change = new AdminRequest.Deploy(
                 0, Deployment.ofParameters(PARAMETERS).basedOn(state.job().number()));
-        ask(leader(), new Request.Deploy(0, NEW_JOB));
+        ask(leader(), new AdminRequest.Deploy(0, NEW_JOB));
 
         assertRefused(answer(leader(), change), Refusal.INVALID);
         assertThat(state.job().spec().parameters()).isEqualTo(NEW_JOB.parameters());
@@ -66,11 +67,11 @@ class CurrentJobTest extends Script {
 
     @Test
     void aTryThatArrivesLateNeitherRepeatsItsDeployNorUndoesTheRollback() {
-        Request deploy = ticketed(new Request.Deploy(0, NEW_JOB));
+        Request deploy = ticketed(new AdminRequest.Deploy(0, NEW_JOB));
         assertThat(answer(leader(), deploy)).isInstanceOf(Reply.Done.class);
         assertThat(answer(follower(), deploy)).isInstanceOf(Reply.Done.class);
         assertThat(state.job().number()).isEqualTo(2);
-        assertThat(answer(leader(), ticketed(new Request.Deploy(0, LedgerJob.deployment(LedgerJob.version(1))))))
+        assertThat(answer(leader(), ticketed(new AdminRequest.Deploy(0, LedgerJob.deployment(LedgerJob.version(1))))))
                 .isInstanceOf(Reply.Done.class);
 
         assertRefused(answer(follower(), deploy), Refusal.INVALID);
@@ -80,7 +81,7 @@ class CurrentJobTest extends Script {
         assertThat(state.job().number()).isEqualTo(3);
     }
 
-    private Request ticketed(Request.Admin request) {
+    private Request ticketed(AdminRequest request) {
         var ticket = (Reply.Ticket) answer(leader(), new Request.GetTicket(0));
         return new Request.Ticketed(request, ticket.takeover(), ticket.number());
     }
@@ -89,7 +90,7 @@ class CurrentJobTest extends Script {
     void aTableThatARestoreReplacedTakesNoUpdateAndItsReadersAreTold() {
         Catalog own = state.job().catalog();
         var backup = new Catalog(1, List.of(own.tables().getFirst()), List.of());
-        assertThat(answer(leader(), new Request.RestoreJob(0, LedgerJob.version(1), backup)))
+        assertThat(answer(leader(), new AdminRequest.RestoreJob(0, LedgerJob.version(1), backup)))
                 .isInstanceOf(Reply.Done.class);
         Server owner = owner(partition(ACCOUNT));
 
@@ -126,7 +127,7 @@ class CurrentJobTest extends Script {
                 new Request.GetMap(0),
                 new Request.Sync(0, 1000),
                 new Request.Pin(0, 1, 0, 1000),
-                new Request.Deploy(0, NEW_JOB));
+                new AdminRequest.Deploy(0, NEW_JOB));
 
         requests.forEach(
                 request -> Objects.requireNonNull(leader().incarnation()).node().handle(request, outliving));

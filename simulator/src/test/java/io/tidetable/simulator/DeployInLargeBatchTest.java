@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.simulator.job.Extra;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
@@ -69,6 +70,6 @@ class DeployInLargeBatchTest extends SmallEpochs {
 
     private static Request setting(String name) {
         var parameter = new JobSpec.Parameter(name, "payload");
-        return new Request.Deploy(0, Deployment.ofParameters(List.of(parameter)));
+        return new AdminRequest.Deploy(0, Deployment.ofParameters(List.of(parameter)));
     }
 }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.metadata.Placement;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,7 +29,7 @@ class DrainStatusTest extends SettlingScript {
 
     @Test
     void statusStaysHealthyThroughADrainWhichThenOutlastsARestart() {
-        assertThat(answer(leader(), new Request.Drain(0, node.name, true))).isInstanceOf(Reply.Done.class);
+        assertThat(answer(leader(), new AdminRequest.Drain(0, node.name, true))).isInstanceOf(Reply.Done.class);
         long deadline = world.now() + 30 * SECOND;
         for (Status status = status(); !shows(status, "drained"); status = status()) {
             assertThat(status.problems()).isEmpty();
@@ -46,7 +46,7 @@ class DrainStatusTest extends SettlingScript {
 
     @Test
     void aMoveIsShortOfCopiesOnceTheReplacedFollowerIsLost() {
-        answer(leader(), new Request.Drain(0, node.name, true));
+        answer(leader(), new AdminRequest.Drain(0, node.name, true));
         within(
                 10,
                 () -> IntStream.range(0, state.partitions())

@@ -5,8 +5,8 @@ import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,7 +50,7 @@ class DrainedVoterTest extends Script {
 
         assertThat(shown().state()).isEqualTo("draining");
         assertThat(status().problems()).anyMatch(problem -> problem.contains("cannot finish draining"));
-        assertThat(answer(leader(), new Request.Retire(0, voter.name))).isInstanceOf(Reply.Refused.class);
+        assertThat(answer(leader(), new AdminRequest.Retire(0, voter.name))).isInstanceOf(Reply.Refused.class);
 
         spare.start();
         world.timeline.runFor(10 * SECOND);
@@ -61,7 +61,7 @@ class DrainedVoterTest extends Script {
     @Test
     void aVoterThatHasHandedOverHoldsNoCopiesButIsNotDrained() {
         assertThat(shown().holdsCopies()).isTrue();
-        answer(voter, new Request.HandOver(0, voter.name));
+        answer(voter, new AdminRequest.HandOver(0, voter.name));
         within(60, () -> !state.needsCopyOn(voter.name));
         world.timeline.runFor(100 * MILLI);
 
@@ -70,7 +70,7 @@ class DrainedVoterTest extends Script {
     }
 
     private Reply drain(Server node) {
-        return answer(leader(), new Request.Drain(0, node.name, true));
+        return answer(leader(), new AdminRequest.Drain(0, node.name, true));
     }
 
     private Status.NodeStatus shown() {

@@ -3,10 +3,10 @@ package io.tidetable.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.job.LedgerJob;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Duty;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +42,7 @@ class DroppedDutiesTest extends Script {
     private Reply deploy(int version, List<Duty> dropped) {
         return answer(
                 leader(),
-                new Request.Deploy(0, Deployment.of(LedgerJob.version(version)).dropping(dropped)));
+                new AdminRequest.Deploy(
+                        0, Deployment.of(LedgerJob.version(version)).dropping(dropped)));
     }
 }

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -42,7 +43,7 @@ class FormerOwnerTest extends AccountScript {
 
     @Test
     void afterAPlannedMove() {
-        ask(leader(), new Request.Drain(0, former.name, true));
+        ask(leader(), new AdminRequest.Drain(0, former.name, true));
         within(30, () -> !owner(partition(ACCOUNT)).equals(former));
         cutOffFormer();
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.metadata.Placement;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -28,7 +29,7 @@ class FormerStandbyTest extends AccountScript {
         Server former = world.serverAt(placement().standby().address());
         assertThat(former).isNotEqualTo(leader());
 
-        ask(leader(), new Request.Drain(0, former.name, true));
+        ask(leader(), new AdminRequest.Drain(0, former.name, true));
         within(30, () -> !placement().assigned().names().contains(former.name));
         world.network.cut(leader(), former);
 

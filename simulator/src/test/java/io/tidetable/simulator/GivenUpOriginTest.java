@@ -9,6 +9,7 @@ import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
@@ -66,7 +67,7 @@ class GivenUpOriginTest extends SmallEpochs {
         within(10, () -> mended);
 
         var parameter = new JobSpec.Parameter("kafka.other.envelope", "payload");
-        assertThat(answer(leader(), new Request.Deploy(0, Deployment.ofParameters(List.of(parameter)))))
+        assertThat(answer(leader(), new AdminRequest.Deploy(0, Deployment.ofParameters(List.of(parameter)))))
                 .isInstanceOf(Reply.Done.class);
         delayShuffles(0);
 

@@ -3,7 +3,7 @@ package io.tidetable.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.world.Server;
-import io.tidetable.wire.Request;
+import io.tidetable.wire.AdminRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +31,7 @@ class HurryTest extends Script {
     @Test
     void nobodyHurriesForAPlannedMove() {
         Server leaving = follower();
-        answer(leader(), new Request.Drain(0, leaving.name, true));
+        answer(leader(), new AdminRequest.Drain(0, leaving.name, true));
         within(30, () -> !state.placed(leaving.name));
 
         assertThat(world.servers).allMatch(server -> server.hurries() == 0);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.simulator.job.Extra;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -51,7 +52,7 @@ class IdsThroughLongEpochTest extends SmallEpochs {
         long endOfLife = finishTheBatch() + KEY_LIFETIME.toNanos();
         assertThat(state.committed()).isGreaterThan(first.stamp() + KEY_EPOCHS);
         world.timeline.runFor(SECOND);
-        answer(leader(), new Request.AcceptClock(0));
+        answer(leader(), new AdminRequest.AcceptClock(0));
         world.timeline.runFor(2 * SECOND);
         if (restarts) restartAll();
         world.timeline.runFor(2 * SECOND);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.spi.Caller;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
@@ -31,7 +32,7 @@ class KafkaFormatTest extends Script {
         // An epoch has just ended, so this batch waits for the next, and the deploy gets in first.
         send(1, old);
         var envelope = new JobSpec.Parameter("kafka.moves.envelope", "payload");
-        var change = new Request.Deploy(0, Deployment.ofParameters(List.of(envelope)));
+        var change = new AdminRequest.Deploy(0, Deployment.ofParameters(List.of(envelope)));
         assertThat(answer(leader(), change)).isInstanceOf(Reply.Done.class);
         world.timeline.runFor(2 * SECOND);
         assertThat(state.stream(stream).next()).isOne();

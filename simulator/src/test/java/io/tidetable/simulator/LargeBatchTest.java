@@ -8,6 +8,7 @@ import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -152,8 +153,9 @@ class LargeBatchTest extends SmallEpochs {
         untilAPartIsApplied();
         long whole = state.committed();
 
-        assertThat(answer(leader(), new Request.Purge(0, state.nextEpoch()))).isInstanceOf(Reply.Refused.class);
-        assertThat(answer(leader(), new Request.Purge(0, whole))).isInstanceOf(Reply.Done.class);
+        assertThat(answer(leader(), new AdminRequest.Purge(0, state.nextEpoch())))
+                .isInstanceOf(Reply.Refused.class);
+        assertThat(answer(leader(), new AdminRequest.Purge(0, whole))).isInstanceOf(Reply.Done.class);
         assertThat(state.purges().wanted()).isEqualTo(whole);
     }
 

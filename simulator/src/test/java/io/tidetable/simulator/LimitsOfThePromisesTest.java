@@ -7,6 +7,7 @@ import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Setup;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -55,7 +56,7 @@ class LimitsOfThePromisesTest {
         /** The row expires in an epoch that leaves its partition alone, so the checkpoint is named after one that had it. */
         @Test
         void aRebuiltPartitionAnswersForNoEpochBeforeItsCheckpointWasRead() {
-            answer(leader(), new Request.Deploy(0, LedgerJob.version(2)));
+            answer(leader(), new AdminRequest.Deploy(0, LedgerJob.version(2)));
             var lately = new Ledger.Key(Ledger.LATELY, "t");
             int partition = partition(lately);
             long written = commitMove(0);
@@ -134,7 +135,8 @@ class LimitsOfThePromisesTest {
             for (Server lost : replicaSet) {
                 assertThat(waiting.problems())
                         .anyMatch(problem -> problem.contains("wait") && problem.contains(lost.name));
-                assertThat(answer(survivor, new Request.Retire(0, lost.name))).isInstanceOf(Reply.Done.class);
+                assertThat(answer(survivor, new AdminRequest.Retire(0, lost.name)))
+                        .isInstanceOf(Reply.Done.class);
             }
 
             awaitProblem(".*partition " + partition + " cannot be .*");
@@ -165,7 +167,7 @@ class LimitsOfThePromisesTest {
             assertThat(state.committed()).isEqualTo(written);
             assertRefused(read(ACCOUNT, written), Refusal.UNAVAILABLE);
 
-            answer(leader(), new Request.AcceptReplay(0));
+            answer(leader(), new AdminRequest.AcceptReplay(0));
             within(5, () -> !held.isEmpty());
             assertRefused(read(ACCOUNT, written), Refusal.EPOCH_GONE);
             assertThat(((Reply.Row) read(ACCOUNT, state.committed())).found()).isTrue();
@@ -177,12 +179,12 @@ class LimitsOfThePromisesTest {
             int partition = partition(ACCOUNT);
             Server leaving = owner(partition);
             var before = (Reply.Row) read(ACCOUNT, written);
-            answer(leader(), new Request.Drain(0, leaving.name, true));
+            answer(leader(), new AdminRequest.Drain(0, leaving.name, true));
             awaitProblem(".*table 'accounts', partition " + partition + ", epoch " + written + " .*");
             world.timeline.runFor(10 * SECOND);
             assertThat(owner(partition)).isEqualTo(leaving);
 
-            answer(leader(), new Request.AcceptReplay(0));
+            answer(leader(), new AdminRequest.AcceptReplay(0));
             within(20, () -> owned(leaving) == 0 && state.layout().settled());
             assertThat(((Reply.Row) read(ACCOUNT, state.committed())).row()).isEqualTo(before.row());
             trial.await(() -> String.join("; ", trial.problems()));

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,7 +32,7 @@ class LostDrainedNodeTest extends Script {
                 .filter(server -> !state.placement(partition).assigned().names().contains(server.name))
                 .findFirst()
                 .orElseThrow();
-        answer(leader(), new Request.Drain(0, drained.name, true));
+        answer(leader(), new AdminRequest.Drain(0, drained.name, true));
         within(60, () -> !state.needsCopyOn(drained.name));
         commitMove();
     }
@@ -41,7 +41,7 @@ class LostDrainedNodeTest extends Script {
     void epochsGoOnWhenItIsRetiredWhileALoadIsUnderWay() {
         List<Reply> replies = loseItAndTheOwnerOfALaggingStandby();
 
-        assertThat(answer(leader(), new Request.Retire(0, drained.name))).isInstanceOf(Reply.Done.class);
+        assertThat(answer(leader(), new AdminRequest.Retire(0, drained.name))).isInstanceOf(Reply.Done.class);
 
         within(60, () -> !replies.isEmpty());
         assertThat(replies.getFirst()).isInstanceOf(Reply.Committed.class);
@@ -71,7 +71,7 @@ class LostDrainedNodeTest extends Script {
         untilSent(ToExecutor.Opening.class, () -> {});
         long committed = state.committed();
 
-        answer(leader(), new Request.Retire(0, drained.name));
+        answer(leader(), new AdminRequest.Retire(0, drained.name));
 
         within(1, () -> state.member(drained.name) == null);
         assertThat(state.layout().settled()).isFalse();

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
 import io.tidetable.wire.Restoring;
 import java.time.Duration;
 import java.util.List;
@@ -19,7 +19,7 @@ class MeasuredStopTest extends Script {
     @Test
     void itLeavesNoLagThoughRowsHaveShortLives() {
         serve();
-        assertThat(answer(leader(), new Request.Deploy(0, LedgerJob.version(2))))
+        assertThat(answer(leader(), new AdminRequest.Deploy(0, LedgerJob.version(2))))
                 .isInstanceOf(Reply.Done.class);
         world.timeline.runFor(2 * SECOND);
         long before = lagMillis();
@@ -50,11 +50,11 @@ class MeasuredStopTest extends Script {
         world.timeline.runFor(5 * SECOND);
         long now = state.recent(1).getFirst().timeMillis();
         var restoring = new Restoring("id", now - Duration.ofHours(1).toMillis(), now);
-        var withLifetimes = new Request.Deploy(0, LedgerJob.version(2));
+        var withLifetimes = new AdminRequest.Deploy(0, LedgerJob.version(2));
         assertThat(answer(leader(), withLifetimes)).isInstanceOf(Reply.Done.class);
         assertThat(answer(
                         leader(),
-                        new Request.RestoreJob(
+                        new AdminRequest.RestoreJob(
                                 0,
                                 new JobSpec(withLifetimes.deployment().job().jar(), List.of(restoring.toParameter())),
                                 state.job().catalog())))

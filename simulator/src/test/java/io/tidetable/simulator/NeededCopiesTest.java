@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.metadata.Placement;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,7 +32,7 @@ class NeededCopiesTest extends Script {
     private void drainUntilItIsInNoReplicaSet(boolean voter) {
         node = voter ? follower() : world.servers.getLast();
         assertThat(world.control.voters().contains(node)).isEqualTo(voter);
-        answer(leader(), new Request.Drain(0, node.name, true));
+        answer(leader(), new AdminRequest.Drain(0, node.name, true));
         within(120, () -> !state.placed(node.name));
         assertThat(moving()).isNotEmpty();
     }
@@ -71,11 +71,11 @@ class NeededCopiesTest extends Script {
     void itIsRetiredOnlyOnceNothingNeedsIt() {
         drainUntilItIsInNoReplicaSet(true);
         world.timeline.runFor(SECOND / 10);
-        assertThat(answer(leader(), new Request.Retire(0, node.name))).isInstanceOf(Reply.Refused.class);
+        assertThat(answer(leader(), new AdminRequest.Retire(0, node.name))).isInstanceOf(Reply.Refused.class);
         within(120, () -> moving().isEmpty());
         world.timeline.runFor(10 * SECOND);
         assertThat(world.control.voters()).doesNotContain(node);
-        assertThat(answer(leader(), new Request.Retire(0, node.name))).isInstanceOf(Reply.Done.class);
+        assertThat(answer(leader(), new AdminRequest.Retire(0, node.name))).isInstanceOf(Reply.Done.class);
     }
 
     private List<Placement> moving() {

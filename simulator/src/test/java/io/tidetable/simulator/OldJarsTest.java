@@ -7,9 +7,9 @@ import io.tidetable.core.message.ToMember;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,7 +23,7 @@ class OldJarsTest extends Script {
     private void deploy(int version, int jarBytes) {
         answer(leader(), move(version - 2));
         var job = new JobSpec(new byte[jarBytes], LedgerJob.version(version).parameters());
-        assertThat(answer(leader(), new Request.Deploy(0, LedgerJob.deployment(job))))
+        assertThat(answer(leader(), new AdminRequest.Deploy(0, LedgerJob.deployment(job))))
                 .isInstanceOf(Reply.Done.class);
     }
 

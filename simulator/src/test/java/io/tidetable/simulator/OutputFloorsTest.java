@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.job.Announcements;
 import io.tidetable.simulator.job.Extra;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
 import io.tidetable.wire.catalog.OutputFloors;
 import java.time.Duration;
 import java.util.List;
@@ -51,7 +51,7 @@ class OutputFloorsTest extends Script {
         long day = Duration.ofDays(1).toMillis();
         long before = now();
         world.servers.forEach(server -> server.handicaps.wallStepMillis = 200 * day);
-        assertThat(answer(leader(), new Request.AcceptClock(0))).isInstanceOf(Reply.Done.class);
+        assertThat(answer(leader(), new AdminRequest.AcceptClock(0))).isInstanceOf(Reply.Done.class);
         within(5, () -> now() > before + 199 * day);
         int table = state.job().catalog().tableIndex(Outputs.PREFIX + Announcements.KEPT);
         assertThat(state.outputClock().millis(table, now() + 99 * day)).isLessThan(before + 100 * day);
@@ -64,7 +64,7 @@ class OutputFloorsTest extends Script {
 
     private long floorAfterKeeping(int days) {
         var parameter = new JobSpec.Parameter(Announcements.KEPT_DAYS, Integer.toString(days));
-        var change = new Request.Deploy(0, Deployment.ofParameters(List.of(parameter)));
+        var change = new AdminRequest.Deploy(0, Deployment.ofParameters(List.of(parameter)));
         assertThat(answer(leader(), change)).isInstanceOf(Reply.Done.class);
         return OutputFloors.of(state.job().catalog(), Outputs.PREFIX + Announcements.KEPT);
     }

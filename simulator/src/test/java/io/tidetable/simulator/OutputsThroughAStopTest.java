@@ -5,8 +5,8 @@ import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -46,7 +46,7 @@ class OutputsThroughAStopTest extends OutputScript {
     void theyOutliveTheJumpThatAnOperatorAccepts() {
         long lag = lagMillis();
         world.servers.forEach(server -> server.handicaps.wallStepMillis = 3_600_000);
-        assertThat(answer(leader(), new Request.AcceptClock(0))).isInstanceOf(Reply.Done.class);
+        assertThat(answer(leader(), new AdminRequest.AcceptClock(0))).isInstanceOf(Reply.Done.class);
         within(5, () -> lagMillis() < lag - 3_000_000);
         assertThat(shardsWithFirstRecord()).isPositive();
     }

@@ -10,6 +10,7 @@ import io.tidetable.core.message.ToExecutor;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.LedgerJob;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
@@ -34,7 +35,7 @@ class OverflowBesideEventsTest extends SmallEpochs {
     @BeforeEach
     void deployAJobThatSumsAmounts() {
         serve();
-        answer(leader(), new Request.Deploy(0, LedgerJob.version(2)));
+        answer(leader(), new AdminRequest.Deploy(0, LedgerJob.version(2)));
         world.timeline.runFor(2 * SECOND);
     }
 

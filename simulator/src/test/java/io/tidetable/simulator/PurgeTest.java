@@ -13,6 +13,7 @@ import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.simulator.client.Eraser;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -86,12 +87,12 @@ class PurgeTest extends SettlingScript {
     }
 
     private Reply record(ErasureState erasure) {
-        return answer(leader(), new Request.RecordErasure(0, erasure, List.of()));
+        return answer(leader(), new AdminRequest.RecordErasure(0, erasure, List.of()));
     }
 
     @Test
     void aSteadyStreamOfPurgesDoesNotKeepTheFirstFromEnding() {
-        world.timeline.every(100 * MILLI, () -> ask(leader(), new Request.Purge(0, state.committed())));
+        world.timeline.every(100 * MILLI, () -> ask(leader(), new AdminRequest.Purge(0, state.committed())));
         eraser.start();
 
         within(20, () -> eraser.awaited().isEmpty());
@@ -132,7 +133,7 @@ class PurgeTest extends SettlingScript {
 
     @Test
     void anEpochThatWasNeverPurgedIsNotCalledGone() {
-        for (Request request : new Request[] {new Request.GetPurge(0, 1), new Request.Purge(0, Long.MAX_VALUE)})
+        for (Request request : new Request[] {new Request.GetPurge(0, 1), new AdminRequest.Purge(0, Long.MAX_VALUE)})
             assertThat(answer(follower(), request))
                     .isInstanceOfSatisfying(
                             Reply.Refused.class,

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Setup;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.List;
@@ -31,7 +32,7 @@ class RefusedProducerTest extends Script {
         world.timeline.runFor(90 * MILLI);
         report(taker);
         report(taker);
-        List<Reply> drain = ask(leader(), new Request.Drain(0, taker.name, true));
+        List<Reply> drain = ask(leader(), new AdminRequest.Drain(0, taker.name, true));
         untilSent(ToExecutor.Tick.class, () -> {});
         long askedAt = world.now();
         within(1, () -> !drain.isEmpty());

@@ -11,6 +11,7 @@ import io.tidetable.engine.plan.Catalogs;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
@@ -79,7 +80,8 @@ class ReleasedArrearsTest extends SmallEpochs {
         List<Reply> add = addOne(2);
         within(1, () -> !add.isEmpty());
         assertThat(((Reply.Refused) add.getFirst()).reason()).isEqualTo(Refusal.BUSY);
-        assertThat(answer(leader(), new Request.Purge(0, state.committed()))).isInstanceOf(Reply.Refused.class);
+        assertThat(answer(leader(), new AdminRequest.Purge(0, state.committed())))
+                .isInstanceOf(Reply.Refused.class);
 
         restartAll();
         finish();
@@ -102,7 +104,7 @@ class ReleasedArrearsTest extends SmallEpochs {
         int job = state.job().number();
         leaveHalfApplied(Catalog.KAFKA_STREAM_PREFIX + "moves:0");
         var repacks = new JobSpec.Parameter("kafka.moves.envelope", "payload");
-        List<Reply> replies = ask(leader(), new Request.Deploy(0, Deployment.ofParameters(List.of(repacks))));
+        List<Reply> replies = ask(leader(), new AdminRequest.Deploy(0, Deployment.ofParameters(List.of(repacks))));
         world.timeline.runFor(3 * SECOND);
         assertThat(state.job().number()).isEqualTo(job);
 

@@ -4,8 +4,8 @@ import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -53,7 +53,7 @@ class RetiredAliveTest extends Script {
         for (Server other : world.servers) if (!other.equals(cutOff)) world.network.cut(other, cutOff);
         world.timeline.runFor(2 * SECOND);
         for (Server holder : retired)
-            assertThat(answer(cutOff, new Request.Retire(0, holder.name))).isInstanceOf(Reply.Done.class);
+            assertThat(answer(cutOff, new AdminRequest.Retire(0, holder.name))).isInstanceOf(Reply.Done.class);
         for (Server other : world.servers) world.network.mend(other, cutOff);
     }
 }

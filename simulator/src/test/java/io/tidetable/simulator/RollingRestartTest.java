@@ -8,6 +8,7 @@ import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.ArrayList;
@@ -71,7 +72,7 @@ class RollingRestartTest extends Script {
         door = world.servers.indexOf(leaving);
         world.timeline.every(50 * MILLI, this::produce);
         world.timeline.runFor(2 * SECOND);
-        answer(leader(), new Request.Drain(0, leaving.name, true));
+        answer(leader(), new AdminRequest.Drain(0, leaving.name, true));
         within(30, () -> !state.placed(leaving.name));
         assertThat(world.servers.get(door)).isNotEqualTo(leaving);
 
@@ -120,7 +121,7 @@ class RollingRestartTest extends Script {
         });
 
         Server leaving = follower();
-        answer(leader(), new Request.Drain(0, leaving.name, true));
+        answer(leader(), new AdminRequest.Drain(0, leaving.name, true));
         within(30, () -> !state.placed(leaving.name));
 
         assertThat(afterCommitNanos).hasSizeGreaterThan(1).allMatch(nanos -> nanos < MILLI);
@@ -137,13 +138,13 @@ class RollingRestartTest extends Script {
         world.timeline.runFor(300 * MILLI);
         long before = state.committed();
 
-        answer(leader(), new Request.Drain(0, follower().name, true));
+        answer(leader(), new AdminRequest.Drain(0, follower().name, true));
 
         assertThat(state.committed()).isGreaterThan(before);
     }
 
     private void restart(Server node) {
-        answer(node, new Request.HandOver(0, node.name));
+        answer(node, new AdminRequest.HandOver(0, node.name));
         within(30, () -> !state.placed(node.name) && !state.controller().name().equals(node.name));
         world.timeline.runFor(100 * MILLI);
         untilSent(ToExecutor.Opening.class, () -> {});

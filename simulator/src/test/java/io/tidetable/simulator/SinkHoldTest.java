@@ -4,6 +4,7 @@ import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.job.Announcements;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Duty;
@@ -84,7 +85,7 @@ class SinkHoldTest extends OutputScript {
     }
 
     private Reply deploy(Deployment deployment) {
-        return answer(leader(), new Request.Deploy(0, deployment));
+        return answer(leader(), new AdminRequest.Deploy(0, deployment));
     }
 
     private void report(String topic, long writtenMillis, long overdue, boolean full) {

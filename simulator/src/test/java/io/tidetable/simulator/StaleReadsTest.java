@@ -12,6 +12,7 @@ import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.spi.input.Sources;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -338,7 +339,7 @@ class StaleReadsTest extends Script {
     @ParameterizedTest
     @ValueSource(ints = {200, 300})
     void aMemberThatOwnsNothingAndReportsLateMakesNoReadStale(int pauseMillis) {
-        assertThat(answer(leader(), new Request.HandOver(0, taker.name))).isInstanceOf(Reply.Done.class);
+        assertThat(answer(leader(), new AdminRequest.HandOver(0, taker.name))).isInstanceOf(Reply.Done.class);
         world.timeline.runFor(10 * SECOND);
         untilSent(ToExecutor.Tick.class, () -> {});
         world.timeline.runFor(100 * MILLI);
@@ -355,9 +356,9 @@ class StaleReadsTest extends Script {
     /** The node owns nothing, so no recovery delays the next epoch. */
     @Test
     void inputThatAFencedNodeHandsBackLeavesReadsStaleUntilItCanHaveBeenSentAgain() {
-        assertThat(answer(leader(), new Request.HandOver(0, taker.name))).isInstanceOf(Reply.Done.class);
+        assertThat(answer(leader(), new AdminRequest.HandOver(0, taker.name))).isInstanceOf(Reply.Done.class);
         world.timeline.runFor(10 * SECOND);
-        answer(leader(), new Request.Drain(0, taker.name, false));
+        answer(leader(), new AdminRequest.Drain(0, taker.name, false));
         untilSent(ToExecutor.Tick.class, () -> {});
         assertThat(owned(taker)).isZero();
         world.timeline.runFor(10 * MILLI);

@@ -10,6 +10,7 @@ import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.Placement;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -262,7 +263,7 @@ class StandbyTest {
             byte[] row = ownersRow();
             loseHistory();
 
-            answer(leader(), new Request.Drain(0, former.name, true));
+            answer(leader(), new AdminRequest.Drain(0, former.name, true));
             within(5, () -> owner(partition).equals(follower) && state.settled(partition));
 
             assertThat(ownersRow()).isEqualTo(row);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -117,7 +118,7 @@ class UnfitNodesTest extends SettlingScript {
 
     @Test
     void aNameThatNoNodeHasIsNotRetired() {
-        assertThat(((Reply.Refused) answer(node, new Request.Retire(0, "n9"))).message())
+        assertThat(((Reply.Refused) answer(node, new AdminRequest.Retire(0, "n9"))).message())
                 .contains("'n9'");
         world.timeline.runFor(SECOND);
         assertThat(state.retired()).isEmpty();

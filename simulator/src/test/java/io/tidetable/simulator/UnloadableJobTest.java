@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,7 +112,7 @@ class UnloadableJobTest extends Script {
     }
 
     private void deploy(int edition) {
-        assertThat(answer(leader(), new Request.Deploy(0, LedgerJob.deployment(LedgerJob.version(edition)))))
+        assertThat(answer(leader(), new AdminRequest.Deploy(0, LedgerJob.deployment(LedgerJob.version(edition)))))
                 .isInstanceOf(Reply.Done.class);
     }
 

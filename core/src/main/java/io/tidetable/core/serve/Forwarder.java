@@ -10,6 +10,7 @@ import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.read.Reads;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.cluster.ControlLog;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -47,9 +48,9 @@ public final class Forwarder {
         boolean status = request instanceof Request.GetStatus;
         if (caller.cluster() != 0 && state.cluster() != 0 && caller.cluster() != state.cluster()) {
             caller.reply(RequestRouter.otherCluster(request.id(), state.cluster(), caller.cluster()));
-        } else if (request instanceof Request.Retire retire) {
+        } else if (request instanceof AdminRequest.Retire retire) {
             retire(retire, caller);
-        } else if (request instanceof Request.GetJob) {
+        } else if (request instanceof AdminRequest.GetJob) {
             caller.reply(
                     lease.holdsReadLease()
                             ? new Reply.CurrentJob(
@@ -89,7 +90,7 @@ public final class Forwarder {
         if (caller != null) caller.reply(reply);
     }
 
-    private void retire(Request.Retire request, Caller caller) {
+    private void retire(AdminRequest.Retire request, Caller caller) {
         String node = request.node();
         long id = request.id();
         ControlLog controlLog = context.ports().controlLog();

@@ -1,5 +1,6 @@
 package io.tidetable.net.auth;
 
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.frame.Resent;
@@ -40,7 +41,7 @@ public enum Right {
             case Request.Update _ -> Optional.of(UPDATE);
             case Request.Produce batch when togglesResends(batch) -> Optional.of(UPDATE);
             case Request.Produce batch -> Optional.of(batch.closes() ? ADMIN : INGEST);
-            case Request.Admin _,
+            case AdminRequest _,
                     Request.GetTicket _,
                     Request.CheckJob _,
                     Request.GetRoom _,

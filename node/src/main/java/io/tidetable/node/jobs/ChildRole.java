@@ -6,6 +6,7 @@ import io.tidetable.core.spi.cluster.NameRegistry;
 import io.tidetable.core.spi.input.Sources;
 import io.tidetable.engine.jar.LoadGuard;
 import io.tidetable.net.auth.Account;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -116,7 +117,7 @@ public final class ChildRole implements ProcessRole {
                 .get()
                 .filter(own -> own.drained() != bulletin.drained())
                 .isPresent())
-            process.requests().accept(new Request.Drain(0, process.id(), bulletin.drained()), new Unheard());
+            process.requests().accept(new AdminRequest.Drain(0, process.id(), bulletin.drained()), new Unheard());
     }
 
     /** This ends the start of a new job, and frees the names that a deploy reserved and did not use. */

@@ -1,5 +1,6 @@
 package io.tidetable.node.port;
 
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.jobs.JobChange;
@@ -11,33 +12,33 @@ final class AdminActions {
 
     private AdminActions() {}
 
-    static String describe(Request.Admin request) {
+    static String describe(AdminRequest request) {
         return switch (request) {
-            case Request.Deploy deploy -> describe(deploy.deployment());
-            case Request.RestoreJob _ -> "replace the job and the tables with a backup's";
-            case Request.DropTable drop ->
+            case AdminRequest.Deploy deploy -> describe(deploy.deployment());
+            case AdminRequest.RestoreJob _ -> "replace the job and the tables with a backup's";
+            case AdminRequest.DropTable drop ->
                 (drop.onlyCheck() ? "begin to drop table " : "drop table ") + printable(drop.table());
-            case Request.Drain drain -> (drain.draining() ? "drain " : "undrain ") + printable(drain.node());
-            case Request.HandOver handOver -> "hand over the partitions of " + printable(handOver.node());
-            case Request.Retire retire -> "retire " + printable(retire.node());
-            case Request.AcceptClock _ -> "accept the clocks";
-            case Request.AcceptReplay _ -> "accept replayed state";
-            case Request.Purge purge -> "remove the history up to epoch " + purge.epoch() + ", for an erasure";
-            case Request.RecordErasure record ->
+            case AdminRequest.Drain drain -> (drain.draining() ? "drain " : "undrain ") + printable(drain.node());
+            case AdminRequest.HandOver handOver -> "hand over the partitions of " + printable(handOver.node());
+            case AdminRequest.Retire retire -> "retire " + printable(retire.node());
+            case AdminRequest.AcceptClock _ -> "accept the clocks";
+            case AdminRequest.AcceptReplay _ -> "accept replayed state";
+            case AdminRequest.Purge purge -> "remove the history up to epoch " + purge.epoch() + ", for an erasure";
+            case AdminRequest.RecordErasure record ->
                 "record what erasure " + record.erasure().number() + " waits for";
-            case Request.GetKeyFields _ -> "fetch the fields that hold keys, for an erasure";
-            case Request.GetJob _ -> "fetch the job";
-            case Request.RollBack _ -> "roll the job back";
-            case Request.Pause pause -> pause.paused() ? "pause the job" : "resume the job";
-            case Request.AddJob add -> "add job " + printable(add.job().name());
-            case Request.ChangeJob(long _, JobChange change) ->
+            case AdminRequest.GetKeyFields _ -> "fetch the fields that hold keys, for an erasure";
+            case AdminRequest.GetJob _ -> "fetch the job";
+            case AdminRequest.RollBack _ -> "roll the job back";
+            case AdminRequest.Pause pause -> pause.paused() ? "pause the job" : "resume the job";
+            case AdminRequest.AddJob add -> "add job " + printable(add.job().name());
+            case AdminRequest.ChangeJob(long _, JobChange change) ->
                 switch (change) {
                             case JobChange.Claim _ -> "claim names for";
                             case JobChange.Resize _ -> "resize";
                             case JobChange.Remove _ -> "remove";
                         }
                         + " job number " + change.job();
-            case Request.RecordJointErasure record ->
+            case AdminRequest.RecordJointErasure record ->
                 "record the parts of erasure " + record.erasure().number();
         };
     }

@@ -13,6 +13,7 @@ import io.tidetable.net.auth.Right;
 import io.tidetable.net.transport.SparseLog;
 import io.tidetable.net.transport.Transport;
 import io.tidetable.node.port.released.Dialect;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -326,7 +327,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
                 || isOwnKafkaStream(caller, request)
                 || mayOnItsTable(right, request);
         if ((request instanceof Request.Ticketed ticketed ? ticketed.request() : request)
-                instanceof Request.Admin admin) {
+                instanceof AdminRequest admin) {
             String action = AdminActions.describe(admin);
             if (allowed) AUDIT.info("account '{}' from {}: {}", caller.name(), channel.remoteAddress(), action);
             else LOG.warn("refused account '{}' from {}: {}", caller.name(), channel.remoteAddress(), action);

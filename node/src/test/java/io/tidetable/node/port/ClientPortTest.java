@@ -9,6 +9,7 @@ import io.tidetable.net.auth.Right;
 import io.tidetable.node.Station;
 import io.tidetable.node.security.SecretsFolder;
 import io.tidetable.node.security.Tls;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
@@ -141,7 +142,7 @@ class ClientPortTest {
         String admin = AccountsFile.add(file, "root", Set.of(Right.ADMIN));
         setup.accounts = Accounts.load(file, true);
 
-        assertRefused(anonymous().call(new Request.Retire(1, "n1")), Refusal.UNAUTHENTICATED, "credentials");
+        assertRefused(anonymous().call(new AdminRequest.Retire(1, "n1")), Refusal.UNAUTHENTICATED, "credentials");
         assertRefused(connect().hello("root", reader), Refusal.UNAUTHENTICATED, "wrong secret");
         assertThat(clients.getLast().isHungUpOn()).isTrue();
         assertRefused(connect().call(new Request.GetMap(1)), Refusal.UNAUTHENTICATED, "hello");
@@ -150,7 +151,7 @@ class ClientPortTest {
         reading.hello("reader", reader);
         assertThat(reading.call(read(1))).isEqualTo(new Reply.Done(1));
         assertRefused(reading.call(update(2, 1)), Refusal.FORBIDDEN, "update right");
-        assertRefused(reading.call(new Request.GetJob(3)), Refusal.FORBIDDEN, "admin right");
+        assertRefused(reading.call(new AdminRequest.GetJob(3)), Refusal.FORBIDDEN, "admin right");
 
         RawClient writing = connect();
         writing.hello("writer", writer);
@@ -158,7 +159,7 @@ class ClientPortTest {
 
         RawClient administering = connect();
         administering.hello("root", admin);
-        assertThat(administering.call(new Request.Retire(1, "n1"))).isEqualTo(new Reply.Done(1));
+        assertThat(administering.call(new AdminRequest.Retire(1, "n1"))).isEqualTo(new Reply.Done(1));
     }
 
     @Test
@@ -192,8 +193,8 @@ class ClientPortTest {
         setup.node = (request, caller) -> caller.reply(new Reply.Done(request.id()));
         RawClient released = connect();
         released.helloIn(Format.V5);
-        var restore =
-                new Request.RestoreJob(3, new JobSpec(new byte[0], List.of()), new Catalog(1, List.of(), List.of()));
+        var restore = new AdminRequest.RestoreJob(
+                3, new JobSpec(new byte[0], List.of()), new Catalog(1, List.of(), List.of()));
         var resend = new Request.Produce(4, 0, 0, Catalog.RESEND_PREFIX + "again", 0, 1, 1, new byte[1]);
 
         assertRefused(released.call(new Request.ScanKeys(2, 0, 0, 1, 0)), Refusal.INVALID, "'backup'");
@@ -211,12 +212,13 @@ class ClientPortTest {
         released.helloIn(Format.V5);
 
         assertRefused(released.call(new Request.GetPurge(2, 0)), Refusal.INVALID, "'erase'");
-        assertRefused(released.call(new Request.Purge(3, 1)), Refusal.INVALID, "'erase'");
+        assertRefused(released.call(new AdminRequest.Purge(3, 1)), Refusal.INVALID, "'erase'");
         assertRefused(
-                released.call(new Request.Ticketed(new Request.Drain(5, "n1", true), 1, 1)),
+                released.call(new Request.Ticketed(new AdminRequest.Drain(5, "n1", true), 1, 1)),
                 Refusal.INVALID,
                 "'drain'");
-        var rewind = new Request.Deploy(6, Deployment.ofParameters(List.of()).basedOn(1));
+        var rewind =
+                new AdminRequest.Deploy(6, Deployment.ofParameters(List.of()).basedOn(1));
         assertRefused(released.call(new Request.Ticketed(rewind, 1, 1)), Refusal.INVALID, "'rewind'");
         assertRefused(anonymous().call(new Request.GetPurge(4, 0)), Refusal.UNAUTHENTICATED, "need credentials");
     }
@@ -259,7 +261,7 @@ class ClientPortTest {
     @Test
     void aBadFrameWithATicketIsRefusedUnderItsRequestsId() throws IOException {
         RawClient client = anonymous();
-        byte[] frame = Request.CODEC.encode(new Request.Ticketed(new Request.AcceptClock(7), 1, 1));
+        byte[] frame = Request.CODEC.encode(new Request.Ticketed(new AdminRequest.AcceptClock(7), 1, 1));
         client.sendFrame(Arrays.copyOf(frame, frame.length - 1));
 
         assertThat(client.receive()).isInstanceOf(Reply.Refused.class).returns(7L, Reply::id);

@@ -7,6 +7,7 @@ import io.tidetable.simulator.check.Violation;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.Write;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -90,7 +91,7 @@ public final class Eraser {
         awaited = "the purge is not taken";
         long epoch = epoch();
         int covered = deletes.size();
-        connections.call(clients.anyServer(), id -> new Request.Purge(id, epoch), answer -> {
+        connections.call(clients.anyServer(), id -> new AdminRequest.Purge(id, epoch), answer -> {
             // A deploy may have added a table meanwhile, whose delete needs a later purge.
             purging |= answer.reply() instanceof Reply.Done && deletes.size() == covered;
         });

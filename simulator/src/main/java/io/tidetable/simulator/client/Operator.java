@@ -3,6 +3,7 @@ package io.tidetable.simulator.client;
 import io.tidetable.simulator.job.History;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -45,7 +46,7 @@ public final class Operator {
         history.maybeDeployed.add(version);
         connections.call(
                 clients.anyServer(),
-                id -> new Request.Deploy(id, LedgerJob.deployment(LedgerJob.version(version))),
+                id -> new AdminRequest.Deploy(id, LedgerJob.deployment(LedgerJob.version(version))),
                 answer -> {
                     deploying = false;
                     if (answer.reply() instanceof Reply.Unknown) return;
@@ -58,7 +59,7 @@ public final class Operator {
     public void drain(Server node, boolean draining) {
         if (draining) drained.add(node);
         else drained.remove(node);
-        connections.call(clients.anyServer(), id -> new Request.Drain(id, node.name, draining), answer -> {
+        connections.call(clients.anyServer(), id -> new AdminRequest.Drain(id, node.name, draining), answer -> {
             if (answer.reply() instanceof Reply.Refused refused
                     && refused.reason() == Refusal.INVALID
                     && drained.contains(node)) handOver(node);
@@ -67,21 +68,21 @@ public final class Operator {
 
     /** As at SIGTERM. Undoing a drain ends it too. */
     public void handOver(Server node) {
-        connections.call(node, id -> new Request.HandOver(id, node.name), _ -> {});
+        connections.call(node, id -> new AdminRequest.HandOver(id, node.name), _ -> {});
     }
 
     public void retire(Server node) {
-        connections.call(clients.anyServer(), id -> new Request.Retire(id, node.name), _ -> {});
+        connections.call(clients.anyServer(), id -> new AdminRequest.Retire(id, node.name), _ -> {});
     }
 
     public void acceptReplay() {
-        connections.call(clients.anyServer(), Request.AcceptReplay::new, _ -> {});
+        connections.call(clients.anyServer(), AdminRequest.AcceptReplay::new, _ -> {});
     }
 
     public void acceptClockIfAsked() {
         status(status -> {
             if (status.problemCodes().contains(Problem.Code.CLOCK_BEHIND))
-                connections.call(clients.anyServer(), Request.AcceptClock::new, _ -> {});
+                connections.call(clients.anyServer(), AdminRequest.AcceptClock::new, _ -> {});
         });
     }
 }

@@ -11,6 +11,7 @@ import io.tidetable.client.internal.net.NodeCall;
 import io.tidetable.client.internal.produce.SendCall;
 import io.tidetable.client.internal.produce.StreamBatch;
 import io.tidetable.client.internal.scan.PartStream;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Duty;
@@ -55,7 +56,7 @@ public final class ClientAdmin implements Admin {
     @Override
     public void deploy(Deployment deployment) {
         checkSize(deployment.job());
-        change(id -> new Request.Deploy(id, deployment), DEPLOY_TIMEOUT);
+        change(id -> new AdminRequest.Deploy(id, deployment), DEPLOY_TIMEOUT);
     }
 
     static void checkSize(JobSpec job) {
@@ -71,7 +72,7 @@ public final class ClientAdmin implements Admin {
         // settled here.
         for (int tries = 1; ; tries++) {
             try {
-                change(id -> new Request.RollBack(id, from.version(), List.copyOf(dropped)), DEPLOY_TIMEOUT);
+                change(id -> new AdminRequest.RollBack(id, from.version(), List.copyOf(dropped)), DEPLOY_TIMEOUT);
                 return;
             } catch (RefusedException | OutcomeUnknownException e) {
                 boolean refused = e instanceof RefusedException;
@@ -82,27 +83,27 @@ public final class ClientAdmin implements Admin {
     }
 
     private Reply.CurrentJob job(Duration timeout) {
-        var call = new NodeCall<>(dispatcher, Reply.CurrentJob.class, Request.GetJob::new);
+        var call = new NodeCall<>(dispatcher, Reply.CurrentJob.class, AdminRequest.GetJob::new);
         return dispatcher.await(() ->
                 dispatcher.submit(call.taking(dispatcher.options().timeout().dividedBy(2)), timeout, false));
     }
 
     @Override
     public void setPaused(boolean paused) {
-        change(id -> new Request.Pause(id, paused), DEPLOY_TIMEOUT);
+        change(id -> new AdminRequest.Pause(id, paused), DEPLOY_TIMEOUT);
     }
 
     @Override
     public void claimNames(long job, JobNames names) {
         // Claims may arrive in any order, so they need no ticket.
         send(
-                id -> new Request.ChangeJob(id, new JobChange.Claim(job, names)),
+                id -> new AdminRequest.ChangeJob(id, new JobChange.Claim(job, names)),
                 dispatcher.options().timeout());
     }
 
     @Override
     public void restoreJob(JobSpec job, Catalog catalog) {
-        change(id -> new Request.RestoreJob(id, job, catalog), DEPLOY_TIMEOUT);
+        change(id -> new AdminRequest.RestoreJob(id, job, catalog), DEPLOY_TIMEOUT);
     }
 
     @Override
@@ -112,7 +113,9 @@ public final class ClientAdmin implements Admin {
 
     @Override
     public void drain(String node, boolean draining) {
-        change(id -> new Request.Drain(id, node, draining), dispatcher.options().timeout());
+        change(
+                id -> new AdminRequest.Drain(id, node, draining),
+                dispatcher.options().timeout());
     }
 
     @Override
@@ -183,7 +186,7 @@ public final class ClientAdmin implements Admin {
             throw RefusedException.invalid(
                     "node '" + node + "' is up, and a job needs its copies or its vote: drain it first");
         // A retirement needs no controller, and is the same however often and late it arrives.
-        send(id -> new Request.Retire(id, node), dispatcher.options().timeout());
+        send(id -> new AdminRequest.Retire(id, node), dispatcher.options().timeout());
     }
 
     @Override
@@ -200,13 +203,13 @@ public final class ClientAdmin implements Admin {
     public long dropTable(String table, LongConsumer progress) {
         Futures.await(client.refresh());
         int number = client.table(table).number();
-        change(id -> new Request.DropTable(id, table, true), DEPLOY_TIMEOUT);
+        change(id -> new AdminRequest.DropTable(id, table, true), DEPLOY_TIMEOUT);
         // A job that declared the name again would fold the waiting records, and until then erasures would wait for
         // them.
         for (Catalog.Table held : client.map().catalog().tables())
             if (held.name().startsWith(table + Catalog.HELD_INFIX)) deleteRows(held.name(), List.of(), none -> {});
         long rows = deleteRows(table, List.of(), progress);
-        change(id -> new Request.DropTable(id, table, false), DEPLOY_TIMEOUT);
+        change(id -> new AdminRequest.DropTable(id, table, false), DEPLOY_TIMEOUT);
         // Updates and imports could add rows until the table lost its name.
         Futures.await(client.refresh());
         return rows + deleteRows(client.map().catalog().tables().get(number).name(), List.of(), progress);
@@ -214,16 +217,16 @@ public final class ClientAdmin implements Admin {
 
     @Override
     public void acceptReplay() {
-        change(Request.AcceptReplay::new, dispatcher.options().timeout());
+        change(AdminRequest.AcceptReplay::new, dispatcher.options().timeout());
     }
 
     @Override
     public void acceptClock() {
-        change(Request.AcceptClock::new, dispatcher.options().timeout());
+        change(AdminRequest.AcceptClock::new, dispatcher.options().timeout());
     }
 
     /** All tries share one ticket, so one that a link delivers late does nothing. */
-    void change(LongFunction<Request.Admin> request, Duration timeout) {
+    void change(LongFunction<AdminRequest> request, Duration timeout) {
         for (int tickets = 1; ; tickets++) {
             Reply.Ticket ticket = dispatcher.await(() -> dispatcher.submit(
                     new NodeCall<>(dispatcher, Reply.Ticket.class, Request.GetTicket::new), timeout, false));

@@ -11,6 +11,7 @@ import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.net.NodeCall;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;
@@ -61,7 +62,7 @@ public final class Eraser {
                 throw RefusedException.invalid(
                         "an output's records cannot be erased; they leave when their time has passed");
         }
-        Reply.KeyFields keyFields = ask(Reply.KeyFields.class, Request.GetKeyFields::new);
+        Reply.KeyFields keyFields = ask(Reply.KeyFields.class, AdminRequest.GetKeyFields::new);
         try {
             Deletions.Done done = deletions.erase(
                     rows, keyFields.fields(), snapshot -> recordsWith(rows, 1, snapshot.epoch(), snapshot));
@@ -144,7 +145,7 @@ public final class Eraser {
         int round = letters.any() ? 1 : waiting.round() + 1;
         Deletions.Done done = deletions.erase(
                 rows,
-                ask(Reply.KeyFields.class, Request.GetKeyFields::new).fields(),
+                ask(Reply.KeyFields.class, AdminRequest.GetKeyFields::new).fields(),
                 snapshot -> recordsWith(rows, round, letters.afterEpoch(), snapshot));
         Stream<KeyHolder> upstreams = erasure.holders().stream().filter(KeyHolder.UpstreamErasure.class::isInstance);
         record(
@@ -205,7 +206,7 @@ public final class Eraser {
     }
 
     private void purge(long epoch) {
-        ask(Reply.Done.class, id -> new Request.Purge(id, epoch));
+        ask(Reply.Done.class, id -> new AdminRequest.Purge(id, epoch));
     }
 
     /** Returns false if the erasure of that number has changed meanwhile. */
@@ -216,7 +217,7 @@ public final class Eraser {
         boolean sendsRows =
                 erasure.waitingRecords().isPresent() && ErasureState.Row.bytesOf(all) <= ErasureState.MAX_ROW_BYTES;
         try {
-            ask(Reply.Done.class, id -> new Request.RecordErasure(id, erasure, sendsRows ? all : List.of()));
+            ask(Reply.Done.class, id -> new AdminRequest.RecordErasure(id, erasure, sendsRows ? all : List.of()));
             return true;
         } catch (RefusedException e) {
             if (e.reason() == Refusal.EPOCH_GONE) return false;

@@ -11,6 +11,7 @@ import io.tidetable.client.internal.jobs.JointStatus;
 import io.tidetable.client.internal.net.Call;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.net.NodeCall;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
@@ -118,7 +119,7 @@ public final class JobDeploys implements Jobs {
                 .await(() -> dispatcher.submit(check.taking(CHECK_LIMIT.dividedBy(2)), CHECK_LIMIT, false))
                 .names();
         var job = new NewJob(name, resources, names);
-        admin.change(id -> new Request.AddJob(id, job, first, least(rooms, Reply.Room::spareBytes)), CHECK_LIMIT);
+        admin.change(id -> new AdminRequest.AddJob(id, job, first, least(rooms, Reply.Room::spareBytes)), CHECK_LIMIT);
         awaitStart(name);
     }
 
@@ -213,7 +214,8 @@ public final class JobDeploys implements Jobs {
 
     private void change(JobChange change) {
         admin.change(
-                id -> new Request.ChangeJob(id, change), dispatcher.options().timeout());
+                id -> new AdminRequest.ChangeJob(id, change),
+                dispatcher.options().timeout());
     }
 
     private long spareBytes() {

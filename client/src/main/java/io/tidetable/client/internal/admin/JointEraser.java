@@ -9,6 +9,7 @@ import io.tidetable.client.RowKey;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.internal.jobs.JobClients;
 import io.tidetable.client.internal.net.Dispatcher;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -157,7 +158,7 @@ public final class JointEraser {
                         .map(part -> new JointErasure.Part(
                                 part.getKey().jobId().number(), part.getValue().number()))
                         .toList());
-        eraser(jobs.main()).ask(Reply.Done.class, id -> new Request.RecordJointErasure(id, joint));
+        eraser(jobs.main()).ask(Reply.Done.class, id -> new AdminRequest.RecordJointErasure(id, joint));
         return joint.number();
     }
 

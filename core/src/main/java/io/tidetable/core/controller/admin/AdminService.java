@@ -7,6 +7,7 @@ import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -112,36 +113,37 @@ public final class AdminService {
             return;
         }
         switch (call.request()) {
-            case Request.Deploy deploy -> deploys.deploy(call, deploy.deployment());
-            case Request.RestoreJob restore -> deploys.restore(call, restore);
-            case Request.RollBack back -> deploys.rollBack(call, back);
-            case Request.Pause pause -> deploys.pause(call, pause.paused());
-            case Request.AddJob add -> directory.add(call, add);
-            case Request.ChangeJob change -> directory.change(call, change.change());
-            case Request.RecordJointErasure record -> call.propose(new Decision.RecordJointErasure(record.erasure()));
-            case Request.DropTable drop -> deploys.dropTable(call, drop);
-            case Request.GetKeyFields get -> {
+            case AdminRequest.Deploy deploy -> deploys.deploy(call, deploy.deployment());
+            case AdminRequest.RestoreJob restore -> deploys.restore(call, restore);
+            case AdminRequest.RollBack back -> deploys.rollBack(call, back);
+            case AdminRequest.Pause pause -> deploys.pause(call, pause.paused());
+            case AdminRequest.AddJob add -> directory.add(call, add);
+            case AdminRequest.ChangeJob change -> directory.change(call, change.change());
+            case AdminRequest.RecordJointErasure record ->
+                call.propose(new Decision.RecordJointErasure(record.erasure()));
+            case AdminRequest.DropTable drop -> deploys.dropTable(call, drop);
+            case AdminRequest.GetKeyFields get -> {
                 // Loading the job runs its code, which may hang or fail, so other requests do not wait for it.
                 deploys.findKeyFields(get, call::answer);
                 moveOn();
             }
-            case Request.Drain drain -> drains.drain(call, drain);
-            case Request.HandOver handOver -> drains.handOver(call, handOver);
-            case Request.Purge purge -> purges.purge(call, purge);
-            case Request.RecordErasure record -> purges.record(call, record);
-            case Request.AcceptClock _ -> {
+            case AdminRequest.Drain drain -> drains.drain(call, drain);
+            case AdminRequest.HandOver handOver -> drains.handOver(call, handOver);
+            case AdminRequest.Purge purge -> purges.purge(call, purge);
+            case AdminRequest.RecordErasure record -> purges.record(call, record);
+            case AdminRequest.AcceptClock _ -> {
                 coordinator.acceptClock();
                 call.done();
             }
-            case Request.AcceptReplay _ -> call.propose(new Decision.AcceptReplay());
+            case AdminRequest.AcceptReplay _ -> call.propose(new Decision.AcceptReplay());
             case Request.GetStatus _,
                     Request.GetPurge _,
                     Request.GetErasures _,
                     Request.GetJointErasure _,
                     Request.GetTicket _,
                     Request.Ticketed _,
-                    Request.GetJob _,
-                    Request.Retire _ -> call.refuse("this is not for the controller");
+                    AdminRequest.GetJob _,
+                    AdminRequest.Retire _ -> call.refuse("this is not for the controller");
         }
     }
 

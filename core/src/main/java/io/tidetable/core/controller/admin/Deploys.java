@@ -9,6 +9,7 @@ import io.tidetable.core.metadata.decision.JobVersion;
 import io.tidetable.core.metadata.upgrade.CatalogUpgrades;
 import io.tidetable.core.metadata.upgrade.UndatedWatches;
 import io.tidetable.core.spi.cluster.NameRegistry;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Duty;
@@ -17,7 +18,6 @@ import io.tidetable.wire.Limits;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
 import io.tidetable.wire.catalog.DroppedTables;
 import io.tidetable.wire.catalog.DutyChange;
 import io.tidetable.wire.catalog.OutputFloors;
@@ -77,7 +77,7 @@ public final class Deploys {
     }
 
     /** Going back drops what the last deploy added, so only a duty for which records wait has to be named. */
-    void rollBack(AdminCall call, Request.RollBack asked) {
+    void rollBack(AdminCall call, AdminRequest.RollBack asked) {
         JobSpec running = context.state().job().spec();
         JobSpec previous = context.state().previousJob().orElse(null);
         int version = context.state().job().number();
@@ -107,7 +107,7 @@ public final class Deploys {
                     running.spec().withPaused(paused), running.catalog().nextVersion()));
     }
 
-    void restore(AdminCall call, Request.RestoreJob restore) {
+    void restore(AdminCall call, AdminRequest.RestoreJob restore) {
         JobVersion running = context.state().job();
         var change = new ParameterChange(
                 running.spec().parameters(), restore.job().parameters(), List.of(ParameterChange.ALL));
@@ -117,7 +117,7 @@ public final class Deploys {
     }
 
     /** Deploys the running job over a catalog that lacks the table. If the table comes back, the job declares it. */
-    void dropTable(AdminCall call, Request.DropTable drop) {
+    void dropTable(AdminCall call, AdminRequest.DropTable drop) {
         JobVersion running = context.state().job();
         var changesSince = Deployment.of(running.spec()).changesSince();
         Optional<String> undated = UndatedWatches.problem(context.state(), changesSince);
@@ -244,7 +244,7 @@ public final class Deploys {
                         context.state().job().catalog(), deploy.catalog(), coordinator::lastOutputDeadline));
     }
 
-    void findKeyFields(Request.GetKeyFields get, Consumer<Reply> answer) {
+    void findKeyFields(AdminRequest.GetKeyFields get, Consumer<Reply> answer) {
         JobVersion job = context.state().job();
         int partitions = context.state().partitions();
         Supplier<Reply> work = () -> {

@@ -3,6 +3,7 @@ package io.tidetable.core.controller.admin;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.spi.cluster.ControlLog;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -20,7 +21,7 @@ final class DirectoryChanges {
         this.state = state;
     }
 
-    void add(AdminCall call, Request.AddJob add) {
+    void add(AdminCall call, AdminRequest.AddJob add) {
         List<String> seeds = state.members().stream()
                 .filter(member -> !member.draining() && !state.fencedForSilence(member.name()))
                 .map(member -> member.peer().address())

@@ -5,6 +5,7 @@ import io.tidetable.core.metadata.ReplicaSet;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.ControlLog;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Request;
 import java.util.List;
 import java.util.Optional;
@@ -19,10 +20,11 @@ final class Drains {
 
     /** Such a request waits until the next tick is far off: a tick that finds a producer between two nodes makes no read fresh. */
     static boolean movesProducers(Request request) {
-        return request instanceof Request.HandOver || (request instanceof Request.Drain drain && drain.draining());
+        return request instanceof AdminRequest.HandOver
+                || (request instanceof AdminRequest.Drain drain && drain.draining());
     }
 
-    void drain(AdminCall call, Request.Drain drain) {
+    void drain(AdminCall call, AdminRequest.Drain drain) {
         if (drain.draining())
             release(call, drain.node(), ControlLog.VOTERS, new Decision.Decommission(drain.node(), true));
         else if (state.knows(drain.node())) call.propose(new Decision.Decommission(drain.node(), false));
@@ -30,7 +32,7 @@ final class Drains {
     }
 
     /** A node that restarts keeps its vote, so only its copies need other nodes. */
-    void handOver(AdminCall call, Request.HandOver handOver) {
+    void handOver(AdminCall call, AdminRequest.HandOver handOver) {
         release(call, handOver.node(), ReplicaSet.SIZE, new Decision.Drain(handOver.node(), true));
     }
 

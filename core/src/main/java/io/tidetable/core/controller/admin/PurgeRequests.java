@@ -2,6 +2,7 @@ package io.tidetable.core.controller.admin;
 
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -29,13 +30,13 @@ final class PurgeRequests {
         this.state = state;
     }
 
-    void purge(AdminCall call, Request.Purge purge) {
+    void purge(AdminCall call, AdminRequest.Purge purge) {
         if (purge.epoch() > state.wholeEpoch()) call.refuse("epoch " + purge.epoch() + " has not committed");
         else if (purge.epoch() <= state.purges().wanted()) call.done();
         else call.propose(new Decision.Purge());
     }
 
-    void record(AdminCall call, Request.RecordErasure request) {
+    void record(AdminCall call, AdminRequest.RecordErasure request) {
         ErasureState next = request.erasure();
         Optional<ErasureState> known = state.purges().erasure(next.number());
         boolean repeats = known.equals(Optional.of(next));

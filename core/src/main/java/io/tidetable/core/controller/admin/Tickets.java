@@ -1,6 +1,7 @@
 package io.tidetable.core.controller.admin;
 
 import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -44,14 +45,15 @@ final class Tickets {
         lastUsedBySubject.put(subject(call.request()), call.number());
     }
 
-    private static String subject(Request.Admin request) {
+    private static String subject(AdminRequest request) {
         return switch (request) {
-            case Request.Deploy _, Request.RestoreJob _, Request.RollBack _, Request.Pause _ -> "job";
-            case Request.AddJob add -> "job named " + add.job().name();
-            case Request.ChangeJob(long _, JobChange change) ->
+            case AdminRequest.Deploy _, AdminRequest.RestoreJob _, AdminRequest.RollBack _, AdminRequest.Pause _ ->
+                "job";
+            case AdminRequest.AddJob add -> "job named " + add.job().name();
+            case AdminRequest.ChangeJob(long _, JobChange change) ->
                 change.getClass().getSimpleName() + " " + change.job();
-            case Request.DropTable drop -> "table " + drop.table();
-            case Request.Drain drain -> "node " + drain.node();
+            case AdminRequest.DropTable drop -> "table " + drop.table();
+            case AdminRequest.Drain drain -> "node " + drain.node();
             default -> request.getClass().getSimpleName();
         };
     }

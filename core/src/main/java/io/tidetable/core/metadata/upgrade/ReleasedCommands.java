@@ -1,6 +1,7 @@
 package io.tidetable.core.metadata.upgrade;
 
 import io.tidetable.core.metadata.StreamPosition;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Refusal;
@@ -23,15 +24,15 @@ public final class ReleasedCommands {
             // The backup would lack the streams' states.
             case Request.ScanKeys _ -> refuse(request, "'backup'");
             // These two commands would make dead letters of what they sent.
-            case Request.RestoreJob _, Request.RestoreStream _ -> refuse(request, "'restore'");
+            case AdminRequest.RestoreJob _, Request.RestoreStream _ -> refuse(request, "'restore'");
             case Request.Produce batch
             when batch.stream().startsWith(Catalog.RESEND_PREFIX) -> refuse(request, "'dead-letters resend'");
             // It would call a key gone while an output, a request id or a named job still held the key.
-            case Request.GetPurge _, Request.Purge _ -> refuse(request, "'erase'");
+            case Request.GetPurge _, AdminRequest.Purge _ -> refuse(request, "'erase'");
             // It would call a node drained while a named job still had copies there.
-            case Request.Drain drain when drain.draining() -> refuse(request, "'drain'");
+            case AdminRequest.Drain drain when drain.draining() -> refuse(request, "'drain'");
             // It works its parameters out without the streams' states, so it could do nothing.
-            case Request.Deploy deploy
+            case AdminRequest.Deploy deploy
             when deploy.deployment().basis() != Deployment.ANY_VERSION -> refuse(request, "'rewind'");
             default -> Optional.empty();
         };

@@ -1,5 +1,6 @@
 package io.tidetable.node.port.released;
 
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Request;
@@ -15,7 +16,7 @@ sealed interface RetiredDeploy {
     /** What follows the tag of a {@link Request.Ticketed}. That release's client sends every deploy with a ticket. */
     record WithTicket(RetiredDeploy deploy, long takeover, long number) {
         Request current() {
-            return new Request.Ticketed(new Request.Deploy(deploy.id(), deploy.deployment()), takeover, number);
+            return new Request.Ticketed(new AdminRequest.Deploy(deploy.id(), deploy.deployment()), takeover, number);
         }
     }
 

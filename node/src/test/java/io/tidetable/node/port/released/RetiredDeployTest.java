@@ -3,6 +3,7 @@ package io.tidetable.node.port.released;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Request;
@@ -39,6 +40,6 @@ class RetiredDeployTest {
     private static void assertReadAs(String frame, Deployment deployment) {
         assertThat(Version5.DIALECT.read(Unpooled.wrappedBuffer(HexFormat.of().parseHex(frame))))
                 .usingRecursiveComparison()
-                .isEqualTo(new Request.Ticketed(new Request.Deploy(1, deployment), 2, 3));
+                .isEqualTo(new Request.Ticketed(new AdminRequest.Deploy(1, deployment), 2, 3));
     }
 }
