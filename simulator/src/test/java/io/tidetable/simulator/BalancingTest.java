@@ -93,7 +93,7 @@ class BalancingTest extends Script {
                 MILLI / 20, () -> ask(flooded, new Request.Update(0, 0, ++offset, 0, state.committed(), body)));
 
         assertStill(5);
-        assertThat(state.fenced()).isEmpty();
+        assertThat(state.nodes().fenced()).isEmpty();
     }
 
     private void assertStill(int seconds) {

@@ -43,7 +43,7 @@ class EpochSharesTest extends Script {
         world.timeline.runFor(SECOND);
         Server victim = follower();
         victim.kill();
-        within(5, () -> state.member(victim.name) == null || state.spares(victim.name));
+        within(5, () -> state.member(victim.name) == null || state.nodes().spares(victim.name));
 
         assertThat(firstEpochWithBacklog()).containsOnly((long) BATCHES);
     }

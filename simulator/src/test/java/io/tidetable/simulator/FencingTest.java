@@ -63,9 +63,9 @@ class FencingTest extends SettlingScript {
         node.setPaused(false);
 
         within(15, () -> {
-            return state.fenced().isEmpty() || partitions().anyMatch(state::needsRepair);
+            return state.nodes().fenced().isEmpty() || partitions().anyMatch(state::needsRepair);
         });
-        assertThat(state.fenced()).isEmpty();
+        assertThat(state.nodes().fenced()).isEmpty();
         // Its nine places return four in a second.
         long returned = world.now();
         within(1, () -> places() >= 4);
@@ -98,7 +98,7 @@ class FencingTest extends SettlingScript {
     void twoSilentNodesAreFencedAsSoonAsOne() {
         List<Server> two = followers(2);
         two.forEach(server -> server.setPaused(true));
-        within(1, () -> state.fenced().size() == 2 && state.layout().settled());
+        within(1, () -> state.nodes().fenced().size() == 2 && state.layout().settled());
         two.forEach(server -> server.setPaused(false));
     }
 
@@ -150,7 +150,9 @@ class FencingTest extends SettlingScript {
             pause(List.of(world.servers.get(turn % 7)), millis * MILLI);
             world.timeline.runFor(1700 * MILLI);
         }
-        within(30, () -> state.fenced().isEmpty() && world.servers.stream().allMatch(server -> owned(server) > 0));
+        within(
+                30,
+                () -> state.nodes().fenced().isEmpty() && world.servers.stream().allMatch(server -> owned(server) > 0));
         assertThat(state.members()).containsExactlyElementsOf(members);
     }
 
@@ -160,7 +162,7 @@ class FencingTest extends SettlingScript {
                 .mapToObj(p -> state.placement(p).assigned().names())
                 .toList();
         pause(List.of(node), 900 * MILLI);
-        assertThat(state.fenced()).containsExactly(node.name);
+        assertThat(state.nodes().fenced()).containsExactly(node.name);
         within(
                 10,
                 () -> partitions()
@@ -184,7 +186,7 @@ class FencingTest extends SettlingScript {
     @CsvSource({"100, 1000", "45, 50"})
     void aNodeThatStuttersIsFencedWithinSixSecondsAndStaysOut(int pauseMillis, int periodMillis) {
         stutter(pauseMillis, periodMillis, 6);
-        assertThat(state.fenced()).containsExactly(node.name);
+        assertThat(state.nodes().fenced()).containsExactly(node.name);
 
         stutter(pauseMillis, periodMillis, 60);
         assertThat(decisions)
@@ -199,7 +201,7 @@ class FencingTest extends SettlingScript {
     void aControllerThatStuttersPassesItselfOverAndHandsOn() {
         node = leader();
         stutter(100, 1000, 10);
-        assertThat(state.fenced()).containsExactly(node.name);
+        assertThat(state.nodes().fenced()).containsExactly(node.name);
         assertThat(leader()).isNotEqualTo(node);
     }
 
@@ -266,7 +268,7 @@ class FencingTest extends SettlingScript {
         world.servers.stream()
                 .filter(server -> !server.equals(node))
                 .forEach(server -> server.drive().setFull(true));
-        within(20, () -> state.fenced().size() == 6 && state.members().size() == 7);
+        within(20, () -> state.nodes().fenced().size() == 6 && state.members().size() == 7);
         node.cutPower();
         world.servers.forEach(server -> server.drive().setFull(false));
         within(20, () -> state.member(node.name) == null);

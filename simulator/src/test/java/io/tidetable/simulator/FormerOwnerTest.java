@@ -64,12 +64,12 @@ class FormerOwnerTest extends AccountScript {
     @Test
     void afterItIsFencedForPauses() {
         for (int i = 0;
-                i < 60 && !world.timeline.runUntil(() -> state.fencedWithHistory(former.name), 900 * MILLI);
+                i < 60 && !world.timeline.runUntil(() -> state.nodes().fencedWithHistory(former.name), 900 * MILLI);
                 i++) {
             former.setPaused(true);
             world.timeline.after(100 * MILLI, () -> former.setPaused(false));
         }
-        assertThat(state.fencedWithHistory(former.name)).isTrue();
+        assertThat(state.nodes().fencedWithHistory(former.name)).isTrue();
         cutOffFormer();
         assertNoReadLacksTheUpdate();
     }

@@ -69,7 +69,7 @@ class FullNodeTest extends Script {
         List<Reply> replies = produce(leader(), move(0));
         within(8, () -> !replies.isEmpty());
         assertThat(replies).singleElement().isInstanceOf(Reply.Committed.class);
-        assertThat(state.fencedWithHistory(absent.name)).isTrue();
+        assertThat(state.nodes().fencedWithHistory(absent.name)).isTrue();
         assertThat(owned(follower)).isLessThan(inherited);
     }
 
@@ -87,7 +87,7 @@ class FullNodeTest extends Script {
             absent.setPaused(false);
             world.timeline.runFor(400 * MILLI);
         }
-        assertThat(state.fencedWithHistory(absent.name)).isTrue();
+        assertThat(state.nodes().fencedWithHistory(absent.name)).isTrue();
         List<Server> restarted = followers.subList(1, 3);
         for (Server server : restarted) {
             server.kill();
@@ -102,7 +102,7 @@ class FullNodeTest extends Script {
         List<Reply> replies = produce(leader(), move(0));
         within(20, () -> !replies.isEmpty());
         assertThat(replies).singleElement().isInstanceOf(Reply.Committed.class);
-        assertThat(state.fencedWithHistory(absent.name)).isTrue();
+        assertThat(state.nodes().fencedWithHistory(absent.name)).isTrue();
     }
 
     /** It owns no more than the others, but has less memory, or wider rows. */

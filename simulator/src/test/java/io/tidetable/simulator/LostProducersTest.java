@@ -112,10 +112,10 @@ class LostProducersTest extends Script {
         run(2 * SECOND);
         contact = null;
         victim.setPaused(true);
-        within(2, () -> !state.fenced().isEmpty());
+        within(2, () -> !state.nodes().fenced().isEmpty());
         long fencedAt = world.now();
         victim.setPaused(false);
-        within(4, () -> state.fenced().isEmpty());
+        within(4, () -> state.nodes().fenced().isEmpty());
         run(200 * MILLI);
         world.control.depose();
         run(fencedAt + 4900 * MILLI - world.now());

@@ -106,7 +106,7 @@ class PurgeTest extends SettlingScript {
         Peer former = Objects.requireNonNull(state.member(restarted.name)).peer();
         restarted.kill();
         restarted.start();
-        within(10, () -> state.wasRemoved(former));
+        within(10, () -> state.nodes().wasRemoved(former));
         trial.awaitWhole();
         world.timeline.runFor(5 * SECOND);
         List<Runnable> repeats = new ArrayList<>();

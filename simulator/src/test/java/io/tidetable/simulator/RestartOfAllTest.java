@@ -71,11 +71,11 @@ class RestartOfAllTest extends SettlingScript {
         admit();
         long epoch = state.committed();
         within(10, () -> state.committed() > epoch);
-        assertThat(state.fenced()).containsExactly(slow.name);
+        assertThat(state.nodes().fenced()).containsExactly(slow.name);
         world.timeline.runFor(SECOND);
         assertThat(status().problems()).anyMatch(line -> line.startsWith(slow.name + ": its disk has failed"));
         slow.drive().failWrites("");
-        within(30, () -> state.fenced().isEmpty());
+        within(30, () -> state.nodes().fenced().isEmpty());
     }
 
     @ParameterizedTest

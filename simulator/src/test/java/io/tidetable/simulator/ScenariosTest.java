@@ -245,7 +245,7 @@ class ScenariosTest extends SettlingScript {
 
         within(
                 8,
-                () -> state.wasRemoved(before)
+                () -> state.nodes().wasRemoved(before)
                         || replicaSets().stream().noneMatch(replicaSet -> replicaSet.contains(slow.name)));
         slow.handicaps.diskSlowdown = 1;
     }
@@ -258,7 +258,7 @@ class ScenariosTest extends SettlingScript {
 
         assertThat(world.timeline.runUntil(
                         () -> state.members().size() < world.servers.size()
-                                || !state.fenced().isEmpty(),
+                                || !state.nodes().fenced().isEmpty(),
                         300 * SECOND))
                 .isFalse();
         world.servers.forEach(server -> server.handicaps.diskSlowdown = 1);
@@ -271,7 +271,7 @@ class ScenariosTest extends SettlingScript {
         world.timeline.runFor(5 * SECOND);
         Server hung = follower();
         hung.handicaps.diskSlowdown = 1_000_000;
-        within(30, () -> state.fenced().contains(hung.name));
+        within(30, () -> state.nodes().fenced().contains(hung.name));
         world.servers.forEach(server -> server.handicaps.diskSlowdown = 1);
         hung.cutPower();
         hung.start();

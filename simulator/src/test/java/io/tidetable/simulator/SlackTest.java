@@ -100,7 +100,7 @@ class SlackTest extends Script {
 
         node.setPaused(true);
         world.timeline.runFor(1800 * MILLI);
-        assertThat(state.fenced()).containsExactly(node.name);
+        assertThat(state.nodes().fenced()).containsExactly(node.name);
     }
 
     @Test

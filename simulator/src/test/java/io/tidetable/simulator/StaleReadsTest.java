@@ -225,9 +225,9 @@ class StaleReadsTest extends Script {
         producer.give();
         assertThat(staleShare(producer::answer)).isOne();
         taker.setPaused(true);
-        within(5, () -> state.fencedWithHistory(taker.name));
+        within(5, () -> state.nodes().fencedWithHistory(taker.name));
         taker.setPaused(false);
-        within(30, () -> state.fenced().isEmpty());
+        within(30, () -> state.nodes().fenced().isEmpty());
         world.timeline.runFor(5 * SECOND);
         assertThat(staleShare()).isZero();
     }
@@ -367,7 +367,7 @@ class StaleReadsTest extends Script {
         reportFullDisk();
         world.timeline.runFor(630 * MILLI);
 
-        assertThat(state.fenced()).containsExactly(taker.name);
+        assertThat(state.nodes().fenced()).containsExactly(taker.name);
         assertThat(state.member(taker.name)).isNotNull();
         assertThat(replies).singleElement().isInstanceOf(Reply.Unknown.class);
         assertThat(read().found()).isFalse();

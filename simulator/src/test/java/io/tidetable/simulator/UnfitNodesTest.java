@@ -126,7 +126,7 @@ class UnfitNodesTest extends SettlingScript {
 
     /** For a minute, no epoch is aborted and no partition moves. */
     private void assertStaysOut(int withinSeconds) {
-        within(withinSeconds, () -> state.fenced().contains(node.name) && places() == 0);
+        within(withinSeconds, () -> state.nodes().fenced().contains(node.name) && places() == 0);
         world.timeline.runFor(15 * SECOND);
         long routingVersion = state.routingVersion();
         world.timeline.runFor(60 * SECOND);
@@ -136,10 +136,10 @@ class UnfitNodesTest extends SettlingScript {
 
     private long secondsOutForASlowSpell() {
         node.handicaps.diskDelayNanos = 200 * MILLI;
-        within(20, () -> state.fenced().contains(node.name));
+        within(20, () -> state.nodes().fenced().contains(node.name));
         long since = world.now();
         node.handicaps.diskDelayNanos = 0;
-        within(60, () -> state.fenced().isEmpty());
+        within(60, () -> state.nodes().fenced().isEmpty());
         return Math.round((double) (world.now() - since) / SECOND);
     }
 

@@ -94,7 +94,7 @@ class UnloadableJobTest extends Script {
 
         within(30, () -> world.servers.stream().allMatch(Server::ready));
         commitAnEvent();
-        assertThat(state.fenced())
+        assertThat(state.nodes().fenced())
                 .as("the nodes that were the last to try again")
                 .isEmpty();
     }

@@ -321,6 +321,6 @@ final class Controller {
         ReplicaSet old = next.placement(term.partition()).assigned();
         return old.term() > 0
                 && next.isMember(old.owner())
-                && next.spares(old.owner().name());
+                && next.nodes().spares(old.owner().name());
     }
 }

@@ -52,7 +52,7 @@ public final class CatchUp {
     /** Call several times a second. */
     public void beat() {
         // A node may be fenced for its disk, so it fetches nothing until that is over.
-        boolean fenced = state.fenced().contains(context.self().name());
+        boolean fenced = state.nodes().fenced().contains(context.self().name());
         BitSet claimed = claimed();
         whole.and(claimed);
         claimed.andNot(whole);

@@ -50,7 +50,7 @@ public final class DiskPurge {
      * the last copies, so they stay until the scrub has deleted them.
      */
     private boolean mayBegin() {
-        return !state.spares(context.self().name())
+        return !state.nodes().spares(context.self().name())
                 && context.ports().scrubber().filesSetAside() == 0;
     }
 

@@ -134,7 +134,8 @@ public final class HistoryReplicator {
             return;
         }
         ToReplicator message = request.apply(nextTicket);
-        boolean abandonable = message instanceof ToReplicator.Fetch && !state.fencedWithHistory(peer.name());
+        boolean abandonable =
+                message instanceof ToReplicator.Fetch && !state.nodes().fencedWithHistory(peer.name());
         calls.put(nextTicket++, new Call(peer, abandonable, then));
         context.send(peer, trafficClass, message);
     }
@@ -219,7 +220,8 @@ public final class HistoryReplicator {
     public void reconcile() {
         for (Iterator<Call> open = calls.values().iterator(); open.hasNext(); ) {
             Call call = open.next();
-            if (state.isMember(call.peer) && !(call.abandonable && state.fencedWithHistory(call.peer.name()))) continue;
+            if (state.isMember(call.peer) && !(call.abandonable && state.nodes().fencedWithHistory(call.peer.name())))
+                continue;
             open.remove();
             context.host().execute(() -> call.then.accept(Optional.empty()));
         }

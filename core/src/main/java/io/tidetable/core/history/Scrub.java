@@ -41,7 +41,8 @@ public final class Scrub {
         files.step(step -> {
             damage.scrubbed(step);
             // A write to a full disk would end the incarnation. The next pass finds the damage again.
-            if (step.journalDamaged() && !context.state().spares(context.self().name())) rewriteJournal.run();
+            if (step.journalDamaged()
+                    && !context.state().nodes().spares(context.self().name())) rewriteJournal.run();
             if (step.endsPass()) copies.lookAgain();
             double seconds =
                     (double) step.bytes() * RATE_DIVISOR / context.tuning().bulkBytesPerSecond();

@@ -222,8 +222,8 @@ public final class IngestService {
     /** Why this node takes no input, if it takes none. */
     private Optional<String> unavailable() {
         if (!lease.held()) return Optional.of("this node is cut off from the control majority");
-        if (state.leaving(context.self().name())) return Optional.of("this node is stopping or drained");
-        return state.spares(context.self().name()) ? Optional.of(FENCED) : Optional.empty();
+        if (state.nodes().leaving(context.self().name())) return Optional.of("this node is stopping or drained");
+        return state.nodes().spares(context.self().name()) ? Optional.of(FENCED) : Optional.empty();
     }
 
     private Optional<Reply.Refused> refusal(
@@ -286,7 +286,7 @@ public final class IngestService {
             routingVersion = state.routingVersion();
             if (rewind) reporter.rewind();
             streams.forEach((id, stream) -> stream.follow(state.stream(id), rewind, resends));
-            if (state.spares(context.self().name())) streams.values().forEach(stream -> stream.abandon(FENCED));
+            if (state.nodes().spares(context.self().name())) streams.values().forEach(stream -> stream.abandon(FENCED));
             // In an outage producers go from node to node. Routing all that they left behind would prolong it.
             if (rewind)
                 streams.values().stream()

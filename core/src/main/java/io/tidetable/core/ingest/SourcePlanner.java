@@ -28,12 +28,15 @@ public final class SourcePlanner implements Sources.Positions {
         ClusterState state = context.state();
         if (jobVersion == state.job().number()
                 && members.equals(List.copyOf(state.members()))
-                && fenced.equals(List.copyOf(state.fenced()))) return;
-        fenced = List.copyOf(state.fenced());
+                && fenced.equals(List.copyOf(state.nodes().fenced()))) return;
+        fenced = List.copyOf(state.nodes().fenced());
         jobVersion = state.job().number();
         members = List.copyOf(state.members());
         var plan = new Sources.Plan(
-                state.job().spec().parameters(), state.job().catalog(), state.fetchers(), state.intervalMillis());
+                state.job().spec().parameters(),
+                state.job().catalog(),
+                state.nodes().fetchers(),
+                state.intervalMillis());
         context.ports().sources().follow(plan, this);
     }
 

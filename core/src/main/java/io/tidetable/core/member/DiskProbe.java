@@ -80,8 +80,8 @@ public final class DiskProbe {
         if (samples.size() > SAMPLES) samples.removeFirst();
         long pause = context.tuning().roundNanos() - (context.now() - syncingSinceNanos);
         context.host().after(Math.max(0, pause), () -> {
-            boolean doubted =
-                    full || context.state().fenced().contains(context.self().name());
+            boolean doubted = full
+                    || context.state().nodes().fenced().contains(context.self().name());
             if (doubted && ++checkPeriods % SAMPLES == 0) tryRoom(() -> {});
             else trySync();
         });

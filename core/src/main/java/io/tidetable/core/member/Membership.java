@@ -130,11 +130,11 @@ public final class Membership {
         invited(new ToMember.Invite(state.version(), state.controller().address()));
 
         askedForState = null;
-        arriving.keySet().removeIf(state::wasRemoved);
+        arriving.keySet().removeIf(state.nodes()::wasRemoved);
         ClusterIdStore mark = context.ports().mark();
         if (mark.cluster() != 0 && mark.cluster() != state.cluster()) {
             context.host().halt(foreignDisk(mark.cluster(), state.cluster()));
-        } else if (state.wasRemoved(context.self())) {
+        } else if (state.nodes().wasRemoved(context.self())) {
             context.host().restart("removed from the cluster");
         } else if (state.isMember(context.self())) {
             if (mark.cluster() == 0) mark.claim(state.cluster());
@@ -172,7 +172,7 @@ public final class Membership {
     public boolean stranger(String node) {
         return lease.held()
                 && state.isMember(context.self())
-                && !state.knows(node)
+                && !state.nodes().knows(node)
                 && !context.ports().controlLog().voters().contains(node);
     }
 

@@ -62,8 +62,8 @@ public final class Spread {
             commitVersion = state.version();
             commits.add(new Commit(commitVersion, state.wholeEpoch()));
         }
-        if (lastRemoved != state.lastRemoved()) removalVersion = state.version();
-        lastRemoved = state.lastRemoved();
+        if (lastRemoved != state.nodes().lastRemoved()) removalVersion = state.version();
+        lastRemoved = state.nodes().lastRemoved();
         routingVersion = state.routingVersion();
         epoch = state.wholeEpoch();
         notableVersion = state.version();

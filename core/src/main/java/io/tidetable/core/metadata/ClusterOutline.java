@@ -26,7 +26,7 @@ public record ClusterOutline(
             state.members()
                     .forEach(
                             member -> addresses.put(member.name(), member.peer().address()));
-            state.absent().forEach(peer -> addresses.put(peer.name(), peer.address()));
+            state.nodes().absent().forEach(peer -> addresses.put(peer.name(), peer.address()));
             addresses.keySet().removeAll(state.retired());
         }
         return new ClusterOutline(

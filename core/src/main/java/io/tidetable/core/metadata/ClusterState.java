@@ -8,7 +8,6 @@ import io.tidetable.core.metadata.decision.Proposal;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.spi.cluster.ControlLog;
 import io.tidetable.core.spi.cluster.Peer;
-import io.tidetable.core.spi.cluster.VoterCandidates;
 import io.tidetable.core.spi.engine.OutputClock;
 import io.tidetable.core.upgrade.Arrears;
 import io.tidetable.wire.JobSpec;
@@ -18,7 +17,6 @@ import io.tidetable.wire.erasure.ErasureState;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -180,6 +178,10 @@ public final class ClusterState implements ControlLog.Machine {
         return controller;
     }
 
+    public Nodes nodes() {
+        return nodes;
+    }
+
     /** In order of name. */
     public Collection<Member> members() {
         return nodes.members.values();
@@ -200,28 +202,9 @@ public final class ClusterState implements ControlLog.Machine {
         return nodes.isMember(peer);
     }
 
-    /** Whether the member is to be given partitions. */
-    public boolean fit(Member member) {
-        return !member.draining() && !nodes.fenced.contains(member.name());
-    }
-
-    /** Whether the member is handing over because its process is about to stop, and not for an operator's drain. */
-    public boolean stopping(String node) {
-        Member member = member(node);
-        return member != null && member.draining() && !nodes.decommissioned.contains(node);
-    }
-
-    /** Whether the member turns producers away because it is being drained. Its end then costs no input a resend. */
-    public boolean leaving(String node) {
-        Member member = member(node);
-        return member != null
-                && member.draining()
-                && (stopping(node) || fitMembers().size() >= ReplicaSet.SIZE);
-    }
-
     /** R16: whether the member may give rows as current. One that is on its way out, and in no replica set, does not lend hot rows either. */
     public boolean givesRows(Member member) {
-        return fit(member) || placed(member.name());
+        return nodes.fit(member) || placed(member.name());
     }
 
     /** Whether the node is in some partition's replica set. */
@@ -247,59 +230,6 @@ public final class ClusterState implements ControlLog.Machine {
         return partitions.moves.planned(partition, placement(partition), nodes);
     }
 
-    /** How many other members are not draining. */
-    public long stayingWithout(String node) {
-        return members().stream()
-                .filter(member -> !member.draining() && !member.name().equals(node))
-                .count();
-    }
-
-    /** The members that may be the control log's voters. One that an operator drains is among them only to make up the five voters. */
-    public List<VoterCandidates.Candidate> voterCandidates() {
-        long staying =
-                members().stream().filter(member -> !decommissioned(member)).count();
-        return members().stream()
-                .sorted(Comparator.comparing(this::decommissioned))
-                .limit(Math.max(ControlLog.VOTERS, staying))
-                .map(member -> new VoterCandidates.Candidate(
-                        member.name(), member.peer().address(), member.domain()))
-                .toList();
-    }
-
-    /** Whether an operator has drained the member. */
-    public boolean decommissioned(Member member) {
-        return nodes.decommissioned.contains(member.name());
-    }
-
-    public List<Member> fitMembers() {
-        return nodes.members.values().stream().filter(this::fit).toList();
-    }
-
-    /** The fenced nodes. They are kept by name, so a node that restarts stays fenced. */
-    public Set<String> fenced() {
-        return nodes.fenced;
-    }
-
-    /** Whether the node is fenced, and enough others are fit to do without it. */
-    public boolean spares(String node) {
-        return nodes.fenced.contains(node) && fitMembers().size() >= ReplicaSet.SIZE;
-    }
-
-    /** Whether the member is fenced, and still counts as a copy of the history that it held then. */
-    public boolean fencedWithHistory(String node) {
-        return nodes.fencedWithHistory.contains(node);
-    }
-
-    /** Whether the member is known to have been fenced for silence, so that its own clock told it to doubt its place. */
-    public boolean fencedForSilence(String node) {
-        return fencedWithHistory(node) && nodes.silent.contains(node);
-    }
-
-    /** The removed incarnations whose nodes are expected back with their disks, or are back and catching up. */
-    public Set<Peer> awaited() {
-        return nodes.awaited;
-    }
-
     /** The members that epochs wait for, and that clients are told of. One that is spared may be silent, and has nothing to give to an epoch. */
     public Collection<Member> participants() {
         if (nodes.fenced.isEmpty()) return members();
@@ -308,41 +238,13 @@ public final class ClusterState implements ControlLog.Machine {
 
     /** Whether that member is among the {@link #participants}. */
     public boolean participates(Peer member) {
-        return !spares(member.name()) || layout().owners().contains(member);
-    }
-
-    /** The nodes that share the fetching of outside input, sorted. */
-    public List<String> fetchers() {
-        return members().stream()
-                .filter(member -> !member.draining() && !spares(member.name()))
-                .map(Member::name)
-                .sorted()
-                .toList();
+        return !nodes.spares(member.name()) || layout().owners().contains(member);
     }
 
     /** A digest of all that decides each node's share of outside input. Never 0. */
     public long deal() {
-        byte[] terms = (job().number() + " " + fetchers()).getBytes(StandardCharsets.UTF_8);
+        byte[] terms = (job().number() + " " + nodes.fetchers()).getBytes(StandardCharsets.UTF_8);
         return Partitioning.hash(terms, 0, terms.length) | 1;
-    }
-
-    /** Whether a node of that name has ever been a member. */
-    public boolean knows(String node) {
-        return nodes.members.containsKey(node) || nodes.absent.containsKey(node);
-    }
-
-    /** The last incarnation of each node that was a member and is not now. */
-    public Collection<Peer> absent() {
-        return nodes.absent.values();
-    }
-
-    /** The incarnation that was removed last, or 0. */
-    public long lastRemoved() {
-        return nodes.removed.isEmpty() ? 0 : nodes.removed.getLast();
-    }
-
-    public boolean wasRemoved(Peer peer) {
-        return nodes.removed.contains(peer.incarnation());
     }
 
     @Override
@@ -393,7 +295,7 @@ public final class ClusterState implements ControlLog.Machine {
         return partitions.temporaryReplicas.of(partition, nodes);
     }
 
-    /** The {@link #temporaryReplicas}, and those of the nodes that are {@link #awaited}. */
+    /** The {@link #temporaryReplicas}, and those of the nodes that are {@link Nodes#awaited()}. */
     public List<TemporaryReplica> claims(int partition) {
         return partitions.temporaryReplicas.claims(partition, nodes);
     }

@@ -34,7 +34,7 @@ public record Layout(
             unsettled++;
             staffed &= replicaSet.term() > 0 && state.areMembers(replicaSet);
             for (Peer peer : state.placement(partition).active().peers())
-                recovering |= !state.isMember(peer) || state.fencedWithHistory(peer.name());
+                recovering |= !state.isMember(peer) || state.nodes().fencedWithHistory(peer.name());
         }
         boolean routable = IntStream.of(nodeOfPartition).allMatch(node -> node >= 0)
                 && indexes.keySet().stream().allMatch(state::isMember);

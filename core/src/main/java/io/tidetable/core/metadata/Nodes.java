@@ -1,7 +1,11 @@
 package io.tidetable.core.metadata;
 
 import io.tidetable.core.metadata.decision.Member;
+import io.tidetable.core.spi.cluster.ControlLog;
 import io.tidetable.core.spi.cluster.Peer;
+import io.tidetable.core.spi.cluster.VoterCandidates;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,7 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** The part of {@link ClusterState} that says who is a member, who was, and who is to be given no work. */
-final class Nodes {
+public final class Nodes {
     private static final int REMEMBERED_REMOVALS = 4096;
 
     final Map<String, Member> members = new TreeMap<>();
@@ -34,6 +38,107 @@ final class Nodes {
 
     /** The removed incarnations whose nodes are expected back with their disks. */
     final Set<Peer> awaited = new LinkedHashSet<>();
+
+    /** Whether the member is to be given partitions. */
+    public boolean fit(Member member) {
+        return !member.draining() && !fenced.contains(member.name());
+    }
+
+    /** Whether the member is handing over because its process is about to stop, and not for an operator's drain. */
+    public boolean stopping(String node) {
+        Member member = members.get(node);
+        return member != null && member.draining() && !decommissioned.contains(node);
+    }
+
+    /** Whether the member turns producers away because it is being drained. Its end then costs no input a resend. */
+    public boolean leaving(String node) {
+        Member member = members.get(node);
+        return member != null
+                && member.draining()
+                && (stopping(node) || fitMembers().size() >= ReplicaSet.SIZE);
+    }
+
+    /** How many other members are not draining. */
+    public long stayingWithout(String node) {
+        return members.values().stream()
+                .filter(member -> !member.draining() && !member.name().equals(node))
+                .count();
+    }
+
+    /** The members that may be the control log's voters. One that an operator drains is among them only to make up the five voters. */
+    public List<VoterCandidates.Candidate> voterCandidates() {
+        long staying = members.values().stream()
+                .filter(member -> !decommissioned(member))
+                .count();
+        return members.values().stream()
+                .sorted(Comparator.comparing(this::decommissioned))
+                .limit(Math.max(ControlLog.VOTERS, staying))
+                .map(member -> new VoterCandidates.Candidate(
+                        member.name(), member.peer().address(), member.domain()))
+                .toList();
+    }
+
+    /** Whether an operator has drained the member. */
+    public boolean decommissioned(Member member) {
+        return decommissioned.contains(member.name());
+    }
+
+    public List<Member> fitMembers() {
+        return members.values().stream().filter(this::fit).toList();
+    }
+
+    /** The fenced nodes. They are kept by name, so a node that restarts stays fenced. */
+    public Set<String> fenced() {
+        return fenced;
+    }
+
+    /** Whether the node is fenced, and enough others are fit to do without it. */
+    public boolean spares(String node) {
+        return fenced.contains(node) && fitMembers().size() >= ReplicaSet.SIZE;
+    }
+
+    /** Whether the member is fenced, and still counts as a copy of the history that it held then. */
+    public boolean fencedWithHistory(String node) {
+        return fencedWithHistory.contains(node);
+    }
+
+    /** Whether the member is known to have been fenced for silence, so that its own clock told it to doubt its place. */
+    public boolean fencedForSilence(String node) {
+        return fencedWithHistory(node) && silent.contains(node);
+    }
+
+    /** The removed incarnations whose nodes are expected back with their disks, or are back and catching up. */
+    public Set<Peer> awaited() {
+        return awaited;
+    }
+
+    /** The nodes that share the fetching of outside input, sorted. */
+    public List<String> fetchers() {
+        return members.values().stream()
+                .filter(member -> !member.draining() && !spares(member.name()))
+                .map(Member::name)
+                .sorted()
+                .toList();
+    }
+
+    /** Whether a node of that name has ever been a member. */
+    public boolean knows(String node) {
+        return members.containsKey(node) || absent.containsKey(node);
+    }
+
+    /** The last incarnation of each node that was a member and is not now. */
+    public Collection<Peer> absent() {
+        return absent.values();
+    }
+
+    /** The incarnation that was removed last, or 0. */
+    public long lastRemoved() {
+        return removed.isEmpty() ? 0 : removed.getLast();
+    }
+
+    public boolean wasRemoved(Peer peer) {
+        return removed.contains(peer.incarnation());
+    }
 
     void copy(Nodes other) {
         other.members.values().forEach(this::add);

@@ -114,7 +114,7 @@ public final class HotRowCache {
     private void await(Wanted wanted, Reader reader, int partition, Request.Read request) {
         Member self = context.state().member(context.self().name());
         // A node on its way out will soon mark all its reads stale, so the owner's answer is better.
-        if (self == null || !context.state().fit(self)) {
+        if (self == null || !context.state().nodes().fit(self)) {
             reader.answer(unlent(request.id()));
             return;
         }

@@ -45,7 +45,7 @@ AAAAAAMBAAAAAAAAAAAAAAAAAAAAAwAAAAAAAAAE
         assertThat(state.cluster()).isEqualTo(7);
         assertThat(state.member("n1").draining()).isTrue();
         assertThat(state.stream(new StreamId(0, "s")).spans()).containsExactly(new Span(0, 3, 4));
-        assertThat(state.fenced()).isEmpty();
+        assertThat(state.nodes().fenced()).isEmpty();
     }
 
     @Test
@@ -108,11 +108,11 @@ AAAAAAMBAAAAAAAAAAAAAAAAAAAAAwAAAAAAAAAE
     void aDrainedNodeMayVoteOnlyWhileNoOtherNodeCanTakeItsPlace() {
         moveAFollowerFromN3ToN4();
         decide(new Decision.Decommission("n3", true));
-        assertThat(state.voterCandidates())
+        assertThat(state.nodes().voterCandidates())
                 .extracting(VoterCandidates.Candidate::name)
                 .contains("n3");
         decide(new Decision.Admit(new Member(new Peer("n6", 16, "a6"), 1, "", false)));
-        assertThat(state.voterCandidates())
+        assertThat(state.nodes().voterCandidates())
                 .extracting(VoterCandidates.Candidate::name)
                 .containsExactly("n1", "n2", "n4", "n5", "n6");
     }

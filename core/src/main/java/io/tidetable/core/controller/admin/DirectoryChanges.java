@@ -23,7 +23,7 @@ final class DirectoryChanges {
 
     void add(AdminCall call, AdminRequest.AddJob add) {
         List<String> seeds = state.members().stream()
-                .filter(member -> !member.draining() && !state.fencedForSilence(member.name()))
+                .filter(member -> !member.draining() && !state.nodes().fencedForSilence(member.name()))
                 .map(member -> member.peer().address())
                 .toList();
         if (add.first().jar().length > Limits.JAR_BYTES)

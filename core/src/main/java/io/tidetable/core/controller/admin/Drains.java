@@ -27,7 +27,7 @@ final class Drains {
     void drain(AdminCall call, AdminRequest.Drain drain) {
         if (drain.draining())
             release(call, drain.node(), ControlLog.VOTERS, new Decision.Decommission(drain.node(), true));
-        else if (state.knows(drain.node())) call.propose(new Decision.Decommission(drain.node(), false));
+        else if (state.nodes().knows(drain.node())) call.propose(new Decision.Decommission(drain.node(), false));
         else call.refuse("there is no node named '" + drain.node() + "'");
     }
 
@@ -37,7 +37,7 @@ final class Drains {
     }
 
     private void release(AdminCall call, String node, int leastOthers, Decision decision) {
-        long others = state.stayingWithout(node);
+        long others = state.nodes().stayingWithout(node);
         if (state.member(node) == null) call.refuse("no node named '" + node + "' is up");
         else if (others < leastOthers)
             call.refuse(
@@ -51,13 +51,13 @@ final class Drains {
         long staying =
                 state.members().stream().filter(member -> !member.draining()).count();
         long mayVote = state.members().stream()
-                .filter(member -> !state.decommissioned(member))
+                .filter(member -> !state.nodes().decommissioned(member))
                 .count();
         List<String> stuck = state.members().stream()
                 .filter(Member::draining)
                 .filter(member -> (staying < ReplicaSet.SIZE && state.needsCopyOn(member.name()))
                         || (mayVote < ControlLog.VOTERS
-                                && state.decommissioned(member)
+                                && state.nodes().decommissioned(member)
                                 && voters.contains(member.name())))
                 .map(Member::name)
                 .toList();

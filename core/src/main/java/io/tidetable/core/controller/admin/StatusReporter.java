@@ -150,7 +150,7 @@ public final class StatusReporter {
         else if (!lostVoters.isEmpty() && state.members().size() >= Planner.MIN_NODES)
             problems.add(Problem.Code.VOTERS.fault(
                     "the voters " + lostVoters + " are not up, and have not been replaced yet"));
-        new VoterCandidates(state.voterCandidates())
+        new VoterCandidates(state.nodes().voterCandidates())
                 .needlessMajority(controlLog.voters())
                 .ifPresent(
                         domain -> problems.add(
@@ -202,7 +202,7 @@ public final class StatusReporter {
             boolean holdsCopies = owned + inherited > 0 || state.needsCopyOn(name);
             String condition = member.draining()
                     ? (holdsCopies || voters.contains(name) ? "draining" : "drained")
-                    : state.fenced().contains(name) ? "slow" : "up";
+                    : state.nodes().fenced().contains(name) ? "slow" : "up";
             nodes.add(new Status.NodeStatus(
                     name,
                     member.peer().address(),
@@ -215,7 +215,7 @@ public final class StatusReporter {
                     load.apply(member.peer()),
                     holdsCopies));
         }
-        for (Peer peer : state.absent()) {
+        for (Peer peer : state.nodes().absent()) {
             String condition = state.retired().contains(peer.name()) ? "retired" : "down";
             nodes.add(new Status.NodeStatus(
                     peer.name(), peer.address(), condition, voters.contains(peer.name()), "", 0, 0, 0, NO_LOAD, false));

@@ -88,7 +88,7 @@ public final class FailureDetector {
         this.state = state;
         this.tuning = tuning;
         patience = new Patience(tuning);
-        out = Set.copyOf(state.fenced());
+        out = Set.copyOf(state.nodes().fenced());
         state.members().forEach(this::watch);
     }
 
@@ -96,8 +96,8 @@ public final class FailureDetector {
     void follow() {
         int before = watches.size();
         watches.keySet().removeIf(peer -> !state.isMember(peer));
-        if (watches.size() < before || !out.containsAll(state.fenced())) beginFailover();
-        out = Set.copyOf(state.fenced());
+        if (watches.size() < before || !out.containsAll(state.nodes().fenced())) beginFailover();
+        out = Set.copyOf(state.nodes().fenced());
         for (Member member : state.members()) {
             if (!watches.containsKey(member.peer()))
                 watch(member).coldNanos = 2 * tuning.stallAfter().toNanos();
@@ -159,7 +159,7 @@ public final class FailureDetector {
 
     private double limitNanos(HealthSignal signal) {
         // A node that is spared has no work, and is no measure of the others.
-        long[] working = worst(signal, member -> !state.spares(member.name()));
+        long[] working = worst(signal, member -> !state.nodes().spares(member.name()));
         double allowed = (double) signal.allowedNanos(tuning, state.intervalNanos());
         if (working.length == 0) return allowed;
         if (signal.comesWithOverload() && overloaded()) allowed *= OVERLOAD_ALLOWANCES;
@@ -241,6 +241,6 @@ public final class FailureDetector {
     }
 
     private boolean fenced(Peer member) {
-        return state.fenced().contains(member.name());
+        return state.nodes().fenced().contains(member.name());
     }
 }

@@ -46,7 +46,7 @@ public final class HeartbeatTracker {
     /** Call after each decision. */
     public void follow() {
         detector.follow();
-        nominate(state.voterCandidates());
+        nominate(state.nodes().voterCandidates());
         List<Peer> now = state.members().stream().map(Member::peer).toList();
         if (now.equals(members)) return;
         members = now;
@@ -93,7 +93,9 @@ public final class HeartbeatTracker {
      * that was itself a member has watched their links all along, and need not wait for that.
      */
     public boolean allAccountedFor(ClusterState next) {
-        return survivor || inDoubt.stream().allMatch(peer -> !next.isMember(peer) || next.spares(peer.name()));
+        return survivor
+                || inDoubt.stream()
+                        .allMatch(peer -> !next.isMember(peer) || next.nodes().spares(peer.name()));
     }
 
     public @Nullable Heard latest(Peer member) {

@@ -44,7 +44,7 @@ public record StalledLinks(List<Link> links) {
             Peer worst = Collections.max(
                     ends.keySet(),
                     Comparator.<Peer, Boolean>comparing(silent::test)
-                            .thenComparing(node -> state.fenced().contains(node.name()))
+                            .thenComparing(node -> state.nodes().fenced().contains(node.name()))
                             .thenComparing(node -> ends.getOrDefault(node, 0))
                             .thenComparing(node -> !node.equals(state.controller())));
             for (Link link : left) if (link.touches(worst)) blamed.merge(worst, link.nanos, Math::max);

@@ -22,9 +22,10 @@ final class Absences {
 
     /** What goes with the removal of a member whose process is gone. */
     Optional<Decision> begin(Member member) {
-        boolean unwanted = state.decommissioned(member)
+        boolean unwanted = state.nodes().decommissioned(member)
                 || state.retired().contains(member.name())
-                || (state.fenced().contains(member.name()) && !state.fencedWithHistory(member.name()));
+                || (state.nodes().fenced().contains(member.name())
+                        && !state.nodes().fencedWithHistory(member.name()));
         return unwanted ? Optional.empty() : Optional.of(new Decision.Await(member.peer(), true));
     }
 
@@ -39,7 +40,7 @@ final class Absences {
     }
 
     private List<Decision> ending(Predicate<Peer> which) {
-        return state.awaited().stream()
+        return state.nodes().awaited().stream()
                 .filter(which)
                 .<Decision>map(peer -> new Decision.Await(peer, false))
                 .toList();

@@ -65,7 +65,7 @@ public final class Admissions {
         if (context.now() - invitedNanos < INVITE_NANOS) return;
         invitedNanos = context.now();
         Set<String> absent = new LinkedHashSet<>(context.config().seeds());
-        state.absent().stream()
+        state.nodes().absent().stream()
                 .filter(peer -> !state.retired().contains(peer.name()))
                 .forEach(peer -> absent.add(peer.address()));
         state.members().forEach(member -> absent.remove(member.peer().address()));
@@ -88,7 +88,7 @@ public final class Admissions {
             context.sendDiscovery(
                     peer.address(),
                     new ToMember.Barred(peer.incarnation(), "node '" + peer.name() + "' has been retired"));
-        else if (state.wasRemoved(peer))
+        else if (state.nodes().wasRemoved(peer))
             context.sendDiscovery(peer.address(), new ToMember.Removed(peer.incarnation()));
         else if (state.member(peer.name()) == null) joining.put(peer.name(), join);
         else barIfNamesake(peer, Objects.requireNonNull(state.member(peer.name())));
@@ -117,7 +117,7 @@ public final class Admissions {
         if (member == null || member.peer().equals(process) || !tracker.inDoubt(member.peer())) return;
         boolean sameMachine =
                 process.equals(context.self()) || member.peer().address().equals(process.address());
-        if (sameMachine && !state.wasRemoved(process)) superseded.add(member.peer());
+        if (sameMachine && !state.nodes().wasRemoved(process)) superseded.add(member.peer());
     }
 
     /** Has the next {@link #changes} look at every member, which is too much to do after each message. */
@@ -139,7 +139,7 @@ public final class Admissions {
         for (ToController.Join join : joining.values()) {
             Member member = join.member();
             if (state.member(member.name()) != null
-                    || state.wasRemoved(member.peer())
+                    || state.nodes().wasRemoved(member.peer())
                     || retiring.contains(member.name())) continue;
             LOG.info("admitting {}", member.peer());
             decisions.add(new Decision.Admit(member));
@@ -166,7 +166,9 @@ public final class Admissions {
             context.ports().controlLog().retire(node, () -> {});
             return true;
         }
-        if (!member.draining() && !tracker.inDoubt(member.peer()) && state.stayingWithout(node) >= ReplicaSet.SIZE)
+        if (!member.draining()
+                && !tracker.inDoubt(member.peer())
+                && state.nodes().stayingWithout(node) >= ReplicaSet.SIZE)
             decisions.add(new Decision.Decommission(node, true));
         return false;
     }

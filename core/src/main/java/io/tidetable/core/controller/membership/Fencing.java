@@ -62,7 +62,7 @@ public final class Fencing {
         state = context.state();
         stallNanos = context.tuning().stallAfter().toNanos();
         replacedNanos = jobScarceNanos = context.now() - stallNanos;
-        state.fenced().forEach(node -> backoff.begin(node, PROBATION_STALLS * stallNanos, context.now()));
+        state.nodes().fenced().forEach(node -> backoff.begin(node, PROBATION_STALLS * stallNanos, context.now()));
     }
 
     /**
@@ -77,7 +77,7 @@ public final class Fencing {
             Peer peer = member.peer();
             if (leaving.contains(peer)) continue;
             Optional<Decision> verdict =
-                    state.fenced().contains(member.name()) ? judgeFenced(member) : judgeFit(peer, out);
+                    state.nodes().fenced().contains(member.name()) ? judgeFenced(member) : judgeFit(peer, out);
             verdict.ifPresent(decisions::add);
             if (verdict.isPresent()) out.add(peer);
         }
@@ -115,7 +115,7 @@ public final class Fencing {
             LOG.info("{} may take partitions again", node);
             return Optional.of(new Decision.Fence(node, false));
         }
-        if (!state.spares(node)) return removeIfDue(peer, score, false);
+        if (!state.nodes().spares(node)) return removeIfDue(peer, score, false);
         // Copying history loads the others, so nodes that may be alive are replaced one at a time.
         if (now - replacedNanos < stallNanos) return Optional.empty();
         // A restart frees the messages that wait for a node, but does nothing for its disk.
@@ -123,7 +123,9 @@ public final class Fencing {
                 score.signal() == HealthSignal.DISK ? Optional.empty() : removeIfDue(peer, score, true);
         boolean overdue = backoff.servedNanos(node, now) > (REPLACE_STALLS + 1) * stallNanos
                 || score.nanos() > REMOVE_STALLS * stallNanos;
-        if (verdict.isEmpty() && state.fencedWithHistory(node) && (overdue || diskFull(peer) || member.draining())) {
+        if (verdict.isEmpty()
+                && state.nodes().fencedWithHistory(node)
+                && (overdue || diskFull(peer) || member.draining())) {
             LOG.warn("replacing {}: its history is copied to other nodes", node);
             verdict = Optional.of(new Decision.Fence(node, true));
         }
@@ -141,7 +143,7 @@ public final class Fencing {
 
     /** A full disk takes no more history, so there is no point in letting it count as a copy. */
     Decision diskFailed(String node) {
-        if (!state.fenced().contains(node)) {
+        if (!state.nodes().fenced().contains(node)) {
             LOG.warn("fencing {}: its disk is full or failing", node);
             begin(node, PROBATION_STALLS);
         }
@@ -171,7 +173,7 @@ public final class Fencing {
     }
 
     private boolean canDoWithout(Peer peer, Set<Peer> out) {
-        return state.fitMembers().stream()
+        return state.nodes().fitMembers().stream()
                         .filter(member -> !member.peer().equals(peer) && !out.contains(member.peer()))
                         .filter(member -> !lacksJob(member.peer()))
                         .count()
@@ -210,7 +212,7 @@ public final class Fencing {
             FailureDetector.Score score = detector.score(member.peer());
             String node = member.name();
             if (diskFull(member.peer())) problems.add(node + ": its disk is full or failing");
-            else if (silent(member.peer()) && !state.spares(node))
+            else if (silent(member.peer()) && !state.nodes().spares(node))
                 problems.add("waiting for " + node + ", which is silent");
             else if (score.suspect() && score.signal() != HealthSignal.TASKS)
                 problems.add(node + ": " + score.signal().reason);

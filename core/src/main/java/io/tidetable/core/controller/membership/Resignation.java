@@ -43,7 +43,7 @@ public final class Resignation {
         if (resigned || context.sinceNanos() < stallNanos || !(unfit(betweenEpochs) || outOfReach())) return;
         ControlLog controlLog = context.ports().controlLog();
         // One that is unfit would pass the lead on again, and each new controller aborts the epoch under way.
-        List<String> followers = state.fitMembers().stream()
+        List<String> followers = state.nodes().fitMembers().stream()
                 .filter(member -> !member.peer().equals(context.self()))
                 .map(Member::name)
                 .filter(controlLog.voters()::contains)
@@ -56,9 +56,9 @@ public final class Resignation {
     private boolean unfit(boolean betweenEpochs) {
         Member self = state.member(context.self().name());
         return self != null
-                && !state.fit(self)
+                && !state.nodes().fit(self)
                 && ((betweenEpochs && state.layout().settled())
-                        || state.fenced().contains(self.name()));
+                        || state.nodes().fenced().contains(self.name()));
     }
 
     /** A node that reaches the others but not this one cannot join, and a restart of all may need its update logs (R12). */

@@ -75,11 +75,11 @@ public final class Balancer {
         if (!state.layout().settled() || now - lookedNanos < state.intervalNanos() * 3 / 2) return List.of();
         lookedNanos = now;
         Map<Peer, ToController.Heartbeat> heartbeats = tracker.heartbeats();
-        List<Member> fit = state.fitMembers();
+        List<Member> fit = state.nodes().fitMembers();
         if (!fit.stream().map(Member::peer).allMatch(heartbeats::containsKey)) return List.of();
         boolean room = !tasks.late() || now - roomNanos > PATIENCE_INTERVALS * state.intervalNanos();
         if (room) roomNanos = now;
-        boolean stopping = state.members().stream().map(Member::name).anyMatch(state::stopping);
+        boolean stopping = state.members().stream().map(Member::name).anyMatch(state.nodes()::stopping);
         if (!room && !stopping && full.isEmpty()) return List.of();
         Map<Integer, Decision> moves = new TreeMap<>();
         // A transfer target holds back checkpoints, so its move is ended even where no new move is possible.
@@ -102,8 +102,10 @@ public final class Balancer {
     public boolean isLevel() {
         return atRest != null
                 && atRest.routingVersion == state.routingVersion()
-                && state.members().stream().allMatch(member -> state.fit(member) || state.decommissioned(member))
-                && atRest.fit.equals(state.fitMembers());
+                && state.members().stream()
+                        .allMatch(member ->
+                                state.nodes().fit(member) || state.nodes().decommissioned(member))
+                && atRest.fit.equals(state.nodes().fitMembers());
     }
 
     public void caughtUp(Peer node, ToController.CaughtUp report) {

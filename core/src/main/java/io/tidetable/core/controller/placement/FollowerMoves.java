@@ -30,7 +30,7 @@ record FollowerMoves(ClusterState state, Placer placer, List<Member> fit, boolea
     private void leaveStoppingNodes(Map<Integer, Decision> moves) {
         List<String> stopping = state.members().stream()
                 .map(Member::name)
-                .filter(state::stopping)
+                .filter(state.nodes()::stopping)
                 .toList();
         int budget = stopping.isEmpty() ? 0 : Math.max(MIN_FROM_STOPPING, mostAtOnce(state));
         for (int partition = 0; partition < state.partitions() && budget > 0; partition++) {

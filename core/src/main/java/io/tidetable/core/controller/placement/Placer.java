@@ -47,7 +47,7 @@ final class Placer {
         standbys = new int[ring.length][ring.length];
         for (int node = 0; node < ring.length; node++) {
             indexes.put(ring[node].name(), node);
-            fit[node] = state.fit(ring[node]);
+            fit[node] = state.nodes().fit(ring[node]);
         }
         for (int partition = 0; partition < state.partitions(); partition++) {
             List<Peer> replicaSet = state.placement(partition).assigned().peers();

@@ -55,7 +55,10 @@ public final class Planner {
     /** @param state as it will be after the decisions about members that go into the same record */
     public List<Decision.Assign> repairs(ClusterState state, StalledLinks stalledLinks) {
         var grounds = new Grounds(
-                state.layout(), List.copyOf(state.members()), Set.copyOf(state.fenced()), Set.copyOf(state.retired()));
+                state.layout(),
+                List.copyOf(state.members()),
+                Set.copyOf(state.nodes().fenced()),
+                Set.copyOf(state.retired()));
         if (grounds.equals(plannedOn)) return List.of();
         plannedOn = grounds;
         awaited.clear();

@@ -50,7 +50,7 @@ final class Returns {
 
     private Optional<Decision.Assign> settle(TemporaryReplica claim) {
         Member node = state.member(claim.absentee().name());
-        if (node == null || !state.fit(node)) return Optional.empty();
+        if (node == null || !state.nodes().fit(node)) return Optional.empty();
         Progress reached = progress.get(node.peer());
         int partition = claim.partition();
         if (reached == null || !reached.whole.get(partition)) return Optional.empty();

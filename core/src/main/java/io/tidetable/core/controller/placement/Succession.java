@@ -31,7 +31,7 @@ final class Succession {
         this.spread = spread;
         this.standbys = standbys;
         this.stalledLinks = stalledLinks;
-        for (Member member : state.members()) if (!state.spares(member.name())) usable.add(member.name());
+        for (Member member : state.members()) if (!state.nodes().spares(member.name())) usable.add(member.name());
     }
 
     /** Whether the partition needs a new term at once. */
@@ -46,7 +46,7 @@ final class Succession {
     }
 
     private boolean returns(TemporaryReplica temporaryReplica) {
-        return !state.fenced().contains(temporaryReplica.absentee().name());
+        return !state.nodes().fenced().contains(temporaryReplica.absentee().name());
     }
 
     List<String> replicaSet(int partition) {

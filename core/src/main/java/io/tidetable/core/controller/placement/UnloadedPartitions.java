@@ -41,7 +41,7 @@ public final class UnloadedPartitions {
             RowBudget room =
                     heard == null ? RowBudget.NONE : heard.heartbeat().vitals().room();
             if (room.loadsWait()) lacking.put(member.name(), room);
-            else if (state.fit(member)) leftBytes.put(member.name(), room.leftBytes());
+            else if (state.nodes().fit(member)) leftBytes.put(member.name(), room.leftBytes());
         }
         if (lacking.isEmpty()) return List.of();
         // The nodes must tell of one round's results before the next.

@@ -219,7 +219,7 @@ public final class LogCopies {
         trimmedFor = committed;
         unsorted.removeIf(append -> append.newestStamp() <= committed);
         // Just after a commit the tails are at their shortest.
-        if (journal.wantsSnapshot() && !state.spares(context.self().name())) snapshot();
+        if (journal.wantsSnapshot() && !state.nodes().spares(context.self().name())) snapshot();
     }
 
     /** Replaces the journal with what it should hold. */

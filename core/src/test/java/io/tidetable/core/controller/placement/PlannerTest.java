@@ -219,7 +219,7 @@ class PlannerTest {
                             p, state.placement(p).assigned().term(), replicaSet(p)))
                     .toList());
             moves.clear();
-            new FollowerMoves(state, new Placer(state, SPREAD), state.fitMembers(), true, true).plan(moves);
+            new FollowerMoves(state, new Placer(state, SPREAD), state.nodes().fitMembers(), true, true).plan(moves);
             assertThat(++rounds).as("the moves end").isLessThan(100);
         } while (!moves.isEmpty());
         for (int p = 0; p < PARTITIONS; p++)
