@@ -107,17 +107,7 @@ class CurrentJobTest extends Script {
     @Test
     void everyRequestOfAnotherClustersClientIsRefused() {
         List<Reply> replies = new ArrayList<>();
-        Caller outliving = new Caller() {
-            @Override
-            public void reply(Reply reply) {
-                replies.add(reply);
-            }
-
-            @Override
-            public String account() {
-                return "";
-            }
-
+        Caller outliving = new RecordingCaller(replies) {
             @Override
             public long cluster() {
                 return state.cluster() + 1;

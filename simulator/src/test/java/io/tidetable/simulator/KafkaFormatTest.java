@@ -4,7 +4,6 @@ import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.metadata.decision.StreamId;
-import io.tidetable.core.spi.Caller;
 import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.JobSpec;
@@ -53,16 +52,6 @@ class KafkaFormatTest extends Script {
 
     private void send(long offset, long format) {
         Request.Produce batch = ofKafka(move(offset), format);
-        Objects.requireNonNull(follower().incarnation()).node().handle(batch, new Caller() {
-            @Override
-            public void reply(Reply reply) {
-                replies.add(reply);
-            }
-
-            @Override
-            public String account() {
-                return "";
-            }
-        });
+        Objects.requireNonNull(follower().incarnation()).node().handle(batch, new RecordingCaller(replies));
     }
 }

@@ -173,17 +173,7 @@ class PipelinedBatchesTest extends Script {
     }
 
     private static Caller connection(List<Reply> replies) {
-        return new Caller() {
-            @Override
-            public void reply(Reply reply) {
-                replies.add(reply);
-            }
-
-            @Override
-            public String account() {
-                return "";
-            }
-        };
+        return new RecordingCaller(replies);
     }
 
     private Request.Produce batch(String stream, long from, long to, String letters) {

@@ -3,7 +3,6 @@ package io.tidetable.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.metadata.decision.StreamId;
-import io.tidetable.core.spi.Caller;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -105,17 +104,7 @@ class WidenedResendsTest extends Script {
     /** Sends consecutive batches over a new connection. */
     private List<Reply> send(long from, int zeros, String... batches) {
         List<Reply> replies = new ArrayList<>();
-        var connection = new Caller() {
-            @Override
-            public void reply(Reply reply) {
-                replies.add(reply);
-            }
-
-            @Override
-            public String account() {
-                return "";
-            }
-        };
+        var connection = new RecordingCaller(replies);
         long offset = from;
         for (String letters : batches) {
             int count = letters.length();

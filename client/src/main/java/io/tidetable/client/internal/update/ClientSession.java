@@ -241,31 +241,21 @@ public final class ClientSession implements Session {
 
     @Override
     public Session seeingUpdatesOf(String account) {
-        return new ClientSession(
-                lists,
-                routing,
-                positions,
-                callsUnderWay,
-                ownTimeout,
-                overlay,
-                options.showing(ReadOptions.Updates.OWN, account));
+        return with(options.showing(ReadOptions.Updates.OWN, account));
     }
 
     @Override
     public Session seeingUpdatesOrStale(String account) {
-        return new ClientSession(
-                lists,
-                routing,
-                positions,
-                callsUnderWay,
-                ownTimeout,
-                overlay,
-                options.showing(ReadOptions.Updates.OWN_OR_STALE, account));
+        return with(options.showing(ReadOptions.Updates.OWN_OR_STALE, account));
     }
 
     @Override
     public Session forPool() {
-        return new ClientSession(lists, routing, positions, callsUnderWay, ownTimeout, overlay, options.forPool());
+        return with(options.forPool());
+    }
+
+    private Session with(ReadOptions other) {
+        return new ClientSession(lists, routing, positions, callsUnderWay, ownTimeout, overlay, other);
     }
 
     @Override
