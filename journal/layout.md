@@ -38,6 +38,22 @@ The check after the move matters most. A renamed local variable can hide a field
 
 The price is about 1,400 declarations that were private to a package and are now public.
 
+## A second pass
+
+The features of 0.7.0 grew some packages and files again.
+
+| what had grown | what was done |
+| --- | --- |
+| `core.wal`, 33 classes | The owner's 24 stay. The copies are in `wal.copy`, and the journal's records in `wal.format`. |
+| `wire`, 39 | Five types of batches went to `wire.batch`, and `Problem` to `wire.view`. Of the rest, 17 are released names. Most others both use one of those and are used by one, so a package of theirs would make a cycle. |
+| `client`, 48 | Nothing. All but two helpers are public, and most are released names. |
+| `Request`, 588 lines | The admin requests are in `AdminRequest`. The rest is one list of records. |
+| `ClusterState`, 483 | `Nodes` answers the questions that need only the members. |
+| `Partition`, 526 | Nothing. Its point reads could stand apart, but they share the object so that a read has one cache miss fewer. |
+
+A search for six repeated lines found 764 pairs, of which 743 shared only their shape, as constructors and lists of options do. Of those that were the same to the letter, a caller in the simulator's tests and a session's copying of itself were merged.
+The others are declarations, accessors, and the set-up of tests.
+
 ## Old names
 
 The other pages of this journal keep the words of their time. The [glossary](../docs/glossary.md) has today's.
