@@ -91,7 +91,7 @@ The bot run reached its full rate with the job half compiled, and needed until a
 | No proactive collections | Not tried. Most major collections at 2x had other causes, and an idle node needs proactive ones to free native buffers. |
 | A wrong guess: this kernel's BBR paces the links | A round began 1 to 3 ms after the slowest node had ended the one before. In ten samples of 930 sockets, one socket had unsent bytes, once. |
 
-## Why a first backup makes reads stale
+## Why a first long scan makes reads stale
 
 At 1x, a cluster's first backup made epochs take 500 to 1,200 ms for 5 to 9 s, in each of three runs. The first 14 s of a second backup, in one of those runs, made no epoch late.
 A node's rounds took 350 to 450 ms of processor time in place of 100. A profile of those 10 s shows three causes:
@@ -103,3 +103,6 @@ A node's rounds took 350 to 450 ms of processor time in place of 100. A profile 
 | The first touch of the memory that holds those versions | 0.38 at least: the sampler undercounts long page faults |
 
 [The earlier suspects](backups-by-the-nodes.md#stale-reads), compressing and uploading, were not among the profile's large entries. The next thing to try is to move pinned versions between epochs, as background work.
+
+It seems to be the first long scan that pays, whatever its kind. A later run, of `c2bc68c2`, began with a ranked query, 70 s into the load. That query made 13% of reads stale, and timed out after 10 s, since late epochs leave a scan little time.
+The queries, the export and the first backup that followed made no read stale. [Earlier runs](background-work.md#measurements), whose first query took under 2 s, had given the compilers other cores for their warm-up.
