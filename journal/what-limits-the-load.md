@@ -106,3 +106,8 @@ A node's rounds took 350 to 450 ms of processor time in place of 100. A profile 
 
 It seems to be the first long scan that pays, whatever its kind. A later run, of `c2bc68c2`, began with a ranked query, 70 s into the load. That query made 13% of reads stale, and timed out after 10 s, since late epochs leave a scan little time.
 The queries, the export and the first backup that followed made no read stale. [Earlier runs](background-work.md#measurements), whose first query took under 2 s, had given the compilers other cores for their warm-up.
+
+## The workers against the bare kernel
+
+At 1x, the workers of `c2bc68c2` took 805 to 885 ns an event, in three windows of 10 s of one run. That includes standbys, updates and checkpoints. The bare kernel of the job took 290 ns on the same cores just before, so the ratio is 2.8 to 3.1, against a target of 3.5.
+The host was crowded, which may flatter the ratio: the kernel has taken 192 ns on a quiet host.
