@@ -67,3 +67,23 @@ The first two rows differ by less than their noise. The cold nodes were overload
 | The collector | Warm nodes' safepoints took up to 17 ms, and mostly under 3. In the first minute they took up to 102 ms, nearly all of it to reach the safepoint. |
 | The compiler | It takes 2 cores in the first minute, and reads are stale for 25 to 45 s after a cold start under load. |
 | The generator | Its threads ran half of the time, and mostly waited under 5 ms of each 100. |
+
+## The targets afterwards, and why each is missed
+
+These runs are of `c2bc68c2`, with five nodes on eight cores, and without switches. Each is one short run, and none had a wrong answer.
+Fault tests overloaded the machine's other half and shared its disk. There was no control with the old rules or on a quiet machine, so the runs cannot part the product's share of a miss from the machine's.
+The first run had all 10 million viewers. The others had 1 million, and followed one another on one cluster.
+
+| readers, load | warm-up and run, s | read p50, p99 in ms | update p99 | stale | cores: client loops, all | what was measured beside it |
+| --- | --- | --- | --- | --- | --- | --- |
+| Redis, 1.5x | 90, 30 | 3.8, 18.6 | 21.2 | 0.1% | 2.4, 6.4 | Half of the seconds had a read p99 of 7 to 10 ms, so the limit leaves no room for a stall. Six had 24 to 64 ms or stale reads, and were not traced. |
+| Redis, 1x | 70, 25 | stale | 465 | 100% | 2.1, 6.9 | The nodes were still clearing the backlog of their start, and the compiler took a core. Updates stalled for up to 1.7 s in the warm-up, which was not traced. |
+| HTTP, 0.3x | 22, 20 | 3.3, 35 | 26 | 0 | 3.0, 5.6 | The host took 0.2 to 2.3 of the 16 cores away. In the worst seconds a loop ran 60% of the time, and waited up to 40% for its shared core. |
+| HTTP, 0.5x | 8, 16 | 4.1, 42 | 46 | 0 | 3.4, 6.1 | A loop ran 68% of the time and waited 2%. Single loops ran without a rest for 100 to 300 ms, and the generator's threads reached 94%. |
+| HTTP, 0.75x | 4, 8 | 3,080 and falling, stale | 82 | 4% | 4.0, 7.3 | The loops filled their cores, with a backlog from the generator's start. |
+
+**No run of that build met the limits through either port.** One earlier run of 16 s did, through Redis at 0.3x: read p99 4.7 ms, and update p99 11.
+
+An HTTP read costs the loops about 30 µs, and over half of that is the kernel's. So 0.75x needs 4.5 cores of five loops, and the cost of a packet for each read is what misses that target.
+
+Per second of processor time, pipelined `HMGET` reached 42 to 70% of Valkey's rate, and single `HMGET` 31 to 41%. [The causes](rounds-together.md#where-a-reads-time-goes) are the second hop and the five nodes' background work. They were not profiled again.
