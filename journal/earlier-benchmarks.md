@@ -1,6 +1,6 @@
 # Earlier benchmarks
 
-These runs are of builds without standbys. [docs/benchmarks.md](../docs/benchmarks.md) has the current figures.
+These runs are of earlier builds, the first of them without standbys. [Performance](../docs/performance.md) has the current figures.
 
 On a Turin whose host was at its fastest, all three loads held 2x. An hour later the same machine missed 1x, and an unchanged build needed 5.8 cores where it had needed 3.7.
 None of the three loads held three runs at one rate and commit.
@@ -130,7 +130,7 @@ Idle in its second minute, with 4,096 partitions, a node used 4.8% of a core, on
 
 ## The last release at 0.5x, on Milan
 
-`403aa4e` missed 0.5x in this one run. On another machine it later held 0.75x in [one run of three](../docs/benchmarks.md#results), so this is not its limit.
+`403aa4e` missed 0.5x in this one run. On another machine it later held 0.75x in one run of three, so this is not its limit.
 
 | system | load | seconds | held | read p99, p99.9 | update p99 | readable p99.9 | worst 10 s: read, update p99 | stale reads | cores used | generator |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -296,3 +296,46 @@ A repeat of the newer commit's bot run on another machine fell behind too, while
 The relief crew did half of the workers' work there, and update p99 was 194 ms, so `Yielding` may relieve too readily in an overload.
 
 [Later runs](what-limits-the-load.md) tested these suspects, and found no regression.
+
+## 0.6.0 against a later build of 0.7.0, at 1x
+
+In this section, 0.7.0 means a build before the final one.
+Times are in milliseconds. Each row is one run with a fresh seed, and no run had a wrong answer.
+
+These runs of the standard load at 1x were made in turn on one machine, with `--warmup 60 --seconds 25`. They are too short to count as held.
+Each release used its own load generator. That of 0.7.0 has a larger heap, which shortens the tails that it measures. The host withheld cores during the first run.
+
+| release | service levels met | read p99, p99.9 | update p99 | readable p99.9 | stale reads | tick to commit | cores used |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.6.0 | **no** | stale, stale | 57.3 | 1,770 | 35% | 554 | 7.3 |
+| 0.7.0 | yes | 7.4, 8.8 | 13.1 | 746 | 0 | 202 | 5.6 |
+| 0.6.0 | yes | 8.6, 12.7 | 19.2 | 967 | 0.02% | 314 | 6.8 |
+| 0.7.0 | yes | 7.4, 9.0 | 13.5 | 746 | 0 | 191 | 5.4 |
+| 0.6.0 | **no** | 8.8, 15.3 | 20.2 | 963 | 0.05% | 335 | 7.0 |
+| 0.7.0 | yes | 7.2, 8.4 | 12.4 | 733 | 0 | 183 | 5.1 |
+
+| cores at 1x, in the second pair of runs | 0.7.0 | 0.6.0 |
+| --- | --- | --- |
+| workers, with standbys | 2.0 | 2.5 |
+| client connections | 1.6, of which 1.2 in the kernel | 2.0 |
+| protocol and journal threads | 0.9 | 1.4 |
+| links, files, collector and compilers | 0.9 | 1.0 |
+
+**1.5x is missed on a crowded host.** One run of 20 s of each load had 40% (standard), 24% (viral) and all (bot) of its reads stale, and the bot load fell behind. [The section above](#15x-on-a-crowded-host) has those runs.
+Once warm, [single runs of 2x](engine-plateau.md) have kept up in 6.1 to 7.0 cores, and missed the latency limits. Their answers were not checked.
+The wide load met the service levels at 0.5x in one run of 30 s.
+
+## The tuned peer, on Milan
+
+The peer was run on an AMD EPYC Milan.
+
+| system | load | seconds | held | read p99, p99.9 | update p99 | readable p99.9 | worst 10 s: read, update p99 | stale reads | cores used | generator |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Flink and Valkey | standard, 0.075x | 35 | **no** | 7.5, 11.8 | 21.2 | 803 | 9.2, 26.8 | | 5.4 | |
+| Flink and Valkey | standard, 0.05x | 180 | yes | 7.1, 20.9 | 17.7 | 832 | 20.6, 53.2 | | 4.3 | |
+| Flink and Valkey | standard, 0.05x | 180 | yes | 6.6, 24.2 | 15.5 | 950 | 31.4, 93.2 | | 4.2 | |
+| Flink and Valkey | standard, 0.05x | 180 | **no** | 6.4, 54.0 | 13.6 | 844 | 61.7, 114 | | 3.9 | |
+
+The rows of the peer's run at 0.075x were not checked.
+
+An earlier build of Tidetable held 0.75x of the standard load on that kind of machine. Each system held its load in two runs of three.
