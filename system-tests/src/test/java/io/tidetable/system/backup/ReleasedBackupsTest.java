@@ -38,6 +38,10 @@ class ReleasedBackupsTest {
                 LocalCluster.start(folder.resolve("new"), LocalCluster.Options.DEFAULTS.with("partitions", 7))) {
             Run.on(cluster, "restore", backup).json();
             assertNothingIsLeftToIngest(cluster, folder);
+            // Backups have idempotency keys from format 2 on. This key's lifetime has passed since.
+            if (manifest(backup).get("format").asInt() >= 2)
+                assertThat(Run.on(cluster, "update", "customers", "in-lineage", "--add", "spent=5", "--id", "once-in-lineage").error())
+                        .contains("read the row");
             Path again = folder.resolve("again");
             Run.on(cluster, "backup", again).json();
             // The rows of the last table last for a second only.

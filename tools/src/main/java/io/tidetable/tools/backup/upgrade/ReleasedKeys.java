@@ -2,7 +2,13 @@ package io.tidetable.tools.backup.upgrade;
 
 import io.tidetable.backup.KeyLoader;
 import io.tidetable.client.Tidetable;
+import io.tidetable.core.idempotency.Fingerprints;
+import io.tidetable.core.idempotency.RowTag;
 import io.tidetable.wire.UsedKeys;
+import io.tidetable.wire.frame.FingerprintPage;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Gatherers;
 import io.tidetable.wire.codec.MalformedException;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -36,9 +42,24 @@ final class ReleasedKeys {
         boolean[] hasFingerprints = {false};
         Header header = read(dir, page -> hasFingerprints[0] |= page.fingerprints().length > 0);
         var loader = new KeyLoader(client, header.takenMillis, header.partitions);
-        read(dir, loader::load);
+        read(dir, page -> {
+            loader.load(page);
+            if (hasFingerprints[0]) return;
+            page.keys().stream()
+                    .gather(Gatherers.windowFixed(UsedKeys.MOST))
+                    .forEach(keys -> loader.load(new UsedKeys(page.partition(), List.of(), fingerprints(keys, header.takenMillis))));
+        });
         if (!hasFingerprints[0]) loader.forgetOlderKeys();
         loader.awaitCommits();
+    }
+
+    /** 0.6.0 saved no fingerprints. Without one, a key whose lifetime has passed since the backup would be applied again. */
+    private static byte[] fingerprints(List<UsedKeys.Key> keys, long takenMillis) {
+        byte[] page = FingerprintPage.blank(0, keys.size());
+        ByteBuffer out = FingerprintPage.keysOf(page);
+        for (UsedKeys.Key key : keys)
+            FingerprintPage.put(out, Fingerprints.of(key.high(), key.low()), FingerprintPage.seconds(takenMillis), RowTag.UNKNOWN);
+        return page;
     }
 
     private static Header read(Path dir, Consumer<UsedKeys> pages) throws IOException {
