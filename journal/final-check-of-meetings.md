@@ -3,12 +3,13 @@
 A model that wrote none of the code made this check on real processes, starting at `910fe9ae`. It also made the fixes below, which nobody else has checked.
 The machine was overloaded by other work, so nothing here is a timing.
 
-**No run lost, doubled or reordered a write.** One command could stop a job's feeds for good, and three of 0.6.0's commands misbehaved against the new nodes.
+**No run lost or reordered a write. One run doubled two late retries, after the restore of a backup of 0.6.0.** One command could stop a job's feeds for good, and three of 0.6.0's commands misbehaved against the new nodes.
 
 ## Bugs, all fixed
 
 | what happened | cause | fix | test |
 | --- | --- | --- | --- |
+| After the restore of a backup of 0.6.0, a retry that came after its key's lifetime was applied again. 0.6.0 did the same, but the manual says that such a retry is refused. | A restore drops keys whose lifetime has passed, and relies on their fingerprints. That release saved none. | The restore makes a fingerprint for each key in the backup. Keys that had expired before the backup stay unknown. | `ReleasedBackupsTest` |
 | After `close-streams feed:`, a follower stayed stale for good. Any shorter prefix, such as `feed`, would do the same. | A closed prefix also covered the stream by which the nodes feed a follower. | That stream is never closed, like those of sinks and resends. | `ClosedPrefixTest` |
 | 0.6.0's `job deploy` hung for a minute, and ended as "outcome unknown". The manual said that it was refused. | The port could not read the request. It took the refusal's id from a fixed offset, where a request with a ticket has a second tag. A current client's deploy that the port turned away unread had the same fault. | The id is read behind that tag. The three old deploy requests are translated, since the nodes make every check of a deploy of `main`. | `RetiredDeployTest`, `ClientPortTest`, `faults/upgrade` |
 | 0.6.0's `erase` was accepted. By its code, it says "gone" without waiting for outputs, request ids or named jobs. | Those waits are in the new client. | It is refused at its first request, before it deletes anything. | `ClientPortTest`, `faults/upgrade` |
@@ -34,8 +35,16 @@ There are 102 scripts, for the bugs of 0.5.0 and 0.6.0.
 | --- | --- | --- | --- |
 | `910fe9ae` | 90 | 0 | 12 |
 | `910fe9ae`, nine of those twelve again | 9 | 0 | 0 |
+| `c2bc68c2`, the frozen commit, with 11 unfinished | 78 | 0 | 13 |
 
-The nine had failed to start because the checker ran another cluster on their ports. The other three rely on details that have changed on purpose. [Their copies](../bugs/replaced) passed.
+The nine had failed to start because the checker ran another cluster on their ports. The other three rely on details that have changed on purpose. [Their copies](../bugs/replaced) passed on both commits.
+
+**The run at `c2bc68c2` is incomplete.** The machine's load was over 200 for much of it. These scripts show nothing about that commit:
+
+- Not set up, mostly since a cluster did not form or a command timed out, and not run again: `control-zone-holds-majority`, `disks-failing-journal-blocks-restart`, `disks-large-state-no-restart`, `disks-regroup-moved-voters`, `disks-scrub-repair-starved`, `edges-param-deploy-reverts-jar`, `edges-topic-added-after-rewind`, `edges-viral-key-dead-letters`, `engine-replay-stack-overflow`, `engine-shuffle-outgrows-memory`. The load is the likely cause, but there was no control.
+- Unfinished when time ran out: `disks-other-block-size`, `reports-sink-page-never-commits`, `reports-wrong-clock-makes-events-late`, `stress-burst-stops-input-for-good`, `stress-one-read-kills-node`, `stress-saved-updates-crash-loop`, `stress-slow-readers-stop-input`, `stress-waiting-reads-kill-owner`, `stress-work-buffers-never-freed`, `time-later-stage-outruns-second-clock`, `time-reboot-leaves-slow-stream-late`.
+
+Two of the copies' `--control` runs passed there. That of the rewind was not set up, since a command timed out.
 
 ## The upgrade
 
@@ -48,6 +57,9 @@ The nine had failed to start because the checker ran another cluster on their po
 | 3, the earlier script, by mistake | Passed. |
 | 4, at `865e5214`, with all old commands | Failed on a wrong expectation: the old `rewind` gives up by itself, with "not being read yet", before a node can refuse it. |
 | 5, at `1ddaf666` | Passed. |
+| 6, at `c2bc68c2` | **Failed.** The upgrade in place held. After the restore, two retried adds were applied twice. The run took 17 minutes in place of four, so their keys' 700 s had passed by then. |
+
+Run 6 found a real bug, which the first table has. **The script has not run again since that fix,** and the new assertion was seen to pass with the fix, but was not run without it.
 
 ## Meetings
 
@@ -76,4 +88,4 @@ The drain and the erasure that were meant to be under way at the upgrade had bot
 
 ## Not checked
 
-S3, Avro and Protobuf, several brokers, an upgrade under systemd or Kubernetes, large tables, heavy load, and the scripts' `--control` runs.
+S3, Avro and Protobuf, several brokers, an upgrade under systemd or Kubernetes, large tables, heavy load, and the original scripts' `--control` runs.

@@ -40,7 +40,16 @@ class ReleasedBackupsTest {
             assertNothingIsLeftToIngest(cluster, folder);
             // Backups have idempotency keys from format 2 on. This key's lifetime has passed since.
             if (manifest(backup).get("format").asInt() >= 2)
-                assertThat(Run.on(cluster, "update", "customers", "in-lineage", "--add", "spent=5", "--id", "once-in-lineage").error())
+                assertThat(Run.on(
+                                        cluster,
+                                        "update",
+                                        "customers",
+                                        "in-lineage",
+                                        "--add",
+                                        "spent=5",
+                                        "--id",
+                                        "once-in-lineage")
+                                .error())
                         .contains("read the row");
             Path again = folder.resolve("again");
             Run.on(cluster, "backup", again).json();

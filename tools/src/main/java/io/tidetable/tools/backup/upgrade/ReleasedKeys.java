@@ -5,18 +5,18 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.core.idempotency.Fingerprints;
 import io.tidetable.core.idempotency.RowTag;
 import io.tidetable.wire.UsedKeys;
-import io.tidetable.wire.frame.FingerprintPage;
-import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.stream.Gatherers;
 import io.tidetable.wire.codec.MalformedException;
+import io.tidetable.wire.frame.FingerprintPage;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 
@@ -47,7 +47,8 @@ final class ReleasedKeys {
             if (hasFingerprints[0]) return;
             page.keys().stream()
                     .gather(Gatherers.windowFixed(UsedKeys.MOST))
-                    .forEach(keys -> loader.load(new UsedKeys(page.partition(), List.of(), fingerprints(keys, header.takenMillis))));
+                    .forEach(keys -> loader.load(
+                            new UsedKeys(page.partition(), List.of(), fingerprints(keys, header.takenMillis))));
         });
         if (!hasFingerprints[0]) loader.forgetOlderKeys();
         loader.awaitCommits();
@@ -58,7 +59,8 @@ final class ReleasedKeys {
         byte[] page = FingerprintPage.blank(0, keys.size());
         ByteBuffer out = FingerprintPage.keysOf(page);
         for (UsedKeys.Key key : keys)
-            FingerprintPage.put(out, Fingerprints.of(key.high(), key.low()), FingerprintPage.seconds(takenMillis), RowTag.UNKNOWN);
+            FingerprintPage.put(
+                    out, Fingerprints.of(key.high(), key.low()), FingerprintPage.seconds(takenMillis), RowTag.UNKNOWN);
         return page;
     }
 
