@@ -41,3 +41,14 @@ The simulator's producers gave no progress reports, so no seed could have notice
 - **A fenced node that was back hid its missing producer** from the next controller, which took "missing" to mean "last seen at a node that is out". The directory now says which senders are missing.
 
 A producer that has reached only a node which is already paused is known to nobody. The old margin covered it by chance, for a second or two. The manual now says that it counts once it reaches another node.
+
+## Two holes that 50,000 seeds found
+
+Each gave an old read that was not marked stale, at `c2bc68c2`.
+
+| seed | cause | rule since | cost |
+| --- | --- | --- | --- |
+| 44530 | A controller lost a node with two producers, and was replaced before it had passed its directory on. Its successor knew that its own copy was outdated, but acted on that only if it lost a node itself. | An outdated directory alone starts the wait for unknown producers. | Reads are stale for up to five seconds after such an election, even if no node was lost. |
+| 41935 | A sender without progress reports had batches at two nodes. The first node was fenced, but only the node that a sender had turned to last counted. | Such a sender is missing when any of its nodes is lost. | If the sender had already moved on, freshness waits two intervals for nothing. |
+
+Seed 20448 had the symptom of the first, and passes with these rules. We did not trace it.

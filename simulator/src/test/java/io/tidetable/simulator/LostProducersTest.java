@@ -4,10 +4,13 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.message.Envelope;
+import io.tidetable.core.message.ToController;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +123,27 @@ class LostProducersTest extends Script {
         world.control.depose();
         run(fencedAt + 4900 * MILLI - world.now());
         assertThat(stale()).isTrue();
+    }
+
+    /** The last controller may have been waiting for a producer that the inherited directory lacks. */
+    @Test
+    void theNextControllerWaitsIfAMemberKnowsOfALaterDirectory() {
+        Server witness = victim(false);
+        long takeovers = state.takeovers();
+        witness.setPaused(true);
+        world.control.depose();
+        within(1, () -> state.takeovers() > takeovers);
+        run(10 * MILLI);
+        var senders = new ToController.Senders(true, List.of(), List.of(), Long.MAX_VALUE);
+        Objects.requireNonNull(leader().incarnation())
+                .node()
+                .receive(state.member(witness.name).peer(), new Envelope(state.routingVersion(), senders));
+        witness.setPaused(false);
+
+        run(4 * SECOND);
+        assertThat(stale()).isTrue();
+        run(3 * SECOND);
+        assertThat(stale()).isFalse();
     }
 
     private Server victim(boolean controller) {

@@ -414,6 +414,18 @@ class StaleReadsTest extends Script {
         assertThat(staleShare()).isZero();
     }
 
+    @Test
+    void soDoesOneThatWasSendingThroughAnotherNodeToo() {
+        answer(taker, move(0));
+        answer(reader, move(1));
+        taker.kill();
+        within(5, () -> state.member(taker.name) == null && state.layout().settled());
+
+        world.timeline.runFor(980 * MILLI);
+        assertThat(read().stale()).isTrue();
+        assertThat(staleShare()).isZero();
+    }
+
     private double staleShare() {
         return staleShare(() -> {});
     }

@@ -47,7 +47,7 @@ public final class MissingSenders {
     /** Whether a member knows of a later directory than the one that this controller inherited. */
     private boolean inheritedTooLittle;
 
-    /** When one of the {@link #unheard} was lost, for as long as it may have had senders that the directory lacks. */
+    /** When a member was lost that this controller never heard, for as long as it may have had senders that the directory lacks. */
     private OptionalLong unheardLostNanos = OptionalLong.empty();
 
     private boolean recovering;
@@ -87,8 +87,11 @@ public final class MissingSenders {
     }
 
     private void missIfLost(Sender.Whereabouts known) {
-        if (known.missing() || !participants.contains(known.members().getLast()))
-            missing.putIfAbsent(known.sender(), context.now());
+        // A producer sends through the member that it turned to last. Other senders may use several members at once.
+        List<Peer> used = known.sender().reports() && !known.missing()
+                ? List.of(known.members().getLast())
+                : known.members();
+        if (known.missing() || !participants.containsAll(used)) missing.putIfAbsent(known.sender(), context.now());
         if (!participants.containsAll(known.members()))
             put(known.sender(), known.members().stream().filter(participants::contains));
     }
@@ -96,8 +99,11 @@ public final class MissingSenders {
     public void heard(Peer member, ToController.Senders news) {
         if (!participants.contains(member)) return;
         if (news.whole()) {
-            long seen = news.directoryVersion();
-            inheritedTooLittle |= unheard.remove(member) && seen > inheritedVersion;
+            if (unheard.remove(member) && news.directoryVersion() > inheritedVersion && !inheritedTooLittle) {
+                // The last controller may have been waiting for the senders of a member that it had lost.
+                inheritedTooLittle = true;
+                unheardLostNanos = OptionalLong.of(context.now());
+            }
             Set<Sender> named = Set.copyOf(news.arrived());
             for (Sender.Whereabouts known : directory.all())
                 if (!named.contains(known.sender())) gone(known.sender(), member);
