@@ -3,10 +3,10 @@
 A model that wrote none of the product recorded what clients sent to real nodes and got back under faults, and checked the records. The build is `c2bc68c2`, unless a row says otherwise.
 
 - **No judged run lost, doubled or reordered a write, or gave a wrong row.**
-- **Timetables A, B and C all failed** on that build, in checks other than P1 to P7. D was stopped before its verdict.
+- **Timetables A, B and C all failed** on that build, in checks other than P1 to P7. C passed in a second run. D was stopped before its verdict.
 - **The soak passed only at 0.1x.** The soak at half of the highest load held was not completed.
 
-All runs shared 16 cores with each other and with other work, at a load average of 130 to 380. The kernel gave each process group of a terminal session an equal share, whatever its priority.
+All runs shared 16 cores with each other and with other work, at a load average of 130 to 380. The kernel gave each session of processes an equal share, whatever its priority.
 So from the second history run on, scratch copies of the scripts started each node and command in a session of its own. No time on this page says anything about speed.
 
 ## What is promised, and what judged it
@@ -39,6 +39,9 @@ These are the scripts of [experiments/history-check](../experiments/history-chec
 | `pools.py 150`, all kinds | 52,949 calls, 36,240 events | 15, with drains | held |
 | `leaver.py 120` | 23,129 reads, 3,078 pairs of updates | 27 cuts | held |
 | `run.py --seed 53 --seconds 240 --crowd 0.02`, with stops | 198,130 calls; 9.9 million events | a cut, a pause, 2 stops, 3 times empty disks | held. Health took up to 93 s. |
+| on `421e72a0`: `run.py --seed 54 --seconds 150 --nodes 9 --crowd 0.02`, which relays | 207,187 calls; 6.0 million events | 5 cuts, 3 pauses, 2 stops, twice empty disks | held |
+| on `128f4a0f`: `run.py --seed 58 --seconds 100 --crowd 0.03` | 109,778 calls; 6.5 million events | 5 cuts, a paused client, 3 stutters, empty disks | held |
+| on `577bb549`, after the last fix of P6: `run.py --seed 59 --seconds 35 --crowd 0.02` | 115,052 calls | kill, pause, pause, isolate, isolate, isolate, isolate, pause | held |
 
 Two rehearsals on earlier commits held too, with 130,260 and 202,127 calls.
 
@@ -49,6 +52,8 @@ Two rehearsals on earlier commits held too, with 130,260 and 202,127 calls.
 | `never-mark-stale` | 9,146 unmarked reads that were too old, and 42 of 42 reads at a cut-off node |
 | `stamp-one-epoch-late`, in the same build | 1,318 times an event that missed an acknowledged update |
 | `vouch-for-ever`, in the same build | 2 reads that lacked their account's update; 49 in a rehearsal |
+| `standby-without-request-ids` and `trust-an-old-disk`, in a rehearsal | One retry with another answer. No disk was old in that run. |
+| `keep-aborted-versions` and two mutants of request ids | The cluster never recovered, and the run failed without final rows. So no planted bug was seen to double or lose a write. Only falsified records show that. |
 | `skip-deduplication`, in a rehearsal | 357 answers outside the manual's list. Those that were read were `IDEXPIRED`: the fingerprints still kept the retries from being applied. |
 | `doctor.py`'s twelve falsified records | all twelve |
 
@@ -62,6 +67,8 @@ They ran with `--share-cores`. All but the first A had a soft limit on the heaps
 | B | 79,337; 36,485 | 369 s | `fresh again`, `fresh books`, `bench` |
 | C | 67,511; 26,765 | 80 s | `fresh books`, `bench` |
 | D | not judged | | Stopped two minutes after its last fault, a power cut of all, because its disks had grown to 50 GB. It had not ended by then. |
+| C again, on `421e72a0`, with `backfill=never` and quieter cores | 120,630; 49,467 | 77 s | **Nothing: it passed.** |
+| A again | not judged | | Stopped at its start, for lack of time. |
 
 - **`fresh again`: the marks were right.** The killed broker took 56 s in A and 35 s in B to serve a plain consumer again. The check allows 30 s, and was left as it is.
 - **`fresh books`: P6 is narrower than the check.** 18 unmarked reads in B and 32 in C lacked Kafka records, by up to 4 s. All came within seconds of the source's first deploy, while status said that it was backfilling, although the topic had been empty at the deploy.
