@@ -28,6 +28,12 @@ class SeedsTest {
     }
 
     @Test
+    void aSyncWaitsForUpdatesWhoseEpochHasNoRoomToRun() {
+        assertThat(Run.of(13876, null).failure()).isNull();
+        assertThat(Run.of(20404, null).failure()).isNull();
+    }
+
+    @Test
     void aSeedRepeatsExactlyWithOrWithoutItsTrace() {
         Set<Long> hashes = new HashSet<>();
         for (long seed = 1000; seed < 1008; seed++) {

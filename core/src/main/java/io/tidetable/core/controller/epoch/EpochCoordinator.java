@@ -170,7 +170,7 @@ public final class EpochCoordinator {
         reports.close();
         if (input.waitsForRoom(reports, now)) {
             quiet = true;
-            finish();
+            finish(false);
             return;
         }
         InputAdmission.Admitted admitted = input.admit(reports, now);
@@ -180,7 +180,7 @@ public final class EpochCoordinator {
             context.tally().hotKeys = List.of();
             problems.idled();
             input.idled();
-            finish();
+            finish(true);
             return;
         }
         // Bulk input is no lag, so an epoch with nothing else need not commit for reads to be fresh.
@@ -288,7 +288,7 @@ public final class EpochCoordinator {
         boolean spilled =
                 prepared.values().stream().anyMatch(report -> report.shuffled().spilledBytes() > 0);
         time.committed(early, spilled && context.now() - openNanos > state.intervalNanos());
-        finish();
+        finish(true);
         // One owner reads all of a large batch, or spills for a hot key, so such an epoch says nothing of who is slow.
         if (!input.heldWorkBack() && !spilled)
             tasks.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);
@@ -318,11 +318,12 @@ public final class EpochCoordinator {
         return (int) TimeUnit.NANOSECONDS.toMillis(nanos);
     }
 
-    private void finish() {
+    /** @param caughtUp false if the tick's epoch could not run, so that acknowledged updates may still wait for it */
+    private void finish(boolean caughtUp) {
         phase = Phase.WAITING;
         justEnded = true;
         beat.ended(context.now());
-        if (!state.arrears().any()) freshness.ended(reports.byMember(), input.manifest());
+        if (caughtUp && !state.arrears().any()) freshness.ended(reports.byMember(), input.manifest());
         if (!early) input.took(context.now() - tickNanos, beat.ticksPerInterval(), reports);
         leases.renewAll();
     }
