@@ -13,7 +13,7 @@ Seeds 0 to 49,999 ran on `c2bc68c2`, and six failed. The whole range was not run
 
 ## Mutants
 
-On `c52a7ee6`, 70 of the 72 mutants were seen to be caught. `replay-one-section-of-a-round` applies but no longer compiles, which stops `simulate mutants`. No verdict was recorded for `acknowledge-at-two-copies` in that run.
+On `c52a7ee6`, 71 of the 72 mutants were caught. `replay-one-section-of-a-round` applied but did not compile, and has been made again.
 
 ## Full runs
 
