@@ -72,7 +72,7 @@ They ran with `--share-cores`. All but the first A had a soft limit on the heaps
 
 - **`fresh again`: the marks were right.** The killed broker took 56 s in A and 35 s in B to serve a plain consumer again. The check allows 30 s, and was left as it is.
 - **`fresh books`: P6 is narrower than the check.** 18 unmarked reads in B and 32 in C lacked Kafka records, by up to 4 s. All came within seconds of the source's first deploy, while status said that it was backfilling, although the topic had been empty at the deploy.
-  The manual allows that, and 0.6.0 did not. The probe job now deploys with `backfill=never`, and the check is unchanged.
+  The manual allows that, and 0.6.0 did not. The second run of C deployed the probe job with `backfill=never`. That eased the test, and was undone.
 - **`bench`: a producer had no commit for 120 s, and gave up,** so the generator's own rows were not checked.
   - In B the cluster rightly waited 369 s for `accept-replay` in the `dice` drill. The drill's commands kept timing out under the faults.
   - In C the `memory` drill followed the 75 s pause of three voters, as in [an earlier failure](timetables-on-one-machine.md). Other producers did commit between the two.

@@ -81,9 +81,8 @@ class Probe:
     def deploy_words(self, edition, **changes):
         parameters = {"N": self.recorder.model_size, **changes}
         if self.broker:
-            # P6 leaves out a backfill, and the check judges every read.
             parameters |= {"kafka.feed.topic": self.topic, "kafka.feed.bootstrap.servers": self.broker.address,
-                           "kafka.feed.enable.metrics.push": "false", "kafka.feed.backfill": "never"}
+                           "kafka.feed.enable.metrics.push": "false"}
         return ["job", "deploy", BUILT / f"{edition}.jar", *(f"--param={name}={value}" for name, value in parameters.items())]
 
     def back_up(self):
