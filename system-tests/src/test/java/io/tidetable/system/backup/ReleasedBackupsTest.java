@@ -39,7 +39,7 @@ class ReleasedBackupsTest {
             Run.on(cluster, "restore", backup).json();
             assertNothingIsLeftToIngest(cluster, folder);
             // Backups have idempotency keys from format 2 on. This key's lifetime has passed since.
-            if (manifest(backup).get("format").asInt() >= 2)
+            if (!hasFirstFormat(backup))
                 assertThat(Run.on(
                                         cluster,
                                         "update",
@@ -58,7 +58,7 @@ class ReleasedBackupsTest {
                 Set<JsonNode> saved = backedUp(backup, TABLES.get(table));
                 assertThat(export(cluster, folder, TABLES.get(table))).isEqualTo(withoutDeadlines(saved));
                 // Only a backup shows deadlines, and only from format 2 on.
-                if (manifest(backup).get("format").asInt() >= 2)
+                if (!hasFirstFormat(backup))
                     assertThat(rows(new GZIPInputStream(
                                     Files.newInputStream(Backups.extracted(again, TABLES.get(table))))))
                             .isEqualTo(saved);
@@ -66,11 +66,23 @@ class ReleasedBackupsTest {
         }
     }
 
+    /** Since 0.7.0, the folder holds a series of backups, whose rows that release has extracted. */
+    private static boolean isSeries(Path backup) {
+        return Files.isDirectory(backup.resolve("data"));
+    }
+
+    private static boolean hasFirstFormat(Path backup) {
+        return !isSeries(backup) && manifest(backup).get("format").asInt() == 1;
+    }
+
     private static JsonNode manifest(Path backup) {
         return JsonMapper.shared().readTree(backup.resolve("backup.json"));
     }
 
     private static Set<JsonNode> backedUp(Path backup, String table) throws IOException {
+        if (isSeries(backup))
+            return rows(new GZIPInputStream(
+                    Files.newInputStream(backup.resolveSibling("extracted/" + table + ".jsonl.gz"))));
         int index = manifest(backup).get("tables").findValuesAsString("name").indexOf(table);
         return rows(new GZIPInputStream(Files.newInputStream(backup.resolve("table-" + index + ".jsonl.gz"))));
     }
