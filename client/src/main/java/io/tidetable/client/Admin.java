@@ -94,7 +94,7 @@ public interface Admin {
      * Switches back to the jar and the parameters that ran before the last deploy, as a new version. Rows stay as they are.
      * A second rollback undoes the first.
      *
-     * @param dropped the duties for which records wait, and which the earlier job may lack all the same
+     * @param dropped the duties that the earlier job may lack. As with a deploy, dropping any other is refused.
      */
     void rollBack(Collection<Duty> dropped);
 

@@ -1,5 +1,6 @@
 package io.tidetable.node;
 
+import io.tidetable.core.spi.input.NextVersion;
 import io.tidetable.core.spi.input.Sources;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.kafka.sink.KafkaSinks;
@@ -27,8 +28,8 @@ record NodeSources(Sources fetched, ProcessRole role, KafkaSinks sinks, Supplier
     }
 
     @Override
-    public void probe(List<JobSpec.Parameter> parameters, Catalog catalog) {
-        fetched.probe(parameters, catalog);
+    public void probe(NextVersion next) {
+        fetched.probe(next);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidetable.node;
 
+import io.tidetable.core.spi.input.NextVersion;
 import io.tidetable.core.spi.input.Sources;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.wire.Catalog;
@@ -25,8 +26,8 @@ final class PausableSources implements Sources {
     }
 
     @Override
-    public void probe(List<JobSpec.Parameter> parameters, Catalog catalog) {
-        fetched.forEach(each -> each.probe(parameters, catalog));
+    public void probe(NextVersion next) {
+        fetched.forEach(each -> each.probe(next));
     }
 
     @Override

@@ -22,7 +22,7 @@ class DroppedDutiesTest extends Script {
     }
 
     @Test
-    void aRollbackThatDropsATablesWritersMustNameThem() {
+    void aDeployThatDropsATablesWritersMustNameThem() {
         assertThat(deploy(1, List.of()))
                 .isInstanceOfSatisfying(
                         Reply.Refused.class,
@@ -32,6 +32,25 @@ class DroppedDutiesTest extends Script {
 
         assertThat(deploy(1, WRITERS)).isInstanceOf(Reply.Done.class);
         assertThat(deploy(1, WRITERS)).as("run again").isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
+    void aRollbackThatDropsATablesWritersMustNameThem() {
+        assertThat(answer(leader(), new AdminRequest.RollBack(0, 2, List.of())))
+                .isInstanceOfSatisfying(
+                        Reply.Refused.class,
+                        refused -> assertThat(refused.message()).endsWith("roll back with --drop writers:lately"));
+        assertThat(state.job().number()).isEqualTo(2);
+
+        assertThat(answer(leader(), new AdminRequest.RollBack(0, 2, WRITERS))).isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
+    void aDeployThatDropsAllParametersLeavesAPausedJobPaused() {
+        assertThat(answer(leader(), new AdminRequest.Pause(0, true))).isInstanceOf(Reply.Done.class);
+        Deployment afresh = Deployment.of(LedgerJob.version(2)).withoutParameters(List.of("*"));
+        assertThat(answer(leader(), new AdminRequest.Deploy(0, afresh))).isInstanceOf(Reply.Done.class);
+        assertThat(state.job().spec().paused()).isTrue();
     }
 
     @Test

@@ -186,7 +186,7 @@ public final class JobTester implements AutoCloseable {
         Catalog catalog = TimerDates.dated(engine.describe(spec, previous), lastEpochMillis);
         if (previous != null) {
             Optional<String> problem = new DutyChange(previous.duties(), catalog.duties(), dropped)
-                    .problem(stage -> !rows(stage.heldTable()).isEmpty());
+                    .problem("deploy", stage -> !rows(stage.heldTable()).isEmpty());
             if (problem.isPresent()) throw new IllegalArgumentException(problem.get());
             List<OutputDeadline> deadlines = partitions.outputDeadlines(previous);
             catalog = OutputFloors.raised(previous, catalog, table -> OutputDeadline.last(deadlines, table));

@@ -1,6 +1,8 @@
 package io.tidetable.cli.admin;
 
 import io.tidetable.cli.command.DataCommand;
+import io.tidetable.cli.command.ShellWords;
+import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.StatusJson;
 import io.tidetable.tools.settings.Units;
@@ -10,6 +12,7 @@ import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.WatchDates;
+import io.tidetable.wire.catalog.DutyChange;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JobResources;
 import io.tidetable.wire.jobs.JobStatus;
@@ -22,12 +25,15 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "job",
@@ -84,17 +90,31 @@ public final class JobCommand {
             name = "rollback",
             description = "Goes back to the jar and parameters from before the job's last deploy, and keeps the rows.")
     static final class RollBack extends OnNamedJob {
+        @Spec
+        private @Nullable CommandSpec command;
+
         @Option(
                 names = "--drop",
                 paramLabel = "KIND:NAME",
                 converter = DutyConverter.class,
                 description =
-                        "Accept that records wait for this, and that the earlier job lacks it. A refused rollback lists the ones that it needs.")
+                        "Accept that the earlier job lacks this, as for a deploy. A refused rollback lists the ones that it needs.")
         private Set<Duty> droppedDuties = new LinkedHashSet<>();
 
         @Override
         public void run(Tidetable client) {
-            client.jobs().rollBack(name, droppedDuties);
+            try {
+                client.jobs().rollBack(name, droppedDuties);
+            } catch (RefusedException e) {
+                String flags =
+                        DutyChange.flagsAskedBy(String.valueOf(e.getMessage())).orElseThrow(() -> e);
+                List<String> typed = Objects.requireNonNull(command)
+                        .root()
+                        .commandLine()
+                        .getParseResult()
+                        .originalArgs();
+                throw RefusedException.invalid(e.getMessage() + "\n  tidetable " + ShellWords.join(typed) + flags);
+            }
             var job = new JobSummary(client.job(name).admin().job());
             report("rolled back as " + job.text(), job.json());
         }

@@ -2,7 +2,7 @@ package io.tidetable.core.controller;
 
 import io.tidetable.core.config.NodeConfig;
 import io.tidetable.core.controller.admin.AdminService;
-import io.tidetable.core.controller.admin.Deploys;
+import io.tidetable.core.controller.admin.Candidate;
 import io.tidetable.core.controller.admin.StatusReporter;
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.epoch.EpochCoordinator;
@@ -120,16 +120,12 @@ final class Controller {
             return;
         }
         NodeConfig.Founding founding = context.config().founding();
-        Deploys.describe(
-                context,
-                founding.job(),
-                null,
-                problem -> context.ports().host().halt("the job cannot run: " + problem),
-                (_, catalog) -> {
+        Candidate.founding(founding.job())
+                .describe(context, problem -> context.ports().host().halt("the job cannot run: " + problem), first -> {
                     long cluster = context.ports().host().randomLong() >>> 1 | 1;
                     takeOver(List.of(
                             new Decision.Found(cluster, founding.partitions(), founding.intervalMillis()),
-                            new Decision.Deploy(founding.job(), catalog)));
+                            new Decision.Deploy(first.job(), first.catalog())));
                 });
     }
 

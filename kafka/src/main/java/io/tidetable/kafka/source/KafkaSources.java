@@ -2,6 +2,7 @@ package io.tidetable.kafka.source;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.client.ClientOptions;
+import io.tidetable.core.spi.input.NextVersion;
 import io.tidetable.core.spi.input.Sources;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.record.FieldCensus;
@@ -62,10 +63,15 @@ public final class KafkaSources implements Sources, AutoCloseable {
         TopicProbe.requireFields(SourceSettings.parseAll(parameters, catalog));
     }
 
+    /** As {@link #probe}, for a job that has no process yet. */
+    public static void probeFirst(NextVersion first) {
+        TopicProbe.requireFit(SourceSettings.parseAll(first.job().parameters(), first.catalog()), List.of());
+    }
+
     /** The job that ends a restore has been running with its fields, and nobody could give it another parameter. */
     @Override
-    public void probe(List<JobSpec.Parameter> parameters, Catalog catalog) {
-        List<SourceSettings> sources = SourceSettings.parseAll(parameters, catalog);
+    public void probe(NextVersion next) {
+        List<SourceSettings> sources = SourceSettings.parseAll(next.job().parameters(), next.catalog());
         if (restoring) TopicProbe.requireReadable(sources);
         else TopicProbe.requireFit(sources, List.copyOf(running.keySet()));
     }

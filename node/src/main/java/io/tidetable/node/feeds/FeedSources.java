@@ -4,6 +4,7 @@ import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
 import io.tidetable.client.UnknownNameException;
+import io.tidetable.core.spi.input.NextVersion;
 import io.tidetable.core.spi.input.Sources;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.wire.Catalog;
@@ -67,8 +68,9 @@ public final class FeedSources implements Sources, AutoCloseable {
 
     /** Only a feed that is new is checked, so that a follower can be mended while its upstream is down. */
     @Override
-    public void probe(List<JobSpec.Parameter> parameters, Catalog catalog) {
-        if (!isRestoring(parameters))
+    public void probe(NextVersion next) {
+        Catalog catalog = next.catalog();
+        if (next.kind() != NextVersion.Kind.RESTORE)
             requireUpstreams(
                     catalog.feeds().followed().stream()
                             .filter(feed -> !running.contains(feed))

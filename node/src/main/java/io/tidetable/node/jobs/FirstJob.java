@@ -1,16 +1,33 @@
 package io.tidetable.node.jobs;
 
+import io.tidetable.core.spi.input.NextVersion;
+import io.tidetable.core.spi.input.Sources;
 import io.tidetable.engine.OffHeapEngine;
 import io.tidetable.engine.jar.EmptyJob;
 import io.tidetable.kafka.sink.KafkaSinks;
 import io.tidetable.kafka.source.KafkaSources;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the job in a node's settings, which matters only if that node founds a cluster. */
+/** Checks a job's first version: that of a new named job, or the one with which a node's settings would found a cluster. */
 public final class FirstJob {
+    /** Kafka as a job sees it that has no process yet. */
+    private static final Sources KAFKA = new Sources() {
+        @Override
+        public void check(List<JobSpec.Parameter> parameters, Catalog catalog) {
+            KafkaSources.checkParameters(parameters, catalog);
+            KafkaSinks.checkParameters(parameters, catalog);
+        }
+
+        @Override
+        public void probe(NextVersion next) {
+            KafkaSources.probeFirst(next);
+        }
+    };
+
     private final JobSpec job;
     private @Nullable String objection;
 
@@ -27,7 +44,7 @@ public final class FirstJob {
 
     /** @throws IllegalArgumentException with the cause, if this release would not deploy the job */
     public static Catalog checkDeploysAndFitsInput(JobSpec job) {
-        Catalog catalog = checkDeploys(job);
+        Catalog catalog = check(NextVersion.Kind.FOUNDING, job);
         KafkaSources.probeFields(job.parameters(), catalog);
         return catalog;
     }
@@ -43,19 +60,18 @@ public final class FirstJob {
         }
     }
 
-    /** Asks nothing of Kafka. */
-    private static Catalog checkDeploys(JobSpec job) {
-        Catalog catalog = describe(job);
-        KafkaSources.checkParameters(job.parameters(), catalog);
-        KafkaSinks.checkParameters(job.parameters(), catalog);
-        return catalog;
+    /** @throws IllegalArgumentException with the cause, if the job cannot be a first version of that kind */
+    static Catalog check(NextVersion.Kind kind, JobSpec job) {
+        var first = new NextVersion(kind, job, describe(job), Optional.empty(), List.of());
+        first.checkAgainst(KAFKA);
+        return first.catalog();
     }
 
     /** Why no cluster can be founded with it. The answer is kept, since a job may take longer to load than its asker waits. */
     public synchronized Optional<String> objection() {
         if (objection == null) {
             try {
-                checkDeploys(job);
+                check(NextVersion.Kind.FOUNDING, job);
                 objection = "";
             } catch (IllegalArgumentException e) {
                 objection = "cannot run the job in its settings: " + e.getMessage();

@@ -1,5 +1,6 @@
 package io.tidetable.node.jobs;
 
+import io.tidetable.core.spi.input.NextVersion;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.codec.Codec;
@@ -98,7 +99,7 @@ public final class JobTrial {
 
     private static Verdict judge(JobSpec job, boolean isNew) {
         try {
-            return new Loads(isNew ? FirstJob.checkDeploysAndFitsInput(job) : FirstJob.describe(job));
+            return new Loads(isNew ? FirstJob.check(NextVersion.Kind.NEW_JOB, job) : FirstJob.describe(job));
         } catch (IllegalArgumentException e) {
             return new Fails(String.valueOf(e.getMessage()));
         }

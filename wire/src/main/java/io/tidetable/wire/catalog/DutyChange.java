@@ -5,8 +5,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * What a deploy makes of the running job's duties.
@@ -14,15 +15,11 @@ import java.util.stream.Stream;
  * @param named the duties that the deploy may drop. One that the running job lacks is ignored, so that a deploy can be run again.
  */
 public record DutyChange(List<Duty> running, List<Duty> next, List<Duty> named) {
-    public DutyChange naming(List<Duty> dropped) {
-        return new DutyChange(running, next, dropped);
-    }
+    private static final Pattern FLAGS = Pattern.compile("( --drop \\S+)+$");
 
-    /** Also names every duty that is dropped, apart from those that matter only with a backlog. */
-    public DutyChange acceptingAllButBacklogs() {
-        Stream<Duty> lost = running.stream()
-                .filter(duty -> !next.contains(duty) && !duty.kind().onlyWithBacklog());
-        return naming(Stream.concat(named.stream(), lost).toList());
+    /** The flags at the end of a {@link #problem}, each with a space before it. Any other text has none. */
+    public static Optional<String> flagsAskedBy(String refusal) {
+        return FLAGS.matcher(refusal).results().map(MatchResult::group).findFirst();
     }
 
     /** Whether the new job has duties, and none of the running job's. */
@@ -33,9 +30,10 @@ public record DutyChange(List<Duty> running, List<Duty> next, List<Duty> named) 
     /**
      * Why the deploy must be refused, if it must.
      *
+     * @param command what the operator is to do again with flags, such as "deploy"
      * @param hasBacklog asked of the duties that matter {@linkplain Duty.Kind#onlyWithBacklog only with a backlog}
      */
-    public Optional<String> problem(Predicate<Duty> hasBacklog) {
+    public Optional<String> problem(String command, Predicate<Duty> hasBacklog) {
         List<Duty> kept = named.stream().filter(next::contains).toList();
         if (!kept.isEmpty())
             return Optional.of(
@@ -47,7 +45,7 @@ public record DutyChange(List<Duty> running, List<Duty> next, List<Duty> named) 
         if (lost.isEmpty()) return Optional.empty();
         return Optional.of("under the new job, "
                 + lost.stream().map(Duty::loss).collect(Collectors.joining("; "))
-                + ". Nothing has changed. To accept that, deploy with"
+                + ". Nothing has changed. To accept that, " + command + " with"
                 + lost.stream().map(duty -> " --drop " + duty).collect(Collectors.joining()));
     }
 }

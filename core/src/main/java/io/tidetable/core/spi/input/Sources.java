@@ -67,11 +67,11 @@ public interface Sources {
     default void check(List<JobSpec.Parameter> parameters, Catalog catalog) {}
 
     /**
-     * Asks the outside about a deploy that has passed {@link #check}. This one call blocks, for seven seconds at most.
+     * Asks the outside about a version that has passed {@link #check}. This one call blocks, for seven seconds at most.
      *
      * @throws IllegalArgumentException with the cause, if the answer is that the input cannot be read
      */
-    default void probe(List<JobSpec.Parameter> parameters, Catalog catalog) {}
+    default void probe(NextVersion next) {}
 
     /** Called after each change of the job or the members. */
     default void follow(Plan plan, Positions positions) {}
