@@ -99,32 +99,39 @@ public final class Recipes implements Job {
         StringField uploaded = uploads.key("video");
         Table accounts = job.table("accounts");
         BooleanField banned = accounts.bool("banned");
-        IntegerField videos = accounts.integer("videos");
 
         Schema orders = job.schema("orders");
+        StringField account = orders.string("account");
         StringField slot = orders.string("slot");
         StringField video = orders.string("video");
         BooleanField block = orders.bool("block");
-        Flow ofUploads = uploads.keyBy(uploader).fold("number", accounts, orders, (upload, row, context) -> {
-            MutableTuple order = context.blank();
-            order.set(slot, upload.get(uploader) + "/" + row.get(videos));
+        Flow ofUploads = uploads.map(orders, (upload, order) -> {
+            order.set(account, upload, uploader);
             order.set(video, upload, uploaded);
-            order.set(block, row.get(banned));
-            context.emit(order);
-            row.add(videos, 1);
         });
-
         Changes changes = accounts.changes();
         BooleanField wasBanned = changes.before(banned);
         BooleanField isBanned = changes.after(banned);
-        IntegerField count = changes.after(videos);
-        Flow ofBans = changes.flatMap(orders, (change, out) -> {
-            if (change.get(wasBanned) == change.get(isBanned)) return;
-            for (long number = 0; number < change.get(count); number++) {
-                MutableTuple order = out.blank();
-                order.set(slot, change.get(changes.key()) + "/" + number);
-                order.set(block, change.get(isBanned));
-                out.emit(order);
+        Flow ofBans = changes.filter(change -> change.get(wasBanned) != change.get(isBanned))
+                .map(orders, (change, order) -> {
+                    order.set(account, change, changes.key());
+                    order.set(block, change.get(isBanned));
+                });
+
+        Table channels = job.table("channels");
+        IntegerField videos = channels.integer("videos");
+        BooleanField closed = channels.bool("closed");
+        Flow bySlot = ofUploads.union(ofBans).keyBy(account).fold("number", channels, (order, row, context) -> {
+            boolean isUpload = order.length(video) > 0;
+            long first = isUpload ? row.get(videos) : 0;
+            if (isUpload) row.add(videos, 1);
+            else row.set(closed, order.get(block));
+            for (long number = first; number < row.get(videos); number++) {
+                MutableTuple one = context.blank();
+                one.set(slot, order.get(account) + "/" + number);
+                one.set(video, order, video);
+                one.set(block, row.get(closed));
+                context.emit(one);
             }
         });
 
@@ -132,9 +139,7 @@ public final class Recipes implements Job {
         StringField held = slots.string("video");
         Table catalog = job.table("catalog");
         BooleanField blocked = catalog.bool("blocked");
-        ofUploads
-                .union(ofBans)
-                .keyBy(slot)
+        bySlot.keyBy(slot)
                 .fold("find_video", slots, (order, row, context) -> {
                     if (order.length(video) > 0) row.set(held, order, video);
                     MutableTuple named = context.blank();

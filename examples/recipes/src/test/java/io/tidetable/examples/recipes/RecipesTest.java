@@ -84,7 +84,37 @@ class RecipesTest {
     }
 
     @Test
-    void everyPortShowsAListAndACount(@TempDir Path folder) throws Exception {
+    void importsAndDeletesOfAnAccountReachItsVideos() {
+        upload("eve", "e1").runEpoch();
+        job.send("import:accounts", Map.of("key", "eve", "banned", true));
+        upload("eve", "e2").runEpoch();
+        assertThat(blocked()).containsExactly("e1", "e2");
+
+        job.update(Update.of("accounts", "eve").delete());
+        upload("eve", "e3").runEpoch();
+        assertThat(blocked()).isEmpty();
+
+        job.update(Update.of("accounts", "eve").set("banned", true)).runEpoch();
+        assertThat(blocked()).containsExactly("e1", "e2", "e3");
+        assertThat(job.deadLetters()).isEmpty();
+    }
+
+    @Test
+    void aRowThatWasDeletedImportedOrHasExpiredGoesOnFromWhatItHolds() {
+        play("ann", "v1", "de", 0).runEpoch();
+        job.update(Update.of("videos", "v1").delete());
+        job.send("import:viewers", Map.of("key", "ann", "history", List.of("v1", "v0")));
+        job.advance(Duration.ofDays(2)).runEpoch();
+        assertThat(job.rows("trends")).isEmpty();
+
+        play("ann", "v1", "de", 0).runEpoch();
+        assertThat(job.row("viewers", "ann").getList("history")).containsExactly("v1", "v0");
+        assertThat(job.row("videos", "v1").getLong("viewers")).isOne();
+        assertThat(job.row("minutes", "v1/0").getLong("plays")).isOne();
+        assertThat(job.row("trends", "de/v1").getDouble("heat")).isEqualTo(job.timeMillis() / 3_600_000.0);
+    }
+
+    @Test void everyPortShowsAListAndACount(@TempDir Path folder) throws Exception {
         try (var cluster = DevCluster.start(folder, Recipes.class);
                 Tidetable client = cluster.connect();
                 var http = HttpClient.newHttpClient();
