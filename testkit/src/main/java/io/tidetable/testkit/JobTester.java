@@ -24,6 +24,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -43,12 +44,13 @@ public final class JobTester implements AutoCloseable {
 
     private final OffHeapEngine engine = new OffHeapEngine(_ -> Objects.requireNonNull(this.job), 1);
     private final Partitions partitions = new Partitions(engine);
+    private final Set<Update.Identity> usedKeys = new HashSet<>();
     private @Nullable Job job;
     private Deployed deployed;
     private Instant time = Instant.parse("2026-01-01T00:00:00Z");
     private long lastEpochMillis;
 
-    private record Deployed(Catalog catalog, Program program) {}
+    private record Deployed(Map<String, String> parameters, Catalog catalog, Program program) {}
 
     public JobTester(Job job) {
         this(job, Map.of());
@@ -60,7 +62,8 @@ public final class JobTester implements AutoCloseable {
     }
 
     /**
-     * Runs what is waiting, and then switches to another job, keeping the rows.
+     * Runs what is waiting, and then switches to another job, keeping the rows. As in a cluster, the running parameters
+     * carry over, and these are added to them.
      *
      * @throws IllegalArgumentException with the cause, if a cluster would refuse the deploy
      */
@@ -70,12 +73,18 @@ public final class JobTester implements AutoCloseable {
 
     /** @param dropped what the new job may lack, as {@code job deploy --drop} names it, such as {@code "timer:carts.idle_at"} */
     public JobTester deploy(Job next, Map<String, String> parameters, Set<String> dropped) {
+        return deploy(next, parameters, dropped, Set.of());
+    }
+
+    /** @param droppedParameters the names of running parameters that are not to carry over */
+    public JobTester deploy(
+            Job next, Map<String, String> parameters, Set<String> dropped, Set<String> droppedParameters) {
         if (partitions.hasInput()) runEpoch();
+        Map<String, String> all = new HashMap<>(deployed.parameters);
+        all.keySet().removeAll(droppedParameters);
+        all.putAll(parameters);
         deployed = load(
-                next,
-                parameters,
-                deployed.catalog,
-                dropped.stream().map(Duty::parse).toList());
+                next, all, deployed.catalog, dropped.stream().map(Duty::parse).toList());
         return this;
     }
 
@@ -87,7 +96,7 @@ public final class JobTester implements AutoCloseable {
         EventBatch batch = new EventBatch(schema);
         event.forEach((field, value) -> batch.set(schema.field(field), value));
         batch.endEvent();
-        partitions.route(deployed.program, number, batch.toBytes());
+        partitions.add(number, batch.toBytes());
         return this;
     }
 
@@ -99,11 +108,11 @@ public final class JobTester implements AutoCloseable {
         return send(Feed.PREFIX + copy, change);
     }
 
-    /** Adds a point update, which the next epoch applies before its events. */
+    /** Adds a point update, which the next epoch applies before its events. A repeat of an idempotency key does nothing. */
     public JobTester update(Update update) {
         RowUpdate resolved = update.resolve(table(update.row().table()));
         resolved.check(deployed.catalog);
-        partitions.update(resolved);
+        if (update.identity().map(usedKeys::add).orElse(true)) partitions.update(resolved);
         return this;
     }
 
@@ -191,7 +200,7 @@ public final class JobTester implements AutoCloseable {
             List<OutputDeadline> deadlines = partitions.outputDeadlines(previous);
             catalog = OutputFloors.raised(previous, catalog, table -> OutputDeadline.last(deadlines, table));
         }
-        return new Deployed(catalog, engine.load(spec, catalog, Partitions.COUNT));
+        return new Deployed(Map.copyOf(parameters), catalog, engine.load(spec, catalog, Partitions.COUNT));
     }
 
     private Schema table(String name) {

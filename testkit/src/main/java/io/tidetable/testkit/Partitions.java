@@ -29,9 +29,12 @@ final class Partitions {
     private static final Routing ONE_NODE = new Routing(new int[COUNT], 1);
     private static final int CHUNK_BYTES = 1 << 20;
 
+    /** Events that were sent to one source in a row. */
+    private record Batch(int source, List<byte[]> events) {}
+
     private final Engine engine;
     private final List<Program.Task> tasks = new ArrayList<>();
-    private final List<byte[]> blocks = new ArrayList<>();
+    private final List<Batch> batches = new ArrayList<>();
     private long offset;
     private long epoch;
     private long timeMillis;
@@ -42,8 +45,9 @@ final class Partitions {
             tasks.add(new Program.Task(engine.create(partition), new ArrayList<>()));
     }
 
-    void route(Program program, int source, byte[] event) {
-        blocks.addAll(program.route(new Program.Input(source, "test", offset++, List.of(event)), ONE_NODE));
+    void add(int source, byte[] event) {
+        if (batches.isEmpty() || batches.getLast().source != source) batches.add(new Batch(source, new ArrayList<>()));
+        batches.getLast().events.add(event);
     }
 
     void update(RowUpdate update) {
@@ -53,11 +57,12 @@ final class Partitions {
     }
 
     boolean hasInput() {
-        return !blocks.isEmpty();
+        return !batches.isEmpty();
     }
 
     void runAndReplay(Program program, Catalog catalog, long timeMillis) {
         this.timeMillis = timeMillis;
+        List<byte[]> blocks = route(program);
         EpochRun run = program.begin(++epoch, timeMillis, tasks, ONE_NODE, new ThisThread());
         for (int round = 0; round < program.rounds(); round++) {
             List<byte[]> input = List.copyOf(blocks);
@@ -95,6 +100,24 @@ final class Partitions {
                                 .stream())
                 .sorted(Comparator.comparingLong(Reply.OutputBatch::epoch))
                 .toList();
+    }
+
+    /**
+     * A batch's events are read together, so that the watermark passes over a time from which the stream comes back. The last
+     * event follows by itself, which confirms a leap at the end, as the next batch would in a cluster.
+     */
+    private List<byte[]> route(Program program) {
+        List<byte[]> blocks = new ArrayList<>();
+        for (Batch batch : batches) {
+            List<byte[]> events = batch.events;
+            for (List<byte[]> part : List.of(events.subList(0, events.size() - 1), List.of(events.getLast()))) {
+                if (part.isEmpty()) continue;
+                blocks.addAll(program.route(new Program.Input(batch.source, "test", offset, part), ONE_NODE));
+                offset += part.size();
+            }
+        }
+        batches.clear();
+        return blocks;
     }
 
     private void rebuild(Program program, Catalog catalog, EpochRun.Outcome outcome) {

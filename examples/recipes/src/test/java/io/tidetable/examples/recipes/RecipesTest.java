@@ -114,7 +114,8 @@ class RecipesTest {
         assertThat(job.row("trends", "de/v1").getDouble("heat")).isEqualTo(job.timeMillis() / 3_600_000.0);
     }
 
-    @Test void everyPortShowsAListAndACount(@TempDir Path folder) throws Exception {
+    @Test
+    void everyPortShowsAListAndACount(@TempDir Path folder) throws Exception {
         try (var cluster = DevCluster.start(folder, Recipes.class);
                 Tidetable client = cluster.connect();
                 var http = HttpClient.newHttpClient();
