@@ -34,7 +34,7 @@ public interface Caller {
         return Optional.empty();
     }
 
-    /** Whether the client is of an earlier release. On the thread that brought its request. */
+    /** Whether the client is of a release before 0.7.0. On the thread that brought its request. */
     default boolean isOfEarlierRelease() {
         return false;
     }

@@ -125,7 +125,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
 
     @Override
     public boolean isOfEarlierRelease() {
-        return !dialect.equals(Dialect.CURRENT);
+        return dialect.predatesFrames();
     }
 
     @Override
@@ -164,7 +164,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         packetRequests++;
         // Reads left over from a pause go first, or a client that reads slowly would add to them after each reply.
         answerReads();
-        if (!dialect.equals(Dialect.CURRENT)) return false;
+        if (dialect.predatesFrames()) return false;
         return (mayRead && readBatch.add(this, in, at, length)) || takeUpdate(in, at, length);
     }
 

@@ -11,10 +11,13 @@ public enum Format {
     /** Release 0.6.0. The records that it and all earlier releases stored have no number, and are read in this format. */
     V5(5),
     /** Release 0.7.0. */
-    V6(6);
+    V6(6),
+
+    /** Release 0.8.0. */
+    V7(7);
 
     public static final Format OLDEST = V5;
-    public static final Format CURRENT = V6;
+    public static final Format CURRENT = V7;
 
     private final int number;
 

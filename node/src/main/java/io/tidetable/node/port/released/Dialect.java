@@ -5,28 +5,19 @@ import io.tidetable.wire.Release;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.codec.Format;
-import io.tidetable.wire.frame.UpdateFrame;
 
 /** How the clients of one release write requests and read replies. */
 public interface Dialect {
-    Dialect CURRENT = new Dialect() {
-        @Override
-        public Request read(ByteBuf frame) {
-            return Request.CODEC.readAll(frame);
-        }
+    Dialect CURRENT = new PlainDialect(Format.CURRENT);
 
-        @Override
-        public void write(ByteBuf out, Reply reply) {
-            if (reply instanceof Reply.Saved saved) UpdateFrame.write(out, saved);
-            else Reply.CODEC.write(out, reply);
-        }
-    };
+    Dialect VERSION_6 = new PlainDialect(Format.V6);
 
     /** @param wireVersion the number of a {@link Format} */
     static Dialect of(int wireVersion) {
         return switch (Format.numbered(wireVersion).orElseThrow()) {
             case V5 -> Version5.DIALECT;
-            case V6 -> CURRENT;
+            case V6 -> VERSION_6;
+            case V7 -> CURRENT;
         };
     }
 
@@ -38,6 +29,9 @@ public interface Dialect {
                 : "this node runs Tidetable %s, and the client is newer: upgrade the nodes first"
                         .formatted(Release.CURRENT);
     }
+
+    /** Whether the release is older than 0.7.0. All later ones have the same frames for reads and updates. */
+    boolean predatesFrames();
 
     Request read(ByteBuf frame);
 

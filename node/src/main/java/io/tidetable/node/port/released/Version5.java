@@ -36,6 +36,11 @@ final class Version5 implements Dialect {
     }
 
     @Override
+    public boolean predatesFrames() {
+        return true;
+    }
+
+    @Override
     public Request read(ByteBuf frame) {
         short tag = frame.getShort(frame.readerIndex());
         if (retiredTags.contains(tag)) return retiredRequests.readAll(frame).current();
