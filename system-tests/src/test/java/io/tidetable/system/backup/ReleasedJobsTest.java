@@ -41,7 +41,7 @@ class ReleasedJobsTest {
         try (var cluster = LocalCluster.start(folder, LocalCluster.Options.DEFAULTS.with("row-memory-limit", "3MiB"))) {
             awaitRows(cluster, "rows", TABLES);
             awaitRows(cluster, "rows", List.of("edits"));
-            assertNothingIsAppliedTwice(cluster);
+            assertNothingIsAppliedTwice(cluster, 0);
 
             ingest(cluster, "stock", "later-moves.jsonl");
             awaitRows(cluster, "later", List.of("known_levels", "edits"));
@@ -57,15 +57,16 @@ class ReleasedJobsTest {
         try (var cluster =
                 LocalCluster.start(folder.resolve("new"), LocalCluster.Options.DEFAULTS.with("partitions", 7))) {
             Run.on(cluster, "restore", folder.resolve("backup")).json();
-            assertNothingIsAppliedTwice(cluster);
             awaitRows(cluster, "backed-up", TABLES);
+            assertNothingIsAppliedTwice(cluster, 30);
         }
     }
 
-    private void assertNothingIsAppliedTwice(LocalCluster cluster) {
+    /** @param lacking how many events each file has that the cluster never got */
+    private void assertNothingIsAppliedTwice(LocalCluster cluster, int lacking) {
         SOURCES.forEach((job, source) -> assertThat(ingest(cluster, job, source + ".jsonl --stream " + source))
                 .as(source)
-                .isZero());
+                .isEqualTo(lacking));
         for (String retry : List.of("items i42 --add trail=5 --id old-item", "levels i42 --add level=5 --id old-level"))
             assertThat(run(cluster, "update " + retry).error()).contains("read the row");
         assertThat(run(cluster, "get dropped b1").error()).contains("dropped");
