@@ -370,10 +370,13 @@ final class FoldExecutor {
     private void check(Plan.Stage stage, Slots record, RowEditor row, StageContext context, long probe, long seed) {
         untilCheck = watchdog.checkEvery - 1;
         long[] digests = new long[2];
+        Origins.Treatment usual = shuffle.treatment;
+        shuffle.treatment = Origins.Treatment.MUTE;
         for (int run = 0; run < digests.length; run++) {
             digests[run] = context.attempt(record, row, probe, seed) == null ? row.digest() : 0;
             undo(row);
         }
+        shuffle.treatment = usual;
         if (digests[0] != digests[1]) watchdog.notDeterministic(version, activity.describe(), stage, context.epoch());
     }
 

@@ -5,6 +5,7 @@ import io.tidetable.api.Context;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.api.Tuple;
 import io.tidetable.engine.flow.Pipe;
+import io.tidetable.engine.flow.RecordFailedError;
 import io.tidetable.engine.flow.Shuffle;
 import io.tidetable.engine.plan.EventTimeBuffer;
 import io.tidetable.engine.plan.Plan;
@@ -96,11 +97,12 @@ final class StageContext extends Pipe implements Context, EventTimeBuffer.Latene
         return random;
     }
 
-    /** A replay runs nothing downstream, so a fold must not be able to tell that something there threw. */
+    /** A replay runs nothing downstream, so the record fails if anything there throws, whatever the fold catches. */
     @Override
     public void emit(Tuple record) {
         Slots checked = checked(record);
         if (replaying) return;
+        if (failure != null) throw new RecordFailedError("an earlier emit has failed");
         try {
             next.accept(checked);
         } catch (Throwable e) {

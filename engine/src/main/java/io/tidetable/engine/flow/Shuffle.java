@@ -7,12 +7,15 @@ import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.engine.buffer.EventTimeBufferPages;
 import io.tidetable.engine.deadletter.DeadLetters;
 import io.tidetable.engine.guard.Activity;
+import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.StackRoom;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.shuffle.Combiner;
 import io.tidetable.engine.shuffle.Outbox;
 import io.tidetable.engine.shuffle.RoundBudget;
+import io.tidetable.engine.shuffle.SpilledOutput;
 import io.tidetable.engine.shuffle.StreamOrder;
 import io.tidetable.engine.tuple.RecordStore;
 import io.tidetable.engine.tuple.Shape;
@@ -21,6 +24,7 @@ import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** The sending side of one thread: takes records for stages, undoes those of a failed record, and combines what it can. */
 public final class Shuffle {
@@ -29,6 +33,11 @@ public final class Shuffle {
 
     /** A record that makes more could not be sent to another node, however small its epoch. */
     private static final long MAX_BYTES_OF_A_RECORD = ShuffleBudget.ORIGIN_BYTES;
+
+    /** A record that has made more is large: its output may spill, or end its read task, before the job has finished with it. */
+    private static final int LARGE_RECORD_BYTES = 256 << 10;
+
+    private static final int SPILL_FRAMES = 2048;
 
     /** Ranks count a thread's records in an int. */
     private static final int MAX_SPILLED_RECORDS = 1 << 30;
@@ -43,6 +52,9 @@ public final class Shuffle {
     private final Combiner combiner;
     private final RecordStore staged;
     private final Activity activity;
+    private final SpilledOutput spilledSinceMark;
+    private final Buffer dropped = new Buffer();
+    private BooleanSupplier readTaskStops = () -> false;
 
     /** The records sent since the mark: | ordered: 32 | staged: 32 |. */
     private long sent;
@@ -65,9 +77,10 @@ public final class Shuffle {
 
     private long dueBytes;
 
-    /** What the budget has been told of, and what there was at the mark. */
+    /** What the budget has been told of. */
     private long reportedBytes;
 
+    /** What there was at the mark, less what has been spilled or dropped since. So {@code madeBytes} exceeds it by all that the record has made. */
     private long markedBytes;
 
     public Shuffle(Plan plan, int partitions, DeadLetters letters, Activity activity, StreamProgress progress) {
@@ -78,6 +91,7 @@ public final class Shuffle {
         outbox = new Outbox(partitions, order);
         combiner = new Combiner(plan, activity, this::reject);
         staged = combiner.staged;
+        spilledSinceMark = new SpilledOutput(plan.version());
         this.activity = activity;
         this.progress = progress;
     }
@@ -106,7 +120,7 @@ public final class Shuffle {
     /** Tells the budget what this thread has made, and returns whether the round may make more. */
     private boolean report() {
         activity.progress();
-        long all = spilledBytes + madeBytes + notedBytes;
+        long all = spilledBytes + spilledSinceMark.bytes() + madeBytes + notedBytes;
         if (all != reportedBytes) budget.add(all - reportedBytes);
         reportedBytes = all;
         boolean hasRoom = !budget.overflowed();
@@ -120,6 +134,11 @@ public final class Shuffle {
         nextRound = 0;
     }
 
+    /** Up to the next {@link #seal}, drops the output of a large record once the test says that the task's blocks will not be used. */
+    public void stopIf(BooleanSupplier stops) {
+        readTaskStops = stops;
+    }
+
     public void sendFrom(int partition, int nextRound) {
         order.startFolding(partition);
         this.nextRound = nextRound;
@@ -127,13 +146,56 @@ public final class Shuffle {
 
     /** For what the job's functions make. Their callers turn an exception into a dead letter. */
     void emit(Plan.Stage stage, Slots record) {
-        if (treatment == Origins.Treatment.RUN) send(stage, record);
-        else if (treatment == Origins.Treatment.GIVE_UP) throw givenUp();
+        if (treatment == Origins.Treatment.GIVE_UP) throw givenUp();
+        if ((isRecordLarge() && !makeRoomInsideRecord()) || treatment == Origins.Treatment.MUTE) drop(record);
+        else send(stage, record);
+    }
+
+    private boolean isRecordLarge() {
+        return madeBytes - markedBytes > LARGE_RECORD_BYTES;
+    }
+
+    /** Returns whether the record's further output is wanted. */
+    private boolean makeRoomInsideRecord() {
+        long recordBytes = madeBytes - markedBytes;
+        if (recordBytes > MAX_BYTES_OF_A_RECORD)
+            throw new RecordFailedError(
+                    "one record may make at most " + (MAX_BYTES_OF_A_RECORD >> 20) + " MiB of records");
+        if (spillsAtMark) {
+            StackRoom.require(SPILL_FRAMES);
+            spillSinceMark();
+            spill();
+            markedBytes = madeBytes - recordBytes;
+        }
+        return !readTaskStops.getAsBoolean();
+    }
+
+    /** The staged records go unmerged, since a merge could not be undone. */
+    private void spillSinceMark() {
+        for (int i = staged.size() - (int) sent; i < staged.size(); i++) {
+            addPartial(staged.entry(i));
+            sent += 1L << 32;
+        }
+        staged.dropLast((int) sent);
+        sent &= -1L << 32;
+        spilledSinceMark.takeLast(outbox, (int) (sent >>> 32), budget);
+        outbox.earlierRecords += (int) (sent >>> 32);
+        sent = 0;
+    }
+
+    /** A dropped record counts too, or a loop without end would never reach the limit. */
+    private void drop(Slots record) {
+        dropped.truncate(0);
+        record.encode(dropped);
+        markedBytes -= 1 + dropped.size();
     }
 
     public void send(Plan.Stage stage, Slots record) {
         int key = stage.key();
-        if (!admits(stage, record.length(key))) return;
+        if (!admits(stage, record.length(key))) {
+            drop(record);
+            return;
+        }
         long hash = record.hash(key);
         if (combines(stage)) {
             madeBytes += staged.add(stage.id(), record, hash, 1);
@@ -150,8 +212,10 @@ public final class Shuffle {
     Pipe.Branch mapping(Flow.Mapper mapper, Shape to, Plan.Stage stage, Pipe.Branch otherwise) {
         Slots drafter = staged.drafter(to);
         return record -> {
-            if (stage.round() == nextRound && treatment == Origins.Treatment.RUN && madeBytes < dueBytes)
-                map(mapper, record, stage, drafter);
+            if (stage.round() == nextRound
+                    && treatment == Origins.Treatment.RUN
+                    && madeBytes < dueBytes
+                    && !isRecordLarge()) map(mapper, record, stage, drafter);
             else otherwise.accept(record);
         };
     }
@@ -197,11 +261,7 @@ public final class Shuffle {
     /** Returns false if the round has overflowed, and so drops the record. */
     private boolean admits(Plan.Stage stage, int keyLength) {
         if (keyLength == 0 || keyLength > Limits.KEY_BYTES) throw badKey(stage, keyLength);
-        if (madeBytes >= dueBytes && !report()) return false;
-        if (madeBytes - markedBytes > MAX_BYTES_OF_A_RECORD)
-            throw new IllegalStateException(
-                    "one record may make at most " + (MAX_BYTES_OF_A_RECORD >> 20) + " MiB of records");
-        return true;
+        return madeBytes < dueBytes || report();
     }
 
     private static IllegalArgumentException badKey(Plan.Stage stage, int length) {
@@ -209,8 +269,8 @@ public final class Shuffle {
                 "stage '" + stage.name() + "' needs a key of 1 to " + Limits.KEY_BYTES + " bytes, not " + length);
     }
 
-    private static IllegalStateException givenUp() {
-        return new IllegalStateException("one update or timer may make at most " + (ShuffleBudget.ORIGIN_BYTES >> 20)
+    private static RecordFailedError givenUp() {
+        return new RecordFailedError("one update or timer may make at most " + (ShuffleBudget.ORIGIN_BYTES >> 20)
                 + " MiB of records in one round, here or in later stages");
     }
 
@@ -226,9 +286,15 @@ public final class Shuffle {
 
     /** Starts a record, whose output {@link #rollBack} can drop. */
     public void mark() {
+        if (spilledSinceMark.bytes() != 0) keepSpilled();
         if (spillsAtMark) spill();
         sent = 0;
         markedBytes = madeBytes;
+    }
+
+    private void keepSpilled() {
+        spilledBytes += spilledSinceMark.bytes();
+        spilledSinceMark.commit(budget);
     }
 
     /** Whether so much has been sent that the next {@link #mark} will spill it. */
@@ -239,6 +305,7 @@ public final class Shuffle {
     public void rollBack() {
         outbox.dropLast((int) (sent >>> 32));
         staged.dropLast((int) sent);
+        spilledSinceMark.drop();
         recount();
     }
 
@@ -253,6 +320,7 @@ public final class Shuffle {
     }
 
     public List<byte[]> seal(Routing routing) {
+        keepSpilled();
         combiner.mergeStaged();
         flush();
         recount();
@@ -265,7 +333,7 @@ public final class Shuffle {
         return segments;
     }
 
-    /** Between records: writes all that this thread holds to the disk, as a segment for each node. */
+    /** Writes all that this thread holds to the disk, as a segment for each node. */
     private void spill() {
         combiner.mergeStaged();
         flush();
@@ -284,6 +352,7 @@ public final class Shuffle {
     /** In place of {@link #seal} after the last round, which sends nothing. */
     public void endRound() {
         budget = RoundBudget.unlimited();
+        readTaskStops = () -> false;
         notedBytes = 0;
         spilledBytes = 0;
         spillsAtMark = false;
@@ -296,15 +365,16 @@ public final class Shuffle {
     private void flush() {
         RecordStore merged = combiner.merged;
         if (merged.size() == 0) return;
-        for (int i = 0; i < merged.size(); i++) {
-            long entry = merged.entry(i);
-            outbox.addPartial(
-                    Partitioning.ofHash(RecordStore.hash(entry), partitions),
-                    RecordStore.stage(entry),
-                    combiner.record(entry),
-                    RecordStore.weight(entry));
-        }
+        for (int i = 0; i < merged.size(); i++) addPartial(merged.entry(i));
         combiner.clear();
+    }
+
+    private void addPartial(long entry) {
+        outbox.addPartial(
+                Partitioning.ofHash(RecordStore.hash(entry), partitions),
+                RecordStore.stage(entry),
+                combiner.record(entry),
+                RecordStore.weight(entry));
     }
 
     private void reject(Plan.Stage stage, Slots record, Throwable cause) {

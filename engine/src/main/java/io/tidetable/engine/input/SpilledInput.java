@@ -85,15 +85,30 @@ final class SpilledInput {
     /** Sorting brings all partial results of a key into one part, so its stage still gets one record for the key. */
     private boolean stepPartials() {
         if (!partials.read()) {
-            Buffer ranked = gatherer.ranked;
-            if (!partials.sort.next(ranked)) return false;
-            received.truncate(0);
-            for (long at = ranked.start(); at < ranked.end(); at += MERGED_HEADER_BYTES + Memory.getInt(at))
-                received.add(at + MERGED_HEADER_BYTES, Memory.getInt(at));
+            if (!partials.sort.next(gatherer.ranked)) return false;
+            receiveWholeKeys(gatherer.ranked);
             gatherer.mergeReceived();
         } else if (partials.isOnePart()) gatherer.mergeReceived();
         else partials.sort.add(mergeAndRank(gatherer.combiner, gatherer.ranked));
         return true;
+    }
+
+    /** Takes a sorted part, and the rest of its last key. That may be far more than a part, and is then merged as it comes. */
+    private void receiveWholeKeys(Buffer ranked) {
+        received.truncate(0);
+        do {
+            receive(ranked);
+            if (received.size() > 2L * budget.partBytes) {
+                mergeAndRank(gatherer.combiner, ranked);
+                received.truncate(0);
+                receive(ranked);
+            }
+        } while (partials.sort.nextOfSameRank(ranked));
+    }
+
+    private void receive(Buffer ranked) {
+        for (long at = ranked.start(); at < ranked.end(); at += MERGED_HEADER_BYTES + Memory.getInt(at))
+            received.add(at + MERGED_HEADER_BYTES, Memory.getInt(at));
     }
 
     private Buffer mergeAndRank(Combiner combiner, Buffer out) {

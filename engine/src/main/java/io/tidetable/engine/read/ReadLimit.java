@@ -27,7 +27,7 @@ final class ReadLimit {
         return reached;
     }
 
-    /** Call before each event, also of a bundle. Returns whether the task must stop there. */
+    /** Call before each event, also of a bundle, and inside one that makes much. Returns whether the task must stop there. */
     boolean stopsBeforeEvent() {
         reached |= shuffle.overflowed();
         if (!reached && shuffle.bytes() - askedAtBytes >= stepBytes) reached = !room.allowsMore(made());

@@ -75,7 +75,9 @@ public final class ReadTask {
     public Program.Routed route(Program.Input input, Routing routing, Program.Budget room) {
         shuffle.sendFromReadTask();
         List<long[]> times = new ArrayList<>();
-        int taken = read(input, new ReadLimit(room, routing, shuffle), times);
+        var limit = new ReadLimit(room, routing, shuffle);
+        shuffle.stopIf(limit::stopsBeforeEvent);
+        int taken = read(input, limit, times);
         return new Program.Routed(shuffle.seal(routing), taken, times);
     }
 

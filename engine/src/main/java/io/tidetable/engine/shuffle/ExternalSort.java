@@ -45,6 +45,7 @@ public final class ExternalSort {
 
     private final int numbers;
     private final int headerBytes;
+    private final int[] lastRank;
     private final RoundBudget budget;
     private final Buffer page;
     private final RankSort sort = new RankSort();
@@ -60,6 +61,7 @@ public final class ExternalSort {
         this.budget = budget;
         this.page = page;
         headerBytes = (1 + numbers) * Integer.BYTES;
+        lastRank = new int[numbers];
     }
 
     /** Adds a part, in any order. Call it before the first {@link #next}. */
@@ -76,17 +78,23 @@ public final class ExternalSort {
         waiting.add(sorted);
     }
 
-    /** Fills the buffer with the next part in order, and returns whether there was one. Records of one rank come in the same part. */
+    /** Fills the buffer with the next part in order, and returns whether there was one. */
     public boolean next(Buffer out) {
         while (waiting.size() > FAN_IN) {
             open(FAN_IN);
             var longer = new Sorted();
-            while (!budget.overflowed() && merge(page, pageBytes())) longer.pages.add(budget.spill(page.toArray()));
+            while (!budget.overflowed() && merge(page, pageBytes(), false))
+                longer.pages.add(budget.spill(page.toArray()));
             if (budget.overflowed()) return false;
             waiting.add(longer);
         }
         open(waiting.size());
-        return merge(out, budget.partBytes);
+        return merge(out, budget.partBytes, false);
+    }
+
+    /** As {@link #next}, but takes only records with the rank of the last one that was taken. */
+    public boolean nextOfSameRank(Buffer out) {
+        return merge(out, budget.partBytes, true);
     }
 
     private void open(int parts) {
@@ -96,11 +104,12 @@ public final class ExternalSort {
         }
     }
 
-    private boolean merge(Buffer out, int enoughBytes) {
+    private boolean merge(Buffer out, int enoughBytes, boolean sameRank) {
         out.truncate(0);
-        for (int length = 0; !merging.isEmpty() && (out.size() < enoughBytes || nextHasRankOf(out.end() - length)); ) {
+        while (!merging.isEmpty() && out.size() < enoughBytes && (!sameRank || nextHasLastRank())) {
             Sorted first = merging.remove();
-            length = headerBytes + Bytes.getInt(first.bytes, first.at);
+            for (int i = 0; i < numbers; i++) lastRank[i] = first.number(i);
+            int length = headerBytes + Bytes.getInt(first.bytes, first.at);
             out.add(first.bytes, first.at, length);
             first.at += length;
             if (first.load()) merging.add(first);
@@ -108,8 +117,8 @@ public final class ExternalSort {
         return out.size() > 0;
     }
 
-    private boolean nextHasRankOf(long header) {
-        for (int i = 0; i < numbers; i++) if (merging.element().number(i) != RankSort.number(header, i)) return false;
+    private boolean nextHasLastRank() {
+        for (int i = 0; i < numbers; i++) if (merging.element().number(i) != lastRank[i]) return false;
         return true;
     }
 

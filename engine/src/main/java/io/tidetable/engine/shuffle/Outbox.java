@@ -158,6 +158,23 @@ public final class Outbox {
         return at;
     }
 
+    /** An empty outbox for the same partitions. */
+    Outbox another() {
+        return new Outbox(places.length / 2, order);
+    }
+
+    /** Adds copies of another outbox's records, from that one on, until this has enough bytes. Returns the first that it left out. */
+    int copyFrom(Outbox other, int first, int enoughBytes) {
+        int next = first;
+        for (; next < other.records() && bytes() < enoughBytes; next++) {
+            long entry = other.records.start() + (long) next * Long.BYTES;
+            int from = next == 0 ? 0 : Memory.getInt(entry - Long.BYTES);
+            data.add(other.data.start() + from, Memory.getInt(entry) - from);
+            records.addLong(pair(data.size(), Memory.getInt(entry + Integer.BYTES)));
+        }
+        return next;
+    }
+
     public int records() {
         return records.size() / Long.BYTES;
     }

@@ -2,6 +2,7 @@ package io.tidetable.engine.store.row;
 
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Longs;
+import io.tidetable.engine.memory.StackRoom;
 import io.tidetable.engine.memory.Warmer;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -272,13 +273,8 @@ public final class RowHeap {
         for (Page page : emptiestFirst) if (used[page.number] == DRAINING) release(page);
     }
 
-    /** A fold that recurses may overflow the stack in here. That must come before any books are half changed. */
     static void useStack() {
-        useStack(STACK_FRAMES);
-    }
-
-    private static void useStack(int frames) {
-        if (frames > 0) useStack(frames - 1);
+        StackRoom.require(STACK_FRAMES);
     }
 
     private void addPage(SizeClass size, boolean populate) {
