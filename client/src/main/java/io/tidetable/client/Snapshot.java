@@ -4,6 +4,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.FeedPosition;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -39,6 +40,9 @@ public interface Snapshot extends AutoCloseable {
 
     /** As {@link #scan}, with one more field before each row's own: {@code Deadlines.FIELD}, the time at which it expires. */
     void scanWithDeadlines(String table, int threads, Consumer<RowPage> pages);
+
+    /** The keys of a table's rows in one partition, in the order of {@code Partitioning.rank}. They are fetched as they are needed. */
+    Iterator<byte[]> keys(String table, int partition);
 
     /** Where every stream stood. */
     List<Reply.StreamOffset> streams();

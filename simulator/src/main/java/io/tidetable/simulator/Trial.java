@@ -3,6 +3,7 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 
+import io.tidetable.api.Job;
 import io.tidetable.simulator.check.Announced;
 import io.tidetable.simulator.check.Epochs;
 import io.tidetable.simulator.check.Invariant;
@@ -60,7 +61,16 @@ final class Trial implements AutoCloseable {
     private long noise;
 
     Trial(Mode mode, Extra extra, Dice dice, Setup setup, @Nullable Consumer<String> traceLines) {
-        LedgerJob job = new LedgerJob(() -> mode == Mode.NOT_DETERMINISTIC ? noise++ : 0, extra);
+        this(mode, extra, _ -> {}, dice, setup, traceLines);
+    }
+
+    /** @param more declares a part of the job that only a script uses */
+    Trial(Mode mode, Extra extra, Job more, Dice dice, Setup setup, @Nullable Consumer<String> traceLines) {
+        LedgerJob ledger = new LedgerJob(() -> mode == Mode.NOT_DETERMINISTIC ? noise++ : 0, extra);
+        Job job = builder -> {
+            ledger.define(builder);
+            more.define(builder);
+        };
         world = new World(dice, setup, new World.Software(LedgerJob.version(1), job), traceLines);
         world.trace.note(0, () -> mode + " " + Show.of(setup));
         epochs = new Epochs(world);

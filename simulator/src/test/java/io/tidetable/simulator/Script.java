@@ -5,6 +5,7 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.api.Job;
 import io.tidetable.core.config.Tuning;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.metadata.ClusterState;
@@ -59,9 +60,14 @@ abstract class Script {
     }
 
     Script(Mode mode, Extra extra, Setup setup) {
+        this(mode, extra, _ -> {}, setup);
+    }
+
+    Script(Mode mode, Extra extra, Job more, Setup setup) {
         trial = new Trial(
                 mode,
                 extra,
+                more,
                 new Dice(Long.getLong("scriptSeed", 1)),
                 setup,
                 Boolean.getBoolean("scriptTrace") ? System.out::println : null);

@@ -73,7 +73,7 @@ public final class RestoreCommand extends DataCommand {
         // finishing.
         if (left.isEmpty() && dueFeeds(client, backups).isEmpty()) left = backups;
         restore(client, left);
-        for (UnfedRecords unfed : dueFeeds(client, backups)) unfed.restore();
+        UnfedRecords.restoreAll(dueFeeds(client, backups));
         Map<String, BackupManifest> others = new TreeMap<>();
         backups.stream().skip(1).forEach(backup -> others.put(backup.name(), backup.manifest()));
         var summary = new BackupSummary(backups.getFirst().manifest(), others);
@@ -92,6 +92,7 @@ public final class RestoreCommand extends DataCommand {
                                         keepsDeadlines(backup))
                                 : new ReleasedData(backup, keepsDeadlines(backup), this::remark));
                 data.getLast().check(cluster);
+                BackupStreams.readChecksums(backup.folder(), backup.manifest()); // Damage must show before any change.
             }
             Map<String, RestoreTarget.State> states = new HashMap<>();
             for (JobBackup backup : backups)
@@ -104,6 +105,14 @@ public final class RestoreCommand extends DataCommand {
                                     backup.name(),
                                     Deployment.of(new JobSpec(FirstJob.emptyJar(), List.of())),
                                     backup.resources());
+            // A follower that still ran would take its upstream's restored records for new ones.
+            for (int i = 0; i < backups.size(); i++) {
+                JobBackup backup = backups.get(i);
+                var target = new RestoreTarget(cluster.job(backup.name()), backup.manifest());
+                if (states.getOrDefault(backup.name(), RestoreTarget.State.EMPTY) == RestoreTarget.State.EMPTY)
+                    target.begin(backup.spec(), data.get(i).catalog());
+                else target.requireTtls(keepsDeadlines(backup));
+            }
             // No job runs before all are loaded, so a run that is interrupted leaves none that has changed.
             List<Runnable> finishes = new ArrayList<>();
             for (int i = 0; i < backups.size(); i++) {
@@ -156,14 +165,16 @@ public final class RestoreCommand extends DataCommand {
         JobSpec job = backup.spec();
         var checksums = BackupStreams.readChecksums(backup.folder(), manifest);
         var target = new RestoreTarget(client, manifest);
-        if (state == RestoreTarget.State.EMPTY) target.begin(job, data.catalog());
-        else target.requireTtls(keepsDeadlines(backup));
+
         BackupSinks sinks = data.sinks(client);
         UnaryOperator<String> sourceHere = data.sourceNames(client);
         Runnable finish = () -> {};
         if (state == RestoreTarget.State.ENDED) {
-            target.requireUnchanged(job, data);
+            List<String> fed = target.requireUnchanged(job, data);
             remark("an earlier run had finished this restore, so nothing was sent");
+            if (!fed.isEmpty())
+                remark("the feeds of job '" + backup.name() + "' have run since, and " + fed
+                        + " no longer equal the backup");
         } else {
             target.fixTtls(keepsDeadlines(backup));
             data.loadRows(target, state == RestoreTarget.State.INTERRUPTED).forEach(this::remarkOnExpired);

@@ -41,6 +41,7 @@ public final class IngestService {
     private final Resends resends = new Resends();
     private final Reporter reporter;
     private final InputLag lag;
+    private final GatedTables gatedTables;
     private final Map<StreamId, Backlog> streams = new LinkedHashMap<>();
     private Set<EpochRun.StreamHash> ahead = Set.of();
 
@@ -56,7 +57,7 @@ public final class IngestService {
     private long routingVersion = -1;
     private long version = -1;
     private boolean paused;
-    private boolean onlyFeeds;
+    private FeedGate gate = FeedGate.OPEN;
     private long heldBytes;
     private int heldBatches;
 
@@ -70,6 +71,7 @@ public final class IngestService {
         this.context = context;
         this.state = context.state();
         this.lease = lease;
+        gatedTables = new GatedTables(programs);
         lag = new InputLag(context, lease, streams, this::shareBytes);
         reporter = new Reporter(context, programs, streams.values(), lag, hasUpdates, outOfRoom, roomForSlowStreams);
     }
@@ -121,7 +123,7 @@ public final class IngestService {
 
     /** Such a stream may still ask where it stands, send again what is committed, skip offsets, and be closed. */
     private boolean mustWait(Request.Produce request, StreamPosition position) {
-        return hasNewEvents(request, position)
+        return needsAdmission(request, position)
                 && (yieldsToSlowest(position.stream())
                         || (!ahead.isEmpty() && ahead.contains(hash(position.stream()))));
     }
@@ -141,6 +143,16 @@ public final class IngestService {
         return request.to() > Math.max(request.from(), position.next())
                 && request.events().length > 0
                 && !request.closes();
+    }
+
+    /** A feed that closed the gate with an empty batch, and could then send no events, would hold up the whole job. */
+    private boolean needsAdmission(Request.Produce request, StreamPosition position) {
+        return hasNewEvents(request, position)
+                || (isRunningFeed(position.stream()) && request.to() > Math.max(request.from(), position.next()));
+    }
+
+    private boolean isRunningFeed(StreamId stream) {
+        return stream.isFeed() && state.job().spec().restoring().isEmpty();
     }
 
     private boolean yieldsToSlowest(StreamId stream) {
@@ -255,7 +267,7 @@ public final class IngestService {
                     "a deploy has added a field since these events were packed",
                     RefusalDetail.SOURCE_GREW));
         // Held here, the batch could still commit after its sender had given up, so the sender would learn no outcome.
-        if (isKeptOut(position.stream()) && hasNewEvents(request, position)) {
+        if (isKeptOut(position.stream()) && needsAdmission(request, position)) {
             lag.pushedBack(position.stream(), queuedNanos);
             return Optional.of(keptOut(request.id()));
         }
@@ -281,7 +293,7 @@ public final class IngestService {
             version = state.version();
             fullOutputs = new Sinks(state).full();
             paused = state.job().spec().paused();
-            onlyFeeds = FeedGate.isClosed(state);
+            gate = FeedGate.of(state);
             boolean rewind = routingVersion != state.routingVersion();
             routingVersion = state.routingVersion();
             if (rewind) reporter.rewind();
@@ -294,6 +306,7 @@ public final class IngestService {
                         .forEach(stream -> stream.abandon("the producer hung up"));
             lag.follow();
         }
+        gatedTables.follow(gate, state);
         answer();
         reporter.reconcile();
     }
@@ -322,22 +335,24 @@ public final class IngestService {
             stream.abandon(whyItWaits(id));
         });
         // No epoch is open at a tick. So if this node knows the state of the tick, no epoch can take what it drops now.
-        if ((paused || onlyFeeds || !full.isEmpty())
+        if ((paused || gate.isClosed() || !full.isEmpty())
                 && tick.version() == version
                 && !state.arrears().any()) streams.forEach(this::refuseHeld);
-        if (paused || onlyFeeds || !only.isEmpty() || !full.isEmpty()) answer();
+        if (paused || gate.isClosed() || !only.isEmpty() || !full.isEmpty()) answer();
         reporter.tick(tick);
     }
 
     private void refuseHeld(StreamId id, Backlog stream) {
-        if (stream.heldBytes() == 0 || !isKeptOut(id)) return;
+        if ((stream.heldBytes() == 0 && !isRunningFeed(id)) || !isKeptOut(id)) return;
         long next = state.stream(id).next();
         lag.pushedBack(id, stream.queuedNanos());
         stream.drop(batch -> batch.from() >= next && batch.to() > batch.from(), this::keptOut);
     }
 
     private boolean isKeptOut(StreamId stream) {
-        if ((paused || onlyFeeds) && !FeedGate.passes(stream)) return true;
+        // A paused job's feeds do not run, but a restore gives it the records that were on their way.
+        if (paused && !stream.isFeed() && !SinkState.isStream(stream.name())) return true;
+        if (!gate.passes(stream)) return true;
         return !full.isEmpty() && !stream.freesMemory(state.job().catalog());
     }
 
@@ -345,7 +360,7 @@ public final class IngestService {
         if (paused)
             return new Reply.Refused(
                     id, Refusal.BUSY, "no events are taken, because the job is paused", RefusalDetail.JOB_PAUSED);
-        if (onlyFeeds && full.isEmpty())
+        if (gate.isClosed() && full.isEmpty())
             return new Reply.Refused(id, Refusal.BUSY, "no events are taken until the job's feeds have loaded");
         return new Reply.Refused(
                 id,
@@ -356,6 +371,10 @@ public final class IngestService {
 
     private long shareBytes(boolean bulk) {
         return reporter.quotas().bytes(bulk);
+    }
+
+    public GatedTables gatedTables() {
+        return gatedTables;
     }
 
     public long backlogBytes() {

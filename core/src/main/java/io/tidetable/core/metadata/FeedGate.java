@@ -5,24 +5,55 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.FeedPosition;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
 
-/** Keeps a job from running on half of an upstream epoch, or on a copy that is still being loaded. */
-public final class FeedGate {
-    private FeedGate() {}
+/**
+ * Keeps a job from running on half of an upstream epoch, or on a copy that is still being loaded. While a feed has such a part,
+ * the gate is closed: reads are stale, timers and watermarks stand still, and other input waits.
+ *
+ * <p>A copy whose changes the job does not take runs none of the job's code, so its feed always passes. The other feeds finish one
+ * at a time, copies before outputs. No feed waits for one that waits itself.
+ *
+ * @param awaited the streams that must go on for the gate to open; none if it is open
+ * @param silent the streams of the copies whose changes the job does not take
+ * @param lacksCopy whether a copy is among the feeds that have a part
+ */
+public record FeedGate(List<StreamId> awaited, List<StreamId> silent, boolean lacksCopy) {
+    public static final FeedGate OPEN = new FeedGate(List.of(), List.of(), false);
 
-    /** Whether a feed has such a part. The job then takes no other events, and its reads are stale. */
-    public static boolean isClosed(ClusterState state) {
+    public static FeedGate of(ClusterState state) {
         Catalog catalog = state.job().catalog();
-        for (Feed feed : catalog.feeds().followed()) {
-            var stream = new StreamId(catalog.sourceIndex(feed.source()), Feed.STREAM);
-            if (!FeedPosition.isWhole(feed, state.stream(stream).state().bytes()))
-                return state.job().spec().restoring().isEmpty();
-        }
-        return false;
+        List<Feed> feeds = catalog.feeds().followed();
+        if (feeds.isEmpty() || state.job().spec().restoring().isPresent()) return OPEN;
+        List<Feed> partial = feeds.stream()
+                .filter(feed -> !FeedPosition.isWhole(
+                        feed, state.stream(streamOf(feed, catalog)).state().bytes()))
+                .sorted(Comparator.comparing(feed -> !feed.fillsCopy()))
+                .toList();
+        if (partial.isEmpty()) return OPEN;
+        Predicate<Feed> isSilent = feed -> feed.fillsCopy() && !catalog.isWatched(catalog.tableIndex(feed.copy()));
+        Predicate<Feed> isAwaited = partial.stream().anyMatch(isSilent) ? isSilent : partial.getFirst()::equals;
+        return new FeedGate(
+                streamsOf(partial, isAwaited, catalog),
+                streamsOf(feeds, isSilent, catalog),
+                partial.getFirst().fillsCopy());
     }
 
-    /** Whether the stream gets through a closed gate. */
-    public static boolean passes(StreamId stream) {
-        return stream.name().equals(Feed.STREAM) || SinkState.isStream(stream.name());
+    public boolean isClosed() {
+        return !awaited.isEmpty();
+    }
+
+    public boolean passes(StreamId stream) {
+        return !isClosed() || awaited.contains(stream) || silent.contains(stream) || SinkState.isStream(stream.name());
+    }
+
+    private static List<StreamId> streamsOf(List<Feed> feeds, Predicate<Feed> which, Catalog catalog) {
+        return feeds.stream().filter(which).map(feed -> streamOf(feed, catalog)).toList();
+    }
+
+    private static StreamId streamOf(Feed feed, Catalog catalog) {
+        return new StreamId(catalog.sourceIndex(feed.source()), Feed.STREAM);
     }
 }

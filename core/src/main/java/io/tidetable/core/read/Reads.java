@@ -169,7 +169,7 @@ public final class Reads {
     /** R16: however long the interval is, epochs spread without a node that has lost its read lease or has no rows to give. */
     private long freshUntilNanos() {
         Member self = state.member(context.self().name());
-        if (self == null || !state.givesRows(self) || FeedGate.isClosed(state)) return Lease.never(context.now());
+        if (self == null || !state.givesRows(self) || FeedGate.of(state).isClosed()) return Lease.never(context.now());
         return Math.min(lease.freshUntilNanos(), lease.readLeaseUntilNanos());
     }
 

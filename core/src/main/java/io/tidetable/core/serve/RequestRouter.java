@@ -65,7 +65,7 @@ public final class RequestRouter {
         releasedScans = new ReleasedScans(queries);
         outputs = new OutputReads(context, reads);
         this.updates = updates;
-        updateCheck = new UpdateCheck(reads);
+        updateCheck = new UpdateCheck(reads, ingest.gatedTables());
         this.ingest = ingest;
         keys = new KeyTransfers(context, reads, updates);
         maps = new ClusterMaps(context.state(), reads);

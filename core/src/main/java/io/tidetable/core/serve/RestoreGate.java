@@ -8,6 +8,7 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Restoring;
 import io.tidetable.wire.catalog.DroppedTables;
+import io.tidetable.wire.jobs.Feed;
 
 /** Keeps writes out while a restore loads the tables, and keeps clients off the tables that a restore has replaced. */
 final class RestoreGate {
@@ -41,9 +42,10 @@ final class RestoreGate {
         if (view.beingRestored()) throw unfinished();
     }
 
-    /** An event would meet rows that are yet to come, so only the restore's own streams pass. */
+    /** An event would meet rows that are yet to come, so only the restore's own streams pass, and the feeds' positions. */
     static void passBatch(Request.Produce batch, View view) {
-        if (view.beingRestored() && !batch.stream().startsWith(Restoring.STREAM_PREFIX)) throw unfinished();
+        if (!view.beingRestored() || batch.stream().startsWith(Restoring.STREAM_PREFIX)) return;
+        if (batch.count() > 0 || !batch.stream().equals(Feed.STREAM)) throw unfinished();
     }
 
     /** Only the job writes to an output, except that a restore loads what Kafka's sinks may have yet to write. */

@@ -1,6 +1,7 @@
 package io.tidetable.core.serve;
 
 import io.tidetable.core.idempotency.RestoredKeys;
+import io.tidetable.core.ingest.GatedTables;
 import io.tidetable.core.read.Reads;
 import io.tidetable.core.read.View;
 import io.tidetable.core.wal.IncomingUpdate;
@@ -12,7 +13,7 @@ import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.frame.UpdateFrame;
 
 /** Holds a client's update to the limits, the catalog and the client's rights. */
-record UpdateCheck(Reads reads) implements Updates.Check {
+record UpdateCheck(Reads reads, GatedTables gated) implements Updates.Check {
     @Override
     public boolean passes(IncomingUpdate update) {
         View view = reads.view();
@@ -24,6 +25,13 @@ record UpdateCheck(Reads reads) implements Updates.Check {
         try {
             RowUpdateReader body = checkedBody(update, view);
             String table = view.catalog().tables().get(body.table()).name();
+            if (gated.contains(body.table()) && !request.erases()) {
+                update.refuse(
+                        Refusal.BUSY,
+                        "table '" + table
+                                + "' takes no updates until the job's copies have loaded, since its changes look one up");
+                return false;
+            }
             if (update.caller().mayRead(table) || !isConditional(body)) return true;
             update.refuse(Refusal.FORBIDDEN, "a condition tells what the row holds, so it needs the read right too");
         } catch (RestoreGate.Closed closed) {

@@ -14,6 +14,7 @@ import io.tidetable.engine.output.ChangeSizes;
 import io.tidetable.engine.plan.KeyFields;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.plan.Timing;
+import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.engine.store.Store;
 import io.tidetable.engine.store.UnfiredTimers;
 import io.tidetable.engine.task.TaskState;
@@ -26,7 +27,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** A planned job on one engine. */
 public final class CompiledProgram implements Program {
@@ -180,6 +183,14 @@ public final class CompiledProgram implements Program {
     /** As {@link IdleScratch#shrink}. */
     public boolean shrinkBuffers() {
         return idleScratch.shrink();
+    }
+
+    @Override
+    public Set<Integer> tablesThatLookUpCopies() {
+        return plan.watches().stream()
+                .filter(Watch::looksUpCopy)
+                .map(Watch::table)
+                .collect(Collectors.toSet());
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.erasure.KeyField;
 import java.lang.ref.SoftReference;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -134,6 +135,11 @@ public final class ReloadableProgram implements Program {
     @Override
     public List<String> stagesWriting(int table) {
         return live().stagesWriting(table);
+    }
+
+    @Override
+    public Set<Integer> tablesThatLookUpCopies() {
+        return with(CompiledProgram::tablesThatLookUpCopies);
     }
 
     @Override

@@ -18,6 +18,7 @@ import io.tidetable.engine.shuffle.Inbox;
 import io.tidetable.engine.shuffle.RoundBudget;
 import io.tidetable.engine.shuffle.Runs;
 import io.tidetable.engine.task.EpochTimers;
+import io.tidetable.engine.task.Expiries;
 import io.tidetable.engine.task.TaskOrigins;
 import io.tidetable.engine.task.TaskState;
 import java.nio.ByteBuffer;
@@ -291,9 +292,11 @@ final class RunningEpoch implements EpochRun {
                 : scratch.gatherer.gather(runs, round, partition);
         long start = System.nanoTime();
         task.partition.write(() -> {
-            if (round == 0) timers.prepare(task, program::unfired);
-            if (round == 0)
+            if (round == 0) {
+                timers.prepare(task, program::unfired);
                 task.partition.prepareFor(epoch, task.updatesMillis, program.plan::reportedAfter, program::unfired);
+                if (!program.beingRestored) Expiries.findPublished(task, program.plan.watches(), program::unfired);
+            }
             task.inputs.add(scratch.foldExecutor.run(task, round, input, memoryBytes / SECTION_DIVISOR, listener));
             if (round + 1 == program.rounds()) timers.finish(task);
         });

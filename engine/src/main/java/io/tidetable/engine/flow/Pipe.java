@@ -79,7 +79,8 @@ public class Pipe implements Emitter {
                         ? shuffle.mapping(mapper, to, plan.stages().get(id), mapping)
                         : mapping;
             }
-            case Step.Wrapping(Shape to, List<Step> then) -> new Wrapper(to, junction(then, plan, shuffle));
+            case Step.Wrapping(Shape to, boolean needsKeys, List<Step> then) ->
+                new Wrapper(to, needsKeys, junction(then, plan, shuffle));
             case Step.FlatMapping(Flow.FlatMapper mapper, Shape to, List<Step> then) -> {
                 Pipe out = new Pipe(to, then, plan, shuffle);
                 yield record -> mapper.map(record, out);

@@ -16,17 +16,19 @@ final class Wrapper implements Pipe.Branch {
     private static final int KEY = 0;
 
     private final Slots wrapped;
+    private final boolean needsKeys;
     private final Pipe.Branch next;
     private final Buffer packed = new Buffer();
 
-    Wrapper(Shape shape, Pipe.Branch next) {
+    Wrapper(Shape shape, boolean needsKeys, Pipe.Branch next) {
+        this.needsKeys = needsKeys;
         wrapped = new Slots(shape);
         this.next = next;
     }
 
     @Override
     public void accept(Slots record) {
-        if (record.length(KEY) == 0)
+        if (record.length(KEY) == 0 && needsKeys)
             throw new IllegalArgumentException(
                     "a record of output '" + record.shape().name() + "' needs a key");
         byte[] shard = SHARDS[Outputs.shardOf(record.hash(KEY))];

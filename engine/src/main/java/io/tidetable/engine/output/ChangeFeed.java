@@ -36,6 +36,7 @@ public final class ChangeFeed {
     private final Activity activity;
     private final WorkCounts.Counter counter;
     private final Pipe.Branch next;
+    private final Pipe.Branch publisher;
     private final Slots change;
     private final RowImage before;
     private final RowImage after;
@@ -61,6 +62,7 @@ public final class ChangeFeed {
         this.activity = activity;
         counter = activity.counts.add(watch);
         next = new Pipe(watch.change(), watch.then(), plan, shuffle).next;
+        publisher = new Pipe(watch.change(), watch.publishes(), plan, shuffle).next;
         change = new Slots(watch.change());
         int[] positions = watch.copies().stream().mapToInt(Watch.Copy::position).toArray();
         before = new RowImage(positions);
@@ -111,9 +113,22 @@ public final class ChangeFeed {
             }
             shuffle.noted(-noted.size());
             send(task, noted);
+            // A record without a key tells the followers to wait for more.
+            if (task.unfinishedTables.get(watch.table())) publish(change.clear());
         }
         noted.truncate(0);
         aside.clear();
+    }
+
+    /** Apart from the job's own steps, since a copy needs the change even if one of those fails or is given up. */
+    private void publish(Slots record) {
+        if (watch.publishes().isEmpty()) return;
+        Origins.Treatment ofOrigin = shuffle.treatment;
+        shuffle.treatment = Origins.Treatment.RUN;
+        shuffle.mark();
+        publisher.accept(record);
+        shuffle.mark();
+        shuffle.treatment = ofOrigin;
     }
 
     private void setAside() {
@@ -163,6 +178,7 @@ public final class ChangeFeed {
         try {
             change.decodeChecked(from, end);
             activity.at(watch.expiryStage(), change, KEY);
+            publish(change);
             next.accept(change);
         } catch (Throwable e) {
             shuffle.rollBack();

@@ -119,7 +119,7 @@ public final class Catalogs {
         checkSize(owner, fields, MAX_RECORD_BYTES);
     }
 
-    private static void checkSize(String owner, List<Catalog.Field> fields, int most) {
+    static void checkSize(String owner, List<Catalog.Field> fields, int most) {
         long bytes = fields.stream()
                 .mapToLong(field -> 10L + (long) field.size() * (field.type() == FieldType.FLOATS ? Float.BYTES : 1))
                 .sum();

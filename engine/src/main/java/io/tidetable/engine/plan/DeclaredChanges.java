@@ -9,6 +9,7 @@ import io.tidetable.api.Field;
 import io.tidetable.api.FloatsField;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.StringField;
+import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.WatchDates;
@@ -70,6 +71,8 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
     private final BooleanField existed;
     private final BooleanField exists;
     private final int expiryStage;
+    /** The place, among the steps, of the one that publishes the table; -1 if there is none. */
+    private int publishing = -1;
 
     /** @param lastRound the last round in which the table is written */
     DeclaredChanges(DeclaredTable table, int lastRound) {
@@ -122,7 +125,14 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
         return copy(field, true);
     }
 
+    void publishTo(DeclaredOutput output, Mapper mapper) {
+        publishing = steps.size();
+        output.takeFrom((DeclaredFlow) map(output, mapper), false);
+    }
+
     Watch resolve(Planner planner, Catalog catalog) {
+        List<Step> own = new ArrayList<>(planner.steps(this));
+        List<Step> publishes = publishing < 0 ? List.of() : List.of(own.remove(publishing));
         List<Catalog.Field> row = Planner.placed(change.table, catalog);
         return new Watch(
                 catalog.tableIndex(change.table.name),
@@ -133,7 +143,10 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
                 change.copies.keySet().stream()
                         .map(copy -> new Watch.Copy(copy.positionIn(row), copy.after))
                         .toList(),
-                planner.steps(this),
+                own,
+                publishes,
+                catalog.feeds().filling(change.table.name).isPresent(),
+                !change.job.feeds.copiesReachedFrom(change.table).isEmpty(),
                 ChangeLetters.source(change.table.name, change.placed(catalog), catalog));
     }
 

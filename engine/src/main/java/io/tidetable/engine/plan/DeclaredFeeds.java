@@ -10,15 +10,24 @@ import io.tidetable.api.FloatsField;
 import io.tidetable.api.Flow;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.StringField;
+import io.tidetable.engine.tuple.RawTuple;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.catalog.DroppedFields;
+import io.tidetable.wire.catalog.FieldChanges;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.Feeds;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The tables that a job publishes, and what it follows. Both are built from ordinary sources, stages and outputs. */
 public final class DeclaredFeeds {
@@ -36,7 +45,27 @@ public final class DeclaredFeeds {
     /** That catalog, which still has its predecessor's feeds, with those of the job. */
     static Catalog deploy(Definition job, Catalog catalog) {
         var declared = new Feeds(job.isBeingRestored() ? List.of() : job.feeds.published, job.feeds.followed());
-        return catalog.declaring(draft -> draft.feeds = declared.after(draft.feeds, catalog.version()));
+        Catalog next = catalog.declaring(draft -> draft.feeds = declared.after(draft.feeds, catalog.version()));
+        for (DeclaredOutput output : job.all(DeclaredOutput.class))
+            next = DroppedFields.noted(next, output.catalogName(), Set.copyOf(sortedNames(output.handles())));
+        for (Feeds.Published table : job.feeds.published) next = withRoomForRows(table, next);
+        return next;
+    }
+
+    /** A row may hold longer values and more choices than this job declares, if an earlier job declared those. */
+    private static Catalog withRoomForRows(Feeds.Published table, Catalog catalog) {
+        List<Catalog.Source> sources = new ArrayList<>(catalog.sources());
+        int number = catalog.sourceIndex(Outputs.PREFIX + Feeds.outputOf(table.table()));
+        Catalog.Source output = sources.get(number);
+        List<Catalog.Field> fields = new ArrayList<>(output.fields());
+        for (Catalog.Field stored :
+                catalog.tables().get(catalog.tableIndex(table.table())).fields())
+            if (table.fields().contains(stored.name()))
+                fields.replaceAll(own ->
+                        own.name().equals(stored.name()) ? FieldChanges.widened(output.name(), stored, own) : own);
+        Catalogs.checkSize(output.name(), fields, Outputs.RECORD_BYTES);
+        sources.set(number, new Catalog.Source(output.name(), List.copyOf(fields), output.live()));
+        return catalog.withSchemas(catalog.tables(), sources);
     }
 
     void publish(DeclaredTable table, Duration keepFor, List<Field> fields) {
@@ -47,7 +76,7 @@ public final class DeclaredFeeds {
         Flow.Mapper[] values = fields.stream()
                 .map(field -> copier(changes.after(field), output.addLike(table, field)))
                 .toArray(Flow.Mapper[]::new);
-        changes.sendTo(output, (change, record) -> {
+        ((DeclaredChanges) changes).publishTo(output, (change, record) -> {
             record.set(output.key(), change, changes.key());
             record.set(exists, change.get(changes.exists()));
             for (Flow.Mapper value : values) value.map(change, record);
@@ -73,8 +102,45 @@ public final class DeclaredFeeds {
     private List<Feed> followed() {
         List<Feed> feeds = new ArrayList<>();
         outputs.forEach(source -> feeds.add(new Feed(source.name, "", sortedNames(source.handles()), 0)));
-        copies.forEach((copy, upstream) -> feeds.add(new Feed(upstream, copy.name, sortedNames(copy.handles()), 0)));
+        for (DeclaredTable copy : loadingOrder())
+            feeds.add(new Feed(Objects.requireNonNull(copies.get(copy)), copy.name, sortedNames(copy.handles()), 0));
         return feeds;
+    }
+
+    /** Each copy comes after those that its changes look up. Copies that look up each other keep the order of their declaring. */
+    private List<DeclaredTable> loadingOrder() {
+        List<DeclaredTable> left = new ArrayList<>(copies.keySet());
+        List<DeclaredTable> order = new ArrayList<>();
+        while (!left.isEmpty()) {
+            order.add(left.stream()
+                    .filter(copy -> copiesReachedFrom(copy).stream()
+                            .noneMatch(other -> !other.equals(copy) && left.contains(other)))
+                    .findFirst()
+                    .orElse(left.getFirst()));
+            left.remove(order.getLast());
+        }
+        return order;
+    }
+
+    /** The copies that a change of the table may lead the job to look up in the same epoch. */
+    Set<DeclaredTable> copiesReachedFrom(DeclaredTable table) {
+        Set<DeclaredFlow> reached = new HashSet<>();
+        reach(table.changes, reached);
+        return job.stages.stream()
+                .filter(stage -> reached.contains(stage.from()))
+                .map(DeclaredStage::table)
+                .filter(copies::containsKey)
+                .collect(Collectors.toSet());
+    }
+
+    private void reach(@Nullable DeclaredFlow flow, Set<DeclaredFlow> reached) {
+        if (flow == null || !reached.add(flow)) return;
+        flow.leadsTo.forEach(next -> reach(next, reached));
+        for (DeclaredStage stage : job.stages) {
+            if (!stage.from().equals(flow)) continue;
+            reach(stage.output(), reached);
+            if (stage.table().folds.contains(stage.name())) reach(stage.table().changes, reached);
+        }
     }
 
     private void addFillingStage(DeclaredTable copy) {
@@ -98,23 +164,19 @@ public final class DeclaredFeeds {
         return fields.stream().map(Field::name).sorted().toList();
     }
 
-    /** Copies between two fields of one type. */
+    /** Copies between two fields of one type. A choice goes by its number, since after a rollback the job's enum may lack it. */
     private static Flow.Mapper copier(Field from, Field to) {
         return switch (from) {
             case IntegerField field -> (in, out) -> out.set((IntegerField) to, in.get(field));
             case DoubleField field -> (in, out) -> out.set((DoubleField) to, in.get(field));
             case BooleanField field -> (in, out) -> out.set((BooleanField) to, in.get(field));
             case BinaryField field -> (in, out) -> out.set((BinaryField) to, in, field);
-            case ChoiceField<?> field -> choiceCopier(field, to);
+            case ChoiceField<?> field ->
+                (in, out) -> ((RawTuple) out).setChoiceIndex((ChoiceField<?>) to, ((RawTuple) in).choiceIndex(field));
             case FloatsField field ->
                 (in, out) -> {
                     for (int i = 0; i < field.length(); i++) out.set((FloatsField) to, i, in.get(field, i));
                 };
         };
-    }
-
-    private static <E extends Enum<E>> Flow.Mapper choiceCopier(ChoiceField<E> from, Field to) {
-        var target = new ChoiceField<>(to.name(), to.id(), from.choices());
-        return (in, out) -> out.set(target, in.get(from));
     }
 }

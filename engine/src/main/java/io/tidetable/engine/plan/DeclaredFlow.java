@@ -27,6 +27,8 @@ class DeclaredFlow implements Flow {
     final String origin;
     final List<Pending> steps = new ArrayList<>();
 
+    /** The flows that its filters, maps and unions make. */
+    final List<DeclaredFlow> leadsTo = new ArrayList<>();
     /** The round of the stages that this flow feeds. */
     final int round;
 
@@ -59,7 +61,7 @@ class DeclaredFlow implements Flow {
 
     @Override
     public void sendTo(Output output) {
-        schema.job.own(output, DeclaredOutput.class).takeFrom(this);
+        schema.job.own(output, DeclaredOutput.class).takeFrom(this, true);
     }
 
     @Override
@@ -75,7 +77,10 @@ class DeclaredFlow implements Flow {
         }
         int latest = parts.stream().mapToInt(part -> part.round).max().orElseThrow();
         DeclaredFlow next = schema.job.mustLeadOn(new DeclaredFlow(schema, "a union after " + origin, latest));
-        for (DeclaredFlow part : parts) part.steps.add(planner -> new Step.Filter(_ -> true, planner.steps(next)));
+        for (DeclaredFlow part : parts) {
+            part.leadsTo.add(next);
+            part.steps.add(planner -> new Step.Filter(_ -> true, planner.steps(next)));
+        }
         return next;
     }
 
@@ -94,8 +99,8 @@ class DeclaredFlow implements Flow {
 
     DeclaredFlow next(Schema to, String operation) {
         Definition job = schema.job;
-        return job.mustLeadOn(
-                new DeclaredFlow(job.own(to, DeclaredSchema.class), operation + " after " + origin, round));
+        leadsTo.add(new DeclaredFlow(job.own(to, DeclaredSchema.class), operation + " after " + origin, round));
+        return job.mustLeadOn(leadsTo.getLast());
     }
 
     private final class Keyed implements KeyedFlow {

@@ -41,11 +41,11 @@ final class DeclaredOutput extends DeclaredSchema implements Output {
         return Outputs.PREFIX + name;
     }
 
-    void takeFrom(DeclaredFlow flow) {
+    void takeFrom(DeclaredFlow flow, boolean needsKeys) {
         Definition.require(
                 equals(flow.schema), flow.origin + " has records of " + flow.schema + ", so it needs a map to " + this);
         DeclaredFlow wrapped = flow.next(wrapper, toString());
-        flow.steps.add(planner -> new Step.Wrapping(planner.shape(wrapper), planner.steps(wrapped)));
+        flow.steps.add(planner -> new Step.Wrapping(planner.shape(wrapper), needsKeys, planner.steps(wrapped)));
         senders++;
         wrapped.addBuiltInStage(catalogName() + (senders == 1 ? "" : ":" + senders), shard, table, log);
     }

@@ -52,7 +52,7 @@ public final class KeyFields {
                     found.add(describe("", inlet.name(), use));
         for (Watch watch : plan.watches()) {
             Set<Use> changedRow = Set.of(new Use(watch.change().field(0).name(), watch.table()));
-            deliver(watch.then(), union(changedRow, keysFurtherOn(watch.then())), changedRow);
+            deliver(watch.allSteps(), union(changedRow, keysFurtherOn(watch.allSteps())), changedRow);
         }
         for (Plan.Stage stage : plan.stages().stream()
                 .filter(stage -> stage.fold() != null)

@@ -246,6 +246,12 @@ public final class Partition implements Rows {
                 table, store.pool, field, store.layout(number).offset(field));
     }
 
+    /** For the writer of a live epoch, before it has written a row. */
+    public ExpiryQueue expiryQueue(int number) {
+        VersionedTable table = table(number);
+        return table.timers.expiries(table, store.pool);
+    }
+
     /** The writer's first step in an epoch: frees what is no longer retained, and sweeps a little. Expired rows of watched tables stay. */
     public void prepareFor(
             long epoch, long timeMillis, IntToLongFunction reportedAfter, IntFunction<UnfiredTimers> unfired) {

@@ -134,6 +134,7 @@ public class RowDraft {
         if (unfired.anyBetween(row, earlier, deadline)) return;
         Memory.putLong(writable(-Long.BYTES, Long.BYTES), earlier);
         table.sweeper.noteDeadline(earlier);
+        table.timers.deadlineSet((int) keyHash, deadline, earlier);
     }
 
     final long deadline() {
@@ -341,7 +342,7 @@ public class RowDraft {
             undo.backUp(row, bytes);
             Version.setEpoch(row, epoch);
         }
-        if (deadline != Long.MAX_VALUE) setDeadline();
+        if (deadline != Long.MAX_VALUE) renewDeadline();
         enter(WRITING, Integer.MAX_VALUE);
     }
 
@@ -361,7 +362,7 @@ public class RowDraft {
         undo.backUp(row, start);
         if (deadline != Long.MAX_VALUE) {
             saveWide(fields - Long.BYTES, Long.BYTES);
-            setDeadline();
+            renewDeadline();
         }
         enter(WRITING_WIDE, start - (int) (fields - row));
     }
@@ -401,7 +402,7 @@ public class RowDraft {
         show(heap.address(copy), heap.capacity(copy), form);
         Version.setForm(row, form);
         Memory.copy(key, row + Version.HEADER_BYTES, keyLength);
-        if (deadline != Long.MAX_VALUE) setDeadline();
+        if (deadline != Long.MAX_VALUE) setDeadline(0);
     }
 
     private void show(long version, int capacity, int form) {
@@ -412,7 +413,12 @@ public class RowDraft {
         exists = true;
     }
 
-    private void setDeadline() {
+    private void renewDeadline() {
+        setDeadline(Memory.getLong(fields - Long.BYTES));
+    }
+
+    private void setDeadline(long before) {
+        if (before != deadline) table.timers.deadlineSet((int) keyHash, before, deadline);
         Memory.putLong(fields - Long.BYTES, deadline);
         table.sweeper.noteDeadline(deadline);
     }

@@ -269,7 +269,12 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
 
     @Override
     public <E extends Enum<E>> void set(ChoiceField<E> field, E value) {
-        putInt(offset(field.id(), field), value.ordinal());
+        setChoiceIndex(field, value.ordinal());
+    }
+
+    @Override
+    public void setChoiceIndex(ChoiceField<?> field, int index) {
+        putInt(offset(field.id(), field), index);
     }
 
     @Override

@@ -4,10 +4,12 @@ import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Memory;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The {@link TimerQueue}s of one table in one partition. */
+/** The {@link TimerQueue}s and the {@link ExpiryQueue} of one table in one partition. */
 final class TableTimers {
     private final List<TimerQueue> queues = new ArrayList<>(1);
+    private @Nullable ExpiryQueue expiries;
 
     /** The timer's queue, ready for an epoch that has written nothing yet. */
     TimerQueue startEpoch(VersionedTable table, BlockPool pool, int field, int offset) {
@@ -18,6 +20,16 @@ final class TableTimers {
         }
         queues.add(new TimerQueue(table, pool, field, offset));
         return queues.getLast();
+    }
+
+    ExpiryQueue expiries(VersionedTable table, BlockPool pool) {
+        if (expiries == null) expiries = new ExpiryQueue(table, pool);
+        return expiries;
+    }
+
+    /** As {@link ExpiryQueue#written}. */
+    void deadlineSet(int hash, long from, long to) {
+        if (expiries != null) expiries.written(hash, from, to);
     }
 
     /** A row's integer at that offset has changed, which may be a timer. */
@@ -37,5 +49,7 @@ final class TableTimers {
     void close() {
         for (TimerQueue queue : queues) queue.close();
         queues.clear();
+        if (expiries != null) expiries.close();
+        expiries = null;
     }
 }

@@ -2,17 +2,36 @@ package io.tidetable.engine.task;
 
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.plan.step.Watch;
+import io.tidetable.engine.store.ExpiryQueue;
+import io.tidetable.engine.store.UnfiredTimers;
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.IntFunction;
 
 /** Makes the records that remove a watched table's expired rows. As input they are in lineage, so no later owner reports an expiry again. */
 public final class Expiries {
     private final Buffer records = new Buffer();
 
-    /** One record, in the {@code Gatherer}'s form, for each row that the sweeper has just found. Valid until the next call. */
+    /** A copy must lose a row when its table does, so a published table does not wait for the sweeper. Call before the epoch writes a row. */
+    public static void findPublished(TaskState task, List<Watch> watches, IntFunction<UnfiredTimers> unfired) {
+        for (Watch watch : watches) {
+            if (watch.publishes().isEmpty()) continue;
+            ExpiryQueue queue = task.partition.expiryQueue(watch.table());
+            List<byte[]> keys = queue.take(task.timeMillis, unfired.apply(watch.table()));
+            task.unfinishedTables.set(
+                    watch.table(),
+                    queue.hasDue(task.timeMillis) || (!task.takesExpiries && (watch.isOfCopy() || !keys.isEmpty())));
+            if (task.publishedExpiries.isEmpty()) task.publishedExpiries = new HashMap<>();
+            task.publishedExpiries.put(watch.table(), keys);
+        }
+    }
+
+    /** One record, in the {@code Gatherer}'s form, for each row that has just been found expired. Valid until the next call. */
     public Buffer of(TaskState task, Watch watch) {
         records.truncate(0);
-        // The sweeper finds the rows again on its next pass.
+        // The rows are found again later.
         if (!task.takesExpiries) return records;
-        for (byte[] key : task.partition.expired(watch.table())) {
+        for (byte[] key : task.publishedExpiries.getOrDefault(watch.table(), task.partition.expired(watch.table()))) {
             records.addVarint(watch.expiryStage());
             records.addVarint(key.length);
             records.add(key, 0, key.length);

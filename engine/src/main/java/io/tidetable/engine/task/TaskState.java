@@ -4,6 +4,7 @@ import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.spill.Block;
 import io.tidetable.engine.store.Partition;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,10 @@ public final class TaskState {
 
     /** False in a replay, whose input has the records that remove expired rows. */
     public boolean takesExpiries;
+    /** By published table, the keys of the rows whose expiry this epoch reports. */
+    public Map<Integer, List<byte[]>> publishedExpiries = Map.of();
+    /** The published tables with expiries that this epoch leaves unreported, and the published copies that may be partly loaded. */
+    public final BitSet unfinishedTables = new BitSet(0);
 
     /** Only in an epoch that treats some origins apart. */
     public @Nullable TaskOrigins origins;

@@ -21,6 +21,9 @@ public interface RawTuple extends MutableTuple {
 
     int choiceIndex(ChoiceField<?> field);
 
+    /** The catalog may list more choices than the running job's enum has. */
+    void setChoiceIndex(ChoiceField<?> field, int index);
+
     Transfer transfer();
 
     @Override

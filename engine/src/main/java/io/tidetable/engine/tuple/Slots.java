@@ -246,7 +246,12 @@ public final class Slots implements RawTuple {
 
     @Override
     public <E extends Enum<E>> void set(ChoiceField<E> field, E value) {
-        setNumber(slot(field.id(), field), value.ordinal());
+        setChoiceIndex(field, value.ordinal());
+    }
+
+    @Override
+    public void setChoiceIndex(ChoiceField<?> field, int index) {
+        setNumber(slot(field.id(), field), index);
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
+import io.tidetable.client.OutputRecord;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.core.spi.input.Sources;
@@ -12,7 +13,9 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.FeedFit;
 import io.tidetable.wire.jobs.FeedPosition;
+import io.tidetable.wire.jobs.OutputFields;
 import io.tidetable.wire.view.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -108,16 +111,12 @@ final class FeedPump implements AutoCloseable {
     }
 
     private OutputCursor load(Tidetable follower, Tidetable upstream, FeedStream stream, FeedPosition.Origin origin) {
-        problem = Optional.of("is loading a snapshot, and the job takes no other events meanwhile");
+        problem = Optional.of("is loading a snapshot, and the job's other events and its timers wait meanwhile");
         return new CopyLoader(feed, upstream, follower, stream).load(origin);
     }
 
-    /** The operator's word names the stream's offset, so it holds for one gap alone. */
     private OutputCursor oldest(FeedStream stream, Tidetable upstream, FeedPosition.Origin origin) {
-        if (stream.start().isPresent() && !task.skip.equals(Long.toString(stream.offset())))
-            throw new Stuck(
-                    "it has missed records that the output no longer has. To go on without them, deploy with --param "
-                            + feed.skipParameter() + "=" + stream.offset());
+        if (stream.start().isPresent()) requireSkip("it has missed records that the output no longer has", stream);
         boolean isOtherUpstream = stream.start()
                 .filter(at -> at.origin().cluster() != origin.cluster())
                 .isPresent();
@@ -135,6 +134,7 @@ final class FeedPump implements AutoCloseable {
 
     private void follow(Tidetable upstream, FeedStream stream, FeedPosition start) {
         var epochs = new WholeEpochs(OutputCursor.parse(start.cursor()), FeedStream::fills);
+        if (feed.fillsCopy() && !start.whole()) epochs.resumeUnfinished();
         FeedPosition at = start;
         while (!closed) {
             stream.check();
@@ -144,8 +144,23 @@ final class FeedPump implements AutoCloseable {
                 throw new Stuck("it has fallen behind for longer than its records are kept");
             Reply.ClusterMap map = upstream.map();
             if (!originOf(map).equals(at.origin())) throw new Stuck("its job now publishes other fields");
-            epochs.add(page, new Repacker(feed, Repacker.recordFields(feed, map.catalog()), stream.fields())::ofRecord);
+            List<OutputFields.Lapse> lapses = OutputFields.lapses(map.catalog(), feed);
+            int good = (int) page.records().stream()
+                    .takeWhile(record -> lapseOf(record, lapses).isEmpty())
+                    .count();
+            epochs.add(
+                    page.first(good),
+                    new Repacker(feed, OutputFields.all(map.catalog(), feed.output()), stream.fields())::ofRecord);
             for (WholeEpochs.Cut cut : epochs.takeBatches()) at = send(cut, at, stream);
+            if (good < page.records().size() || (page.backlog() == 0 && epochs.isEmpty()))
+                requireGiven(map.catalog(), stream);
+            if (good < page.records().size()) {
+                OutputCursor after =
+                        skip(lapseOf(page.records().get(good), lapses).orElseThrow(), stream);
+                at = send(new WholeEpochs.Cut(List.of(), after, true), at, stream);
+                epochs = new WholeEpochs(after, FeedStream::fills);
+                continue;
+            }
             // "The oldest" moves on as records expire, so a feed that starts on an empty output saves a real place at
             // once.
             if (epochs.isEmpty() && at.cursor().equals(OLDEST))
@@ -157,12 +172,38 @@ final class FeedPump implements AutoCloseable {
         }
     }
 
+    private static Optional<OutputFields.Lapse> lapseOf(OutputRecord record, List<OutputFields.Lapse> lapses) {
+        for (OutputFields.Lapse lapse : lapses) if (lapse.covers(record.epoch())) return Optional.of(lapse);
+        return Optional.empty();
+    }
+
+    /** Call once the follower has been sent all good records. */
+    private void requireGiven(Catalog upstream, FeedStream stream) {
+        Optional<String> withdrawal = FeedFit.withdrawal(feed, upstream);
+        if (withdrawal.isEmpty()) return;
+        stream.awaitCommits();
+        throw new Stuck(withdrawal.get());
+    }
+
+    /** Where the feed goes on after a lapse that has ended, if the operator has accepted the loss. */
+    private OutputCursor skip(OutputFields.Lapse lapse, FeedStream stream) {
+        stream.awaitCommits();
+        requireSkip(
+                "the records of epochs %d to %d lack %s"
+                        .formatted(lapse.fromEpoch(), lapse.untilEpoch() - 1, lapse.fields()),
+                stream);
+        return OutputCursor.fromEpoch(lapse.untilEpoch());
+    }
+
+    /** The operator's word names the stream's offset, so it holds for one gap alone. */
+    private void requireSkip(String loss, FeedStream stream) {
+        if (!task.skip.equals(Long.toString(stream.offset())))
+            throw new Stuck(loss + ". To go on without them, deploy with --param " + feed.skipParameter() + "="
+                    + stream.offset());
+    }
+
     private FeedPosition send(WholeEpochs.Cut cut, FeedPosition before, FeedStream stream) {
-        // The follower must have stopped its other input by the epoch that takes the first part.
-        if (before.whole() && !cut.whole()) {
-            stream.send(new FeedPosition(before.origin(), before.cursor(), false));
-            stream.awaitCommits();
-        }
+        if (before.whole() && !cut.whole()) stream.closeGate(new FeedPosition(before.origin(), before.cursor(), false));
         var reached = new FeedPosition(before.origin(), cut.cursor().toString(), cut.whole());
         cut.events().forEach(stream::add);
         stream.send(reached);
@@ -175,7 +216,7 @@ final class FeedPump implements AutoCloseable {
     }
 
     private FeedPosition.Origin originOf(Reply.ClusterMap upstream) {
-        Optional<String> misfit = Repacker.misfit(feed, upstream.catalog(), task.catalog);
+        Optional<String> misfit = FeedFit.misfit(feed, upstream.catalog(), task.catalog);
         if (misfit.isPresent()) throw new Stuck(misfit.get());
         return feed.fillsCopy()
                 ? new FeedPosition.Origin(

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /**
  * Sends a feed's batches, each with the position that it reaches. After any failure, open the stream again and go on from the
@@ -84,6 +85,29 @@ public final class FeedStream {
         next += batch.count() + ThreadLocalRandom.current().nextInt(1, MAX_SKIP);
         start(from, next, batch, new StreamState(reached.encode()), 1);
         batch = newBatch(batch.source());
+        // A predecessor's batch may still take these offsets, and would pass for this sender's while lag is worked out.
+        if (from == opened.nextOffset()) awaitCommits();
+    }
+
+    /**
+     * Stops the follower's other work before the first part of a snapshot or of a large epoch. The batches under way commit first,
+     * so the gate has been open for an epoch at least, and a run of large epochs cannot starve that work.
+     */
+    public void closeGate(FeedPosition partial) {
+        awaitCommits();
+        send(partial);
+        awaitCommits();
+        // An update that was taken just before may look the copy up, so it must be applied before the first part is.
+        if (feed.fillsCopy() && watchesOwnTable(follower.map().catalog()))
+            follower.session().sync();
+    }
+
+    private static boolean watchesOwnTable(Catalog catalog) {
+        return IntStream.range(0, catalog.tables().size())
+                .anyMatch(table -> catalog.isWatched(table)
+                        && catalog.feeds()
+                                .filling(catalog.tables().get(table).name())
+                                .isEmpty());
     }
 
     /** Throws the failure of any batch that has ended. */

@@ -2,15 +2,14 @@ package io.tidetable.node.feeds;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.codec.Varint;
 import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.FeedFit;
 import io.tidetable.wire.jobs.Feeds;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -44,32 +43,8 @@ public final class Repacker {
         starts = new int[from.size() + 1];
     }
 
-    /** Why the follower's source could not hold every record of the upstream's output, if it could not. */
     static Optional<String> misfit(Feed feed, Catalog upstream, Catalog follower) {
-        Optional<Feeds.Published> publication = upstream.feeds().publication(feed.upstream());
-        if (feed.fillsCopy() && publication.isEmpty()) return Optional.of("its job does not publish the table now");
-        List<Catalog.Field> offered = recordFields(feed, upstream);
-        for (Catalog.Field wanted :
-                follower.sources().get(follower.sourceIndex(feed.source())).fields()) {
-            if (!feed.fields().contains(wanted.name())) continue;
-            Catalog.Field given = offered.stream()
-                    .filter(field -> field.name().equals(wanted.name()))
-                    .findFirst()
-                    .orElse(null);
-            if (given == null
-                    || (feed.fillsCopy() && !publication.orElseThrow().fields().contains(given.name())))
-                return Optional.of("its job gives no field '" + wanted.name() + "'");
-            if (!holds(wanted, given))
-                return Optional.of("field '" + wanted.name() + "' is " + describe(given) + " there, and "
-                        + describe(wanted) + " here");
-        }
-        return Optional.empty();
-    }
-
-    public static List<Catalog.Field> recordFields(Feed feed, Catalog upstream) {
-        return upstream.sources()
-                .get(upstream.sourceIndex(Outputs.PREFIX + feed.output()))
-                .fields();
+        return FeedFit.problem(feed, upstream, follower);
     }
 
     public byte[] ofRecord(byte[] record) {
@@ -112,17 +87,5 @@ public final class Repacker {
         byte[] number = new byte[Varint.varintSize(choice)];
         Packed.putVarint(number, 0, choice);
         event.writeBytes(number);
-    }
-
-    private static boolean holds(Catalog.Field wanted, Catalog.Field given) {
-        return wanted.type() == given.type()
-                && wanted.choices().containsAll(given.choices())
-                && (wanted.type() == FieldType.FLOATS ? wanted.size() == given.size() : wanted.size() >= given.size());
-    }
-
-    private static String describe(Catalog.Field field) {
-        return field.type().name().toLowerCase(Locale.ROOT)
-                + (field.size() > 0 ? " of " + field.size() : "")
-                + (field.choices().isEmpty() ? "" : " of " + field.choices());
     }
 }

@@ -187,6 +187,11 @@ final class SteadyEngine implements Engine {
         }
 
         @Override
+        public Set<Integer> tablesThatLookUpCopies() {
+            return real.tablesThatLookUpCopies();
+        }
+
+        @Override
         public List<KeyField> keyFields() {
             return real.keyFields();
         }

@@ -3,6 +3,7 @@ package io.tidetable.tools.backup;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
+import io.tidetable.wire.jobs.OutputFields;
 import io.tidetable.wire.upgrade.ReleasedCatalog;
 import java.io.IOException;
 import java.util.List;
@@ -33,7 +34,7 @@ public final class BackupCatalog {
                 .toList();
         // A restore takes the duties from the job, and gives the sources other numbers.
         return new Catalog(cluster.version(), tables, sources)
-                .withHistoryOf(cluster)
+                .withHistoryOf(OutputFields.undated(cluster))
                 .withTimes(cluster.times().withOutputFloors(Map.of()))
                 .declaring(draft -> draft.sharedRoundsFrom = 0);
     }

@@ -3,17 +3,22 @@ package io.tidetable.tools.backup;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
+import io.tidetable.node.feeds.FeedStream;
 import io.tidetable.tools.input.Groups;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.catalog.SinkState;
+import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.FeedPosition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -87,8 +92,36 @@ public final class BackupStreams {
         Groups.inGroups(offsets, STREAMS_AT_ONCE, offset -> {
             int source = catalog.sourceIndex(sourceHere.apply(offset.source()));
             Entry entry = checksums.getOrDefault(offset, new Entry(offset, List.of(), null));
+            if (offset.stream().equals(Feed.STREAM)
+                    && catalog.sources().get(source).live()
+                    && restoreStartedFeed(client, offset.source(), entry.streamState()))
+                return CompletableFuture.completedFuture(null);
             var position = new Reply.StreamOffset(source, offset.stream(), offset.nextOffset(), entry.streamState());
             return client.admin().restoreStream(new Reply.StreamChecksums(position, entry.checksums()));
         });
+    }
+
+    /**
+     * A job that was deployed ahead of its restore has begun its feeds. A feed's offsets mean nothing, so the backup's position
+     * follows on from them. An unwatched copy need not have been empty, so it must be loaded again.
+     *
+     * @return false if the source has no feed that has begun
+     */
+    private static boolean restoreStartedFeed(Tidetable client, String source, StreamState saved) {
+        for (Feed feed : client.map().catalog().feeds().followed()) {
+            if (!feed.source().equals(source)) continue;
+            var stream = new FeedStream(client, feed);
+            if (stream.start().isEmpty()) return false;
+            FeedPosition.of(saved.bytes())
+                    .filter(at -> !stream.start().equals(Optional.of(at)))
+                    .ifPresent(at -> stream.send(
+                            RestoreTarget.isUnwatchedCopy(
+                                            feed.copy(), client.map().catalog())
+                                    ? new FeedPosition(at.origin(), "", false)
+                                    : at));
+            stream.awaitCommits();
+            return true;
+        }
+        return false;
     }
 }

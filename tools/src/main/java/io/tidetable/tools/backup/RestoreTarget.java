@@ -11,6 +11,7 @@ import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Restoring;
 import io.tidetable.wire.catalog.SinkState;
+import io.tidetable.wire.jobs.Feed;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -53,16 +54,32 @@ public record RestoreTarget(Tidetable client, BackupManifest manifest) {
     public State state() {
         return client.withSnapshot(snapshot -> {
             if (!hasLoaded(snapshot)) {
-                for (Catalog.Table table : snapshot.catalog().tables())
-                    snapshot.scan(table.name(), SCAN_THREADS, _ -> {
-                        throw notEmpty("table '" + table.name() + "' has rows");
-                    });
+                requireNoRows(snapshot);
                 return State.EMPTY;
             }
             return client.admin().job().job().restoring().equals(Optional.of(manifest.restoring()))
                     ? State.INTERRUPTED
                     : State.ENDED;
         });
+    }
+
+    /** A copy is loaded again after the restore, so its rows do no harm unless the job has taken them as changes. */
+    private static void requireNoRows(Snapshot snapshot) {
+        Catalog catalog = snapshot.catalog();
+        String advice = catalog.feeds().followed().isEmpty()
+                ? ""
+                : ". To keep a job's feeds from making rows before its restore, deploy it with --param "
+                        + JobSpec.PAUSED.name() + "=" + JobSpec.PAUSED.value();
+        for (Catalog.Table table : catalog.tables())
+            if (!isUnwatchedCopy(table.name(), catalog))
+                snapshot.scan(table.name(), SCAN_THREADS, _ -> {
+                    throw notEmpty("table '" + table.name() + "' has rows" + advice);
+                });
+    }
+
+    static boolean isUnwatchedCopy(String table, Catalog catalog) {
+        return catalog.feeds().filling(table).filter(Feed::fillsCopy).isPresent()
+                && !catalog.isWatched(catalog.tableIndex(table));
     }
 
     /** Whether an earlier run has loaded all of this backup and let its job go. */
@@ -118,29 +135,40 @@ public record RestoreTarget(Tidetable client, BackupManifest manifest) {
         awaitJob();
     }
 
-    /** A run that is cut short just as it finishes may be run again. A later one cannot undo what has happened since. */
-    public void requireUnchanged(JobSpec job, BackupData rows) throws IOException {
+    /**
+     * A run that is cut short just as it finishes may be run again. A later one cannot undo what has happened since.
+     *
+     * @return the tables that differ from the backup, if the job's feeds can have changed them. A restore starts those itself.
+     */
+    public List<String> requireUnchanged(JobSpec job, BackupData rows) throws IOException {
         Set<BackupManifest.Offset> offsets = client.withSnapshot(snapshot -> snapshot.streams().stream()
                 .map(stream -> asBackedUp(stream, snapshot))
                 .collect(Collectors.toSet()));
         if (!has(Mark.LOADED)
-                || !manifest.streams().stream().allMatch(each -> each.nextOffset() == 0 || offsets.contains(each)))
+                || !manifest.streams().stream()
+                        .allMatch(each ->
+                                each.nextOffset() == 0 || each.stream().equals(Feed.STREAM) || offsets.contains(each)))
             throw notEmpty("this one has rows from an earlier run, which was given up or was an earlier release's");
         JobSpec running = client.admin().job().job();
         if (!Arrays.equals(running.jar(), job.jar()) || !running.parameters().equals(job.parameters()))
             throw changed("its job");
-        client.withSnapshot(snapshot -> {
+        return client.withSnapshot(snapshot -> {
             long now = batchMillis();
+            List<String> differing = new ArrayList<>();
             for (Catalog.Table table : BackupCatalog.of(snapshot.catalog()).tables()) {
+                if (isUnwatchedCopy(table.name(), snapshot.catalog())) continue;
                 LongAdder difference = new LongAdder();
                 snapshot.scan(
                         table.name(), SCAN_THREADS, page -> page.forEach((key, row) -> difference.add(hash(key, row))));
                 rows.forEachRow(table.name(), (key, deadline, row) -> {
                     if (deadline > now) difference.add(-hash(key, row));
                 });
-                if (difference.sum() != 0) throw changed("its table '" + table.name() + "'");
+                if (difference.sum() != 0) differing.add(table.name());
             }
-            return snapshot.epoch();
+            boolean mayBeFed = snapshot.catalog().feeds().followed().stream()
+                    .anyMatch(feed -> !feed.fillsCopy() || differing.contains(feed.copy()));
+            if (!differing.isEmpty() && !mayBeFed) throw changed("its table '" + differing.getFirst() + "'");
+            return differing;
         });
     }
 
@@ -149,8 +177,8 @@ public record RestoreTarget(Tidetable client, BackupManifest manifest) {
         Set<BackupManifest.Offset> restored = new HashSet<>(manifest.streams());
         boolean loaded = false;
         for (Reply.StreamOffset stream : snapshot.streams()) {
-            // A spare cluster may have run the job with its sinks, and so have their progress.
-            if (SinkState.isStream(stream.stream())) continue;
+            // A spare cluster may have run the job with its sinks and feeds, and so have their progress.
+            if (SinkState.isStream(stream.stream()) || stream.stream().equals(Feed.STREAM)) continue;
             if (stream.stream().startsWith(streamPrefix())) loaded = true;
             else if (!restored.contains(asBackedUp(stream, snapshot)))
                 throw notEmpty("it has taken events from stream '" + Printable.printable(stream.stream()) + "'");

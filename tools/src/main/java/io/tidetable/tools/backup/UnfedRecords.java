@@ -1,16 +1,20 @@
 package io.tidetable.tools.backup;
 
 import io.tidetable.backup.store.BackupStore;
+import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.TidetableException;
 import io.tidetable.node.feeds.FeedStream;
 import io.tidetable.node.feeds.Repacker;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.FeedFit;
 import io.tidetable.wire.jobs.FeedPosition;
+import io.tidetable.wire.jobs.OutputFields;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
@@ -18,7 +22,9 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -40,7 +46,7 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
                 .toList();
     }
 
-    /** Writes the records after that position, up to that epoch of the upstream. It leaves no file if the output has lost some. */
+    /** Writes the records after that position, up to that epoch of the upstream. It leaves no file if the output has lost some, or if the feed would stop at one. */
     public void write(Tidetable upstream, FeedPosition from, long epoch) throws IOException {
         if (from.origin().cluster() != upstream.map().cluster() || from.cursor().isEmpty()) return;
         boolean whole = true;
@@ -48,9 +54,16 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
         try (var out = new DataOutputStream(new BufferedOutputStream(new GZIPOutputStream(zipped)))) {
             for (OutputCursor cursor = OutputCursor.parse(from.cursor()); whole && cursor.completeEpoch() < epoch; ) {
                 OutputPage page = upstream.readOutput(feed.output(), cursor, OutputPage.MOST_RECORDS, Duration.ZERO);
+                Catalog given = upstream.map().catalog();
+                whole = page.missed().isEmpty()
+                        && FeedFit.misfit(feed, given, follower.map().catalog()).isEmpty()
+                        && OutputFields.lapses(given, feed).stream()
+                                .noneMatch(lapse -> page.records().stream()
+                                        .anyMatch(record -> record.epoch() <= epoch && lapse.covers(record.epoch())));
+                if (!whole) break;
                 var repacker = new Repacker(
                         feed,
-                        Repacker.recordFields(feed, upstream.map().catalog()),
+                        OutputFields.all(given, feed.output()),
                         follower.source(feed.source()).fields());
                 for (OutputRecord record : page.records()) {
                     if (record.epoch() > epoch) break;
@@ -58,7 +71,6 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
                     out.writeInt(event.length);
                     out.write(event);
                 }
-                whole = page.missed().isEmpty();
                 cursor = page.next();
             }
             out.writeInt(END);
@@ -80,12 +92,56 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
                         .isPresent();
     }
 
+    /** Sends each feed's records when its follower's gate lets them in, which is after the copies have loaded. */
+    public static void restoreAll(List<UnfedRecords> due) throws IOException {
+        List<UnfedRecords> left = new ArrayList<>(due);
+        while (!left.isEmpty()) {
+            UnfedRecords next = left.getFirst().firstInTurn(left);
+            try {
+                if (next.areDue()) next.restore();
+                left.remove(next);
+            } catch (TidetableException e) {
+                if (next.partialFeeds().noneMatch(Feed::fillsCopy)) throw e;
+            }
+        }
+    }
+
+    /** These, or those of a feed that the backup caught in the middle of an epoch, since that feed keeps the others out. */
+    private UnfedRecords firstInTurn(List<UnfedRecords> left) throws IOException {
+        Feed partial = partialFeeds().findFirst().orElse(feed);
+        for (Feed copy : partialFeeds().filter(Feed::fillsCopy).toList()) {
+            if (follower.admin().job().job().paused()) throw blockedBy(copy, "Resume the job");
+            Catalog given = follower.jobOf(Outputs.PREFIX + copy.output()).map().catalog();
+            if (FeedFit.problem(copy, given, follower.map().catalog()).isPresent())
+                throw blockedBy(copy, "Do what status says about that feed");
+        }
+        if (partial.fillsCopy()) return this;
+        return left.stream()
+                .filter(other -> other.follower.jobId().equals(follower.jobId()) && other.feed.equals(partial))
+                .findFirst()
+                .orElseThrow(() -> blockedBy(partial, "Do what status says about that feed"));
+    }
+
+    private Stream<Feed> partialFeeds() {
+        return follower.map().catalog().feeds().followed().stream()
+                .filter(each -> !FeedPosition.isWhole(
+                        each,
+                        Futures.await(follower.stream(each.source(), Feed.STREAM))
+                                .state()
+                                .bytes()));
+    }
+
+    private IOException blockedBy(Feed partial, String cure) {
+        return new IOException(
+                "all rows are restored, but job '%s' cannot take the records that were on their way to it until %s has loaded. %s, and run this again"
+                        .formatted(follower.jobId().name(), partial.describe(), cure));
+    }
+
     /** Sends those that an earlier run has not, and moves the feed to the first record that the restored upstream makes. */
-    public void restore() throws IOException {
+    private void restore() throws IOException {
         var stream = new FeedStream(follower, feed);
         FeedPosition start = stream.start().orElseThrow();
-        stream.send(new FeedPosition(start.origin(), "", false, start.restored()));
-        stream.awaitCommits();
+        stream.closeGate(new FeedPosition(start.origin(), "", false, start.restored()));
         try (var in = new DataInputStream(new BufferedInputStream(new GZIPInputStream(folder.open(file()))))) {
             long count = 0;
             for (int length; (length = in.readInt()) != END; ) {

@@ -34,6 +34,9 @@ public record Feeds(List<Published> published, List<Feed> followed) {
 
     /** These, as a deploy of that version declares them. What the earlier job had just so has gone on without a break. */
     public Feeds after(Feeds earlier, int version) {
+        // A restored job counts its versions anew, and a changed feed must not get the number that it had in the
+        // backup.
+        int unused = earlier.followed.stream().mapToInt(old -> old.since() + 1).reduce(version, Math::max);
         return new Feeds(
                 published.stream()
                         .map(now -> earlier.publication(now.table)
@@ -44,7 +47,7 @@ public record Feeds(List<Published> published, List<Feed> followed) {
                         .map(now -> earlier.followed.stream()
                                 .filter(old -> old.equals(now.since(old.since())))
                                 .findFirst()
-                                .orElse(now.since(version)))
+                                .orElse(now.since(unused)))
                         .toList());
     }
 }

@@ -11,6 +11,7 @@ import io.tidetable.client.internal.net.MapCall;
 import io.tidetable.client.internal.net.NodeCall;
 import io.tidetable.client.internal.net.Topology;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Projection;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -19,6 +20,8 @@ import io.tidetable.wire.catalog.Deadlines;
 import java.io.Reader;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -140,6 +143,21 @@ public final class PinnedSnapshot implements Snapshot {
                 partition -> true,
                 threads,
                 pages);
+    }
+
+    @Override
+    public Iterator<byte[]> keys(String table, int partition) {
+        Schema schema = topology.table(table);
+        var noFields = new Selection(schema.number(), List.of(), new byte[0], Projection.of(new BitSet()), false);
+        return new PartKeys(
+                schema,
+                new PartStream(
+                        dispatcher,
+                        topology.owner(partition),
+                        new Request.Query.Pinned(scan),
+                        noFields,
+                        List.of(partition),
+                        0));
     }
 
     private void scan(Schema schema, IntPredicate partitions, int threads, Consumer<RowPage> pages) {

@@ -1,6 +1,7 @@
 package io.tidetable.core.controller.input;
 
 import io.tidetable.core.message.ToController;
+import io.tidetable.core.metadata.FeedGate;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.spi.engine.EpochRun.StreamHash;
 import java.util.Collection;
@@ -29,6 +30,15 @@ final class Alignment {
     private List<StreamHash> only = List.of();
 
     private boolean needsRelief;
+
+    /** Call before each tick. The clocks stand still while the gate is closed, so only the feeds that it awaits can free what waits. */
+    void follow(FeedGate gate) {
+        if (!gate.isClosed()) return;
+        pushedBack = Set.of();
+        slowest = gate.awaited().stream()
+                .map(feed -> StreamHash.of(feed.source(), feed.name()))
+                .toList();
+    }
 
     /** Call for each tick: the streams that it lets in if memory keeps all others out, or else none. */
     List<StreamHash> only() {

@@ -64,6 +64,7 @@ public final class InputAdmission {
     }
 
     public ToExecutor.Tick tick(long number, long nowNanos) {
+        alignment.follow(FeedGate.of(state));
         return new ToExecutor.Tick(
                 number,
                 state.version(),
@@ -91,9 +92,9 @@ public final class InputAdmission {
                 || state.purges().awaitsRequestIds();
         Catalog catalog = state.job().catalog();
         boolean needsTime = catalog.hasTimers() || catalog.rowsMayExpire();
-        boolean onlyFeeds = FeedGate.isClosed(state);
-        Predicate<ToController.Range> takes =
-                range -> !onlyFeeds || range.events() == 0 || FeedGate.passes(range.stream());
+        FeedGate gate = FeedGate.of(state);
+        Predicate<ToController.Range> takes = range -> gate.passes(range.stream())
+                || (range.events() == 0 && !range.stream().isFeed());
         ShuffleBudgets.Plan plan =
                 shuffleBudgets.open(reports, hasRoom ? takes : takes.and(pastTheLimit(reports)), nowNanos);
         admitsInput = hasRoom && plan.shuffleBudget().work() == ShuffleBudget.Work.ALL;

@@ -4,6 +4,7 @@ import io.tidetable.core.controller.context.Reports;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.FeedGate;
 import io.tidetable.core.metadata.decision.Span;
 import io.tidetable.core.metadata.decision.StoredBatch;
 import io.tidetable.core.metadata.decision.StreamId;
@@ -63,6 +64,8 @@ final class ShuffleBudgets {
 
     /** Whether live input was not routed in time for the epoch after a large one. The next large batch may have filled its node's room. */
     private boolean missedTurn;
+    /** Whether the last epoch to open left all due work until a feed is whole. That feed's input must not wait for the due work. */
+    private boolean awaitsFeed;
 
     ShuffleBudgets(ClusterState state, long memoryBytes) {
         this.state = state;
@@ -93,6 +96,12 @@ final class ShuffleBudgets {
 
     /** @param takes the offered ranges that the cluster has room for */
     Plan open(Reports reports, Predicate<ToController.Range> takes, long nowNanos) {
+        Plan plan = choose(reports, takes, nowNanos);
+        awaitsFeed = FeedGate.of(state).isClosed();
+        return awaitsFeed ? new Plan(plan.shuffleBudget.withoutDueWork(), plan.admissible) : plan;
+    }
+
+    private Plan choose(Reports reports, Predicate<ToController.Range> takes, long nowNanos) {
         Optional<StoredBatch> released = state.arrears().batch();
         if (released.isPresent() && first == null) {
             first = new LargeWork(
@@ -188,7 +197,9 @@ final class ShuffleBudgets {
         switch (kind) {
             case ALL -> input.committed((double) peak / (double) memoryBytes);
             case SAVED -> {
-                if (reports.stream().anyMatch(report -> report.shuffled().dueLeft())) trySavedWork(lastDueRound + 1);
+                if (!awaitsFeed
+                        && reports.stream().anyMatch(report -> report.shuffled().dueLeft()))
+                    trySavedWork(lastDueRound + 1);
             }
             case LARGE_BATCH -> {
                 if (peak < memoryBytes / 2) admitted.forEach(range -> input.fitsAgain(range.stream()));

@@ -2,6 +2,7 @@ package io.tidetable.core.metadata.decision;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.catalog.SinkState;
+import io.tidetable.wire.jobs.Feed;
 
 /** A stream of one source. R4 folds streams in this order. */
 public record StreamId(int source, String name) implements Comparable<StreamId> {
@@ -12,6 +13,11 @@ public record StreamId(int source, String name) implements Comparable<StreamId> 
     public boolean freesMemory(Catalog catalog) {
         return (name.startsWith(Catalog.RESEND_STREAM + "-") || SinkState.isStream(name))
                 && source == catalog.sourceIndex(Catalog.LETTER_SOURCE);
+    }
+
+    /** Even an empty batch of a feed may close or open the job's gate, so it must wait for its turn as events do. */
+    public boolean isFeed() {
+        return name.equals(Feed.STREAM);
     }
 
     /** Written out, since each batch looks its stream up, and the quick compiler does not inline a record's own methods. */

@@ -4,6 +4,7 @@ import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.erasure.KeyField;
 import java.util.List;
+import java.util.Set;
 
 /** One version of the job, ready to run. */
 public interface Program {
@@ -31,6 +32,9 @@ public interface Program {
 
     /** The number of shuffles in an epoch, one at least. Read tasks feed the first. */
     int rounds();
+
+    /** The tables whose changes may lead the job to look up a copy of another job's table. */
+    Set<Integer> tablesThatLookUpCopies();
 
     /** Decides how far a read task goes. Each question tells it about how many bytes the task has made for each node. */
     interface Budget {

@@ -17,6 +17,10 @@ public record ShuffleBudget(Work work, long mostBytes, int lastDueRound, Origins
     public static final ShuffleBudget USUAL = new ShuffleBudget(Work.ALL, ORIGIN_BYTES, ALL_ROUNDS, Origins.ALL);
     public static final ShuffleBudget UNLIMITED = new ShuffleBudget(Work.ALL, Long.MAX_VALUE, ALL_ROUNDS, Origins.ALL);
 
+    public ShuffleBudget withoutDueWork() {
+        return new ShuffleBudget(work, mostBytes, NO_ROUND, origins);
+    }
+
     /** The kinds of epoch differ in their input. */
     public enum Work {
         ALL,

@@ -16,7 +16,7 @@ public sealed interface Step {
     record FlatMapping(Flow.FlatMapper mapper, Shape to, List<Step> then) implements Step {}
 
     /** Wraps an output's record as {@link OutputLog} says. */
-    record Wrapping(Shape to, List<Step> then) implements Step {}
+    record Wrapping(Shape to, boolean needsKeys, List<Step> then) implements Step {}
 
     /** Notes an event's time for its source's clock. */
     record Progress(int clock, IntegerField time) implements Step {}

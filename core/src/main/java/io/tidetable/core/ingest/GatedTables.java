@@ -1,0 +1,35 @@
+package io.tidetable.core.ingest;
+
+import io.tidetable.core.member.Programs;
+import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.FeedGate;
+import java.util.function.IntPredicate;
+
+/**
+ * The tables that take no updates while a copy is partly loaded, because their changes lead to look-ups in a copy. A saved update
+ * cannot wait for the {@link FeedGate} as events and timers do, since the next batch must see it.
+ */
+public final class GatedTables {
+    private static final IntPredicate NONE = _ -> false;
+
+    private final Programs programs;
+    private volatile IntPredicate gated = NONE;
+
+    GatedTables(Programs programs) {
+        this.programs = programs;
+    }
+
+    /** Any thread. */
+    public boolean contains(int table) {
+        return gated.test(table);
+    }
+
+    /** Only the job's code shows where its changes lead, so all watched tables count until this node has loaded that code. */
+    void follow(FeedGate gate, ClusterState state) {
+        if (!gate.lacksCopy()) gated = NONE;
+        else
+            gated = programs.ready()
+                    ? programs.current().tablesThatLookUpCopies()::contains
+                    : state.job().catalog()::isWatched;
+    }
+}

@@ -1,0 +1,166 @@
+package io.tidetable.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.api.Job;
+import io.tidetable.core.spi.engine.ShuffleBudget;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.jobs.OutputFields;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A published table's output must tell a copy of every change, in the epoch of that change. */
+class PublishedTableTest {
+    private static final RowUpdate.Edit BAN = new RowUpdate.Edit(0, false, new byte[] {1});
+
+    private enum Old {
+        OK
+    }
+
+    private enum New {
+        OK,
+        BANNED
+    }
+
+    @AutoClose
+    private final Rig rig = new Rig(job -> job.table("viewers").choice("state", New.class), 2, 1);
+
+    private static <E extends Enum<E>> Job upstream(Class<E> states, int lifeSeconds, boolean readsChanges) {
+        return job -> {
+            var views = job.source("views");
+            var viewers = job.table("viewers").expireAfter(Duration.ofSeconds(lifeSeconds));
+            var state = viewers.choice("state", states);
+            var count = viewers.integer("views");
+            views.keyBy(views.key("viewer")).fold("count", viewers, (_, row, _) -> row.add(count, 1));
+            viewers.publish(Duration.ofHours(1), state);
+            if (!readsChanges) return;
+            var after = viewers.changes().after(state);
+            viewers.changes()
+                    .filter(change -> change.get(after).name().isEmpty())
+                    .keyBy(viewers.changes().key())
+                    .fold("note", job.table("notes"), (_, _, _) -> {});
+        };
+    }
+
+    private static <E extends Enum<E>> Job follower(Class<E> states) {
+        return job -> {
+            var copy = job.copyOf("theirs", "viewers");
+            copy.publish(Duration.ofHours(1), copy.choice("state", states));
+        };
+    }
+
+    @Test
+    void aChoiceThatTheRunningJobLacksIsPublishedEvenIfTheJobFailsOnIt() {
+        rig.deploy(upstream(Old.class, 60, true));
+        rig.update("viewers", "ann", BAN).commit();
+
+        assertThat(records()).singleElement().extracting(Object::toString).isEqualTo("[ann, true, 1]");
+        assertThat(rig.scan("dead_letters", rig.committed)).hasSize(1);
+    }
+
+    @Test
+    void aCopyTakesAChoiceThatItsRolledBackJobLacks() {
+        rig.deploy(follower(New.class));
+        rig.deploy(follower(Old.class));
+        rig.send("feed:viewers", new byte[] {1, 'a', 1, 1}).commit();
+
+        assertThat(rig.read("viewers", "a")).hasToString("[1]");
+        rig.recoverAll();
+    }
+
+    @Test
+    void afterEachFinishedEpochTheOutputGivesJustTheRowsThatAreLive() {
+        rig.deploy(upstream(New.class, 12, false));
+        var random = new Random(1);
+        int finished = 0;
+        for (int step = 0; step < 70; step++) {
+            if (step == 25) rig.deploy(upstream(New.class, 3, false));
+            if (step == 40) rig.recoverAll();
+            rig.spills = step > 50;
+            random.ints(random.nextInt(400), 0, 3000).forEach(viewer -> rig.send("views", Packing.pack("v" + viewer)));
+            if (random.nextInt(6) == 0) rig.abortAfter(1);
+            rig.commit();
+            if (isUnfinished()) continue;
+            finished++;
+            assertThat(copy())
+                    .as("step %d", step)
+                    .isEqualTo(rig.scan("viewers", rig.committed).keySet());
+        }
+        assertThat(finished).isGreaterThan(60);
+    }
+
+    @Test
+    void expiriesThatAnEpochLeavesOutMakeItUnfinished() {
+        rig.deploy(upstream(New.class, 30, false));
+        for (int epoch = 0; epoch < 20; epoch++)
+            rig.send(
+                            "views",
+                            IntStream.range(100 * epoch, 100 * epoch + 100)
+                                    .mapToObj(viewer -> Packing.pack("v" + viewer))
+                                    .toArray(byte[][]::new))
+                    .commit();
+        rig.opened += 60;
+        rig.commit();
+        assertThat(isUnfinished()).isTrue();
+        assertThat(copy()).isNotEmpty();
+
+        for (int left = 10; left > 0 && isUnfinished(); left--) rig.commit();
+        assertThat(isUnfinished()).isFalse();
+        assertThat(copy()).isEmpty();
+    }
+
+    @Test
+    void aPublishedCopyIsUnfinishedWhileItsOwnJobWaitsForAFeed() {
+        rig.deploy(follower(New.class));
+        rig.shuffleBudget = ShuffleBudget.USUAL.withoutDueWork();
+        rig.commit();
+        assertThat(isUnfinished()).isTrue();
+
+        rig.shuffleBudget = ShuffleBudget.USUAL;
+        rig.commit();
+        assertThat(isUnfinished()).isFalse();
+    }
+
+    private boolean isUnfinished() {
+        return recordsFrom(rig.committed).stream()
+                .anyMatch(record -> record.getFirst().equals(""));
+    }
+
+    private Set<Object> copy() {
+        Set<Object> keys = new HashSet<>();
+        for (List<Object> record : records()) {
+            if (record.get(1).equals(true)) keys.add(record.getFirst());
+            else keys.remove(record.getFirst());
+        }
+        return keys;
+    }
+
+    private List<List<Object>> records() {
+        return recordsFrom(1);
+    }
+
+    /** Each row of an output's log is an {@code Outputs.Chunk}. */
+    private List<List<Object>> recordsFrom(long epoch) {
+        var fields = OutputFields.all(rig.catalog, "viewers_feed");
+        List<List<Object>> records = new ArrayList<>();
+        rig.scan("output:viewers_feed", rig.committed).values().stream()
+                .filter(chunk -> (long) chunk.get(1) >= epoch)
+                .sorted(Comparator.comparingLong(chunk -> (long) chunk.getFirst()))
+                .map(chunk -> ((String) chunk.get(5)).getBytes(StandardCharsets.ISO_8859_1))
+                .forEach(batch -> {
+                    for (var in = new PackedReader(batch, 0, batch.length); in.hasMore(); )
+                        records.add(Packing.unpack(fields, Packing.sized(batch, in)));
+                });
+        return records;
+    }
+}

@@ -1,0 +1,189 @@
+package io.tidetable.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.api.Flow;
+import io.tidetable.api.JobBuilder;
+import io.tidetable.api.StringField;
+import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.simulator.job.Extra;
+import io.tidetable.simulator.job.Ledger;
+import io.tidetable.simulator.time.Timeline;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.batch.StreamState;
+import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.FeedPosition;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a follower may do while one of its feeds has sent only a part. The script plays the feeds. */
+class FeedGateTest extends Script {
+    private static final String MEMBERS = "feed:members";
+    private static final String BANS = "feed:bans";
+    private static final String PLAYS = "plays";
+
+    private int updates;
+
+    FeedGateTest() {
+        super(Mode.FAULTS, Extra.NONE, FeedGateTest::follower, setup(5, 5, 2, false));
+    }
+
+    /** Plays, timers, and the changes of a table and of another copy all look members up, and note those that they miss. */
+    private static void follower(JobBuilder job) {
+        var bans = job.copyOf("their_bans", "bans");
+        bans.integer("level");
+        var members = job.copyOf("their_members", "members");
+        members.integer("level");
+        var missed = job.table("missed");
+        var misses = missed.integer("times");
+        int[] stages = {0};
+        BiConsumer<Flow, StringField> check = (flow, key) -> flow.keyBy(key)
+                .lookUp("check" + ++stages[0], members, (record, row, context) -> {
+                    if (!row.exists()) context.emit(record);
+                })
+                .keyBy(key)
+                .fold("miss" + stages[0], missed, (_, row, _) -> row.add(misses, 1));
+        check.accept(bans.changes(), bans.changes().key());
+        var due = job.table("checks").timer("due");
+        check.accept(due.onFire("fire", (timer, _, context) -> context.emit(timer)), due.key());
+        var notes = job.table("notes");
+        notes.integer("count");
+        check.accept(notes.changes().filter(_ -> true), notes.changes().key());
+        var scores = job.table("scores");
+        scores.publish(Duration.ofMinutes(1), scores.integer("score"));
+
+        var plays = job.follow(PLAYS);
+        var viewer = plays.key("key");
+        var at = plays.integer("at");
+        check.accept(plays, viewer);
+        var seen = job.table("seen");
+        var count = seen.integer("count");
+        plays.keyBy(viewer)
+                .inEventTime(plays.eventTime(at, Duration.ofMillis(1)).waitForStreams(Duration.ZERO), at)
+                .fold("see", seen, (_, row, _) -> row.add(count, 1));
+    }
+
+    @BeforeEach
+    void begin() {
+        serve();
+    }
+
+    @Test
+    void aFollowedOutputAndAnotherCopysChangesWaitForTheCopy() {
+        List<Reply> play = produce(follower(), batch(PLAYS, true, "ann", 2));
+        List<Reply> ban = produce(follower(), batch(BANS, true, "ann", 1));
+        feed(MEMBERS, false, "bob", 1);
+        world.timeline.runFor(2 * Timeline.SECOND);
+        feed(MEMBERS, true, "ann", 1);
+        within(10, () -> !play.isEmpty() && !ban.isEmpty());
+
+        assertThat(List.of(play.getFirst(), ban.getFirst())).allMatch(Reply.Committed.class::isInstance);
+        assertThat(has("missed", "ann")).isFalse();
+        assertThat(has("bans", "ann")).isTrue();
+    }
+
+    @Test
+    void timersWaitForTheCopyAndThenFire() {
+        feed(MEMBERS, false, "bob", 1);
+        update("checks", "ann");
+        update("checks", "stranger");
+        world.timeline.runFor(2 * Timeline.SECOND);
+        load();
+
+        assertThat(has("missed", "ann")).isFalse();
+        assertThat(has("missed", "stranger")).isTrue();
+    }
+
+    @Test
+    void theWatermarkWaitsForAllPartsOfAnUpstreamEpoch() {
+        load();
+        answer(follower(), batch(PLAYS, false, new byte[0]));
+        feed(PLAYS, false, "newer", 100);
+        world.timeline.runFor(2 * Timeline.SECOND);
+        feed(PLAYS, true, "older", 20);
+        world.timeline.runFor(2 * Timeline.SECOND);
+
+        assertThat(has("seen", "older")).isTrue();
+        assertThat(status().counters().deadLetters()).isZero();
+    }
+
+    @Test
+    void onlyUpdatesThatWouldLookTheCopyUpAreRefused() {
+        assertThat(update("notes", "ann"))
+                .isInstanceOfSatisfying(
+                        Reply.Refused.class,
+                        refused -> assertThat(refused.reason()).isEqualTo(Refusal.BUSY));
+        assertThat(update("scores", "ann")).isInstanceOf(Reply.Saved.class);
+        load();
+        assertThat(update("notes", "ann")).isInstanceOf(Reply.Saved.class);
+    }
+
+    @Test
+    void aFeedCannotTakeTheTurnOfOneThatIsHalfWay() {
+        load();
+        feed(PLAYS, false, "ann", 2);
+        assertThat(answer(follower(), batch(BANS, false, new byte[0]))).isInstanceOf(Reply.Refused.class);
+        feed(PLAYS, true, "ann", 4);
+        assertThat(answer(follower(), batch(BANS, false, new byte[0]))).isInstanceOf(Reply.Committed.class);
+    }
+
+    private void load() {
+        feed(MEMBERS, true, "ann", 1);
+        feed(BANS, true, "ann", 1);
+        world.timeline.runFor(2 * Timeline.SECOND);
+    }
+
+    private void feed(String source, boolean whole, String key, int nextByte) {
+        assertThat(answer(follower(), batch(source, whole, key, nextByte))).isInstanceOf(Reply.Committed.class);
+    }
+
+    /** @param nextByte 1 for a copy's row that exists, or twice a play's time */
+    private Request.Produce batch(String source, boolean whole, String key, int nextByte) {
+        var event = new ByteArrayOutputStream();
+        event.writeBytes(Packed.sized(key.getBytes(StandardCharsets.UTF_8)));
+        event.write(nextByte);
+        return batch(source, whole, Packed.sized(event.toByteArray()));
+    }
+
+    private Request.Produce batch(String source, boolean whole, byte[] event) {
+        var stream = new StreamId(state.job().catalog().sourceIndex(source), Feed.STREAM);
+        long from = state.stream(stream).next();
+        var position = new FeedPosition(new FeedPosition.Origin(7, 1, 1), "", whole);
+        return new Request.Produce(
+                0,
+                0,
+                stream.source(),
+                stream.name(),
+                from,
+                from + 1,
+                event.length == 0 ? 0 : 1,
+                event,
+                0,
+                new StreamState(position.encode()));
+    }
+
+    /** Sets the first field to 1, which for a timer is long past. */
+    private Reply update(String table, String name) {
+        Ledger.Key key = key(table, name);
+        var edit = new RowUpdate.Edit(0, false, Ledger.varint(2));
+        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(key.table(), key.bytes(), false, List.of(edit)));
+        return answer(owner(partition(key)), new Request.Update(0, 0, 7, ++updates, Request.Update.CALLER_KEY, body));
+    }
+
+    private boolean has(String table, String name) {
+        return ((Reply.Row) read(key(table, name), state.committed())).found();
+    }
+
+    private Ledger.Key key(String table, String name) {
+        return new Ledger.Key(state.job().catalog().tableIndex(table), name);
+    }
+}
