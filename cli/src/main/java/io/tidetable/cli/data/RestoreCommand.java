@@ -153,7 +153,7 @@ public final class RestoreCommand extends DataCommand {
         for (JobBackup backup : onlyJob == null ? backups : List.<JobBackup>of()) {
             Tidetable job = cluster.job(backup.name());
             for (UnfedRecords unfed : UnfedRecords.of(job, job.map().catalog(), backup.folder()))
-                if (unfed.areDue()) due.add(unfed);
+                if (unfed.areDue(backup.manifest())) due.add(unfed);
         }
         return due;
     }

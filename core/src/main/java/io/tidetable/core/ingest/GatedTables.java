@@ -10,10 +10,9 @@ import java.util.function.IntPredicate;
  * cannot wait for the {@link FeedGate} as events and timers do, since the next batch must see it.
  */
 public final class GatedTables {
-    private static final IntPredicate NONE = _ -> false;
 
     private final Programs programs;
-    private volatile IntPredicate gated = NONE;
+    private volatile IntPredicate gated = _ -> false;
 
     GatedTables(Programs programs) {
         this.programs = programs;
@@ -26,7 +25,7 @@ public final class GatedTables {
 
     /** Only the job's code shows where its changes lead, so all watched tables count until this node has loaded that code. */
     void follow(FeedGate gate, ClusterState state) {
-        if (!gate.lacksCopy()) gated = NONE;
+        if (!gate.lacksCopy()) gated = _ -> false;
         else
             gated = programs.ready()
                     ? programs.current().tablesThatLookUpCopies()::contains

@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -83,13 +84,26 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
         return folder.has(file());
     }
 
-    /** Whether the restored feed still stands in the old cluster's output. */
-    public boolean areDue() throws IOException {
+    /** Whether the restored feed still stands where that backup left it, and its upstream is no longer the one that was backed up. */
+    public boolean areDue(BackupManifest backup) throws IOException {
+        Optional<FeedPosition> saved = BackupStreams.readChecksums(folder, backup).values().stream()
+                .filter(entry -> entry.offset().source().equals(feed.source())
+                        && entry.offset().stream().equals(Feed.STREAM))
+                .findFirst()
+                .flatMap(entry -> FeedPosition.of(entry.streamState().bytes()));
         return areSaved()
-                && new FeedStream(follower, feed)
-                        .start()
-                        .filter(at -> at.origin().cluster() != upstream().map().cluster())
+                && saved.isPresent()
+                && positionInOldUpstream()
+                        .filter(at -> at.origin().equals(saved.get().origin()))
+                        .filter(at -> at.cursor().isEmpty()
+                                || at.cursor().equals(saved.get().cursor()))
                         .isPresent();
+    }
+
+    private Optional<FeedPosition> positionInOldUpstream() {
+        return new FeedStream(follower, feed)
+                .start()
+                .filter(at -> at.origin().cluster() != upstream().map().cluster());
     }
 
     /** Sends each feed's records when its follower's gate lets them in, which is after the copies have loaded. */
@@ -98,7 +112,7 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
         while (!left.isEmpty()) {
             UnfedRecords next = left.getFirst().firstInTurn(left);
             try {
-                if (next.areDue()) next.restore();
+                if (next.positionInOldUpstream().isPresent()) next.restore();
                 left.remove(next);
             } catch (TidetableException e) {
                 if (next.partialFeeds().noneMatch(Feed::fillsCopy)) throw e;

@@ -21,17 +21,24 @@ public final class StoredCodec<T> {
     private static final int HEAD_BYTES = 2;
 
     private final Class<T> type;
+    private final Format written;
     private final Codec<T> current;
     private final Map<Format, Codec<T>> earlier = new ConcurrentHashMap<>();
 
-    private StoredCodec(Class<T> type) {
+    private StoredCodec(Class<T> type, Format written) {
+        this.written = written;
         this.type = type;
-        current = Codec.of(type);
+        current = Codec.of(type, written);
     }
 
     /** Slow to make and safe to share: keep it in a constant. */
     public static <T> StoredCodec<T> of(Class<T> type) {
-        return new StoredCodec<>(type);
+        return of(type, Format.CURRENT);
+    }
+
+    /** For a record that has not grown since that format, and that clients of that format's release read too. */
+    public static <T> StoredCodec<T> of(Class<T> type, Format written) {
+        return new StoredCodec<>(type, written);
     }
 
     /** Where the record's first component starts. It is 0 in bytes that name no format. */
@@ -45,7 +52,7 @@ public final class StoredCodec<T> {
 
     public byte[] encode(T value) {
         ByteBuf out = Unpooled.wrappedBuffer(new byte[size(value)]).clear();
-        current.write(out.writeByte(NUMBERED).writeByte(Format.CURRENT.number()), value);
+        current.write(out.writeByte(NUMBERED).writeByte(written.number()), value);
         return out.array();
     }
 
@@ -53,7 +60,7 @@ public final class StoredCodec<T> {
     public T decode(byte[] bytes) {
         int head = headBytes(bytes);
         Format format = head == 0 ? Format.OLDEST : formatNumbered(Byte.toUnsignedInt(bytes[1]));
-        Codec<T> codec = format == Format.CURRENT ? current : earlier.computeIfAbsent(format, f -> Codec.of(type, f));
+        Codec<T> codec = format == written ? current : earlier.computeIfAbsent(format, f -> Codec.of(type, f));
         return codec.readAll(Unpooled.wrappedBuffer(bytes).skipBytes(head));
     }
 

@@ -1,5 +1,6 @@
 package io.tidetable.wire.jobs;
 
+import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.codec.StoredCodec;
 import java.util.Optional;
@@ -13,7 +14,7 @@ import java.util.Optional;
  * @param restored how many of a backup's unfed records a restore has sent so far
  */
 public record FeedPosition(Origin origin, String cursor, boolean whole, long restored) {
-    private static final StoredCodec<FeedPosition> CODEC = StoredCodec.of(FeedPosition.class);
+    private static final StoredCodec<FeedPosition> CODEC = StoredCodec.of(FeedPosition.class, Format.V6);
 
     /**
      * @param cluster the upstream job's id. A restore gives the job a new one.
