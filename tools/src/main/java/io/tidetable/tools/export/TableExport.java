@@ -1,5 +1,6 @@
 package io.tidetable.tools.export;
 
+import java.nio.channels.Channels;
 import io.tidetable.client.RowPage;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.TidetableException;
@@ -52,16 +53,12 @@ public final class TableExport {
     public static long toFile(Source source, Path file) throws IOException {
         boolean zip = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
         if (Files.exists(file) && !Files.isRegularFile(file)) throw new IOException(file + " is not a regular file");
-        // Only its owner can read a temporary file, and the rows may be personal.
-        Path partial =
-                Files.createTempFile(file.toAbsolutePath().resolveSibling("."), file.getFileName() + ".", ".partial");
-        try (OutputStream out = Files.newOutputStream(partial)) {
+        try (PartialFile partial = PartialFile.beside(file)) {
+            OutputStream out = Channels.newOutputStream(partial.channel());
             if (zip) out.write(zipped(new byte[0])); // so that an empty table gives valid gzip too
             long rows = write(source, out, zip ? TableExport::zipped : UnaryOperator.identity());
-            Durably.replace(file, partial);
+            Durably.replace(file, partial.path());
             return rows;
-        } finally {
-            Files.deleteIfExists(partial);
         }
     }
 
