@@ -1,5 +1,6 @@
 package io.tidetable.client;
 
+import io.tidetable.wire.TextFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -14,7 +15,7 @@ public record Credentials(String account, String secret) {
     public static Credentials read(Path file) {
         String text;
         try {
-            text = Files.readString(file).strip();
+            text = TextFile.read(file).strip();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import java.util.Optional;
 import io.tidetable.cli.command.OneJobCommand;
 import io.tidetable.client.Erasure;
 import io.tidetable.client.RefusedException;
@@ -28,7 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
         footer = "%nExample: tidetable erase viewers,sessions alice bob --dir D")
 public final class EraseCommand extends OneJobCommand {
     private static final Duration POLL = Duration.ofMillis(250);
-    private static final int LETTERS_IN_REMARK = 20;
+    private static final int KEYS_IN_REMARK = 20;
     private static final int POLLS_BETWEEN_REMARKS = 20;
 
     @Parameters(
@@ -56,8 +57,11 @@ public final class EraseCommand extends OneJobCommand {
 
     @Override
     public void run(Tidetable client) throws IOException {
+        Optional<KeysFile> file = keysFile == null ? Optional.empty() : Optional.of(KeysFile.read(keysFile));
+        file.ifPresent(listed -> keys.addAll(listed.keys()));
         List<RowKey> rows = resumed != null && tables.isEmpty() && keysFile == null ? List.of() : rows();
         ObjectNode json = JsonObjects.object();
+        if (resumed == null) file.ifPresent(listed -> check(listed, client, json));
         long number = resumed != null ? resumed : begin(client, rows, json);
         Erasure.Progress progress = noWait ? look(client, number, rows) : awaitGone(client, number, rows);
         json.put("erasure", number).put("gone", progress.gone()).put("partitions_left", progress.partitions());
@@ -89,28 +93,31 @@ public final class EraseCommand extends OneJobCommand {
         return erasure.number();
     }
 
-    private static String some(List<String> letters) {
-        int more = letters.size() - LETTERS_IN_REMARK;
+    private static String some(List<String> keys) {
+        int more = keys.size() - KEYS_IN_REMARK;
         return more <= 0
-                ? String.join(", ", letters)
-                : String.join(", ", letters.subList(0, LETTERS_IN_REMARK)) + " and " + more
+                ? String.join(", ", keys)
+                : String.join(", ", keys.subList(0, KEYS_IN_REMARK)) + " and " + more
                         + " more, which --json lists";
     }
 
-    private List<RowKey> rows() throws IOException {
-        List<String> all = new ArrayList<>(keys);
-        if (keysFile != null)
-            // Some editors start a file with a byte order mark, with which the first key would match nothing.
-            Files.readString(keysFile)
-                    .replaceFirst("^\uFEFF", "")
-                    .lines()
-                    .filter(line -> !line.isEmpty())
-                    .forEach(all::add);
-        if (tables.isEmpty() || all.isEmpty())
+    private void check(KeysFile file, Tidetable client, ObjectNode json) {
+        List<String> unmatched = file.unmatched(client.session(), tableNames());
+        unmatched.forEach(json.putArray("keys_without_rows")::add);
+        if (!unmatched.isEmpty())
+            remark("no row has these keys of " + file.file() + ": " + Printable.printable(some(unmatched)));
+    }
+
+    private List<RowKey> rows() {
+        if (tables.isEmpty() || keys.isEmpty())
             throw new IllegalArgumentException("name the tables, and at least one key");
         List<RowKey> rows = new ArrayList<>();
-        for (String table : tables.split(",", -1)) all.forEach(key -> rows.add(RowKey.of(table, key)));
+        for (String table : tableNames()) keys.forEach(key -> rows.add(RowKey.of(table, key)));
         return rows;
+    }
+
+    private List<String> tableNames() {
+        return List.of(tables.split(",", -1));
     }
 
     private static Erasure.Progress look(Tidetable client, long number, List<RowKey> rows) {

@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.TextFile;
 import io.tidetable.cli.command.OneTableCommand;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
@@ -54,7 +55,7 @@ public final class FollowCommand extends OneTableCommand {
     public void run(Tidetable client) throws IOException {
         long last = untilNow ? client.session().sync() : Long.MAX_VALUE;
         OutputCursor cursor = cursorFile != null && Files.exists(cursorFile)
-                ? OutputCursor.parse(Files.readString(cursorFile).strip())
+                ? OutputCursor.parse(TextFile.read(cursorFile).strip())
                 : Futures.await(OutputCursor.from(from, client.session()));
         // A run that is stopped before its first page would leave the next one to take a later "now".
         if (from.equals("now")) save(cursor);

@@ -117,7 +117,8 @@ final class NodeSettings {
 
     private NodeSettings apply(Settings more, String source) {
         given = Settings.over(more, given);
-        return more.applyTo(this, source);
+        // The earlier settings have passed already, so any error is in the new ones.
+        return given.applyTo(this, source);
     }
 
     /** @throws IllegalArgumentException naming the setting that is missing or wrong */
@@ -183,6 +184,7 @@ final class NodeSettings {
     }
 
     private static <T> T required(String setting, Optional<T> value) {
-        return value.orElseThrow(() -> new IllegalArgumentException("the setting " + setting + " is required"));
+        // An empty path would mean the working folder.
+        return value.filter(given -> !given.toString().isBlank()).orElseThrow(() -> new IllegalArgumentException("the setting " + setting + " is required"));
     }
 }

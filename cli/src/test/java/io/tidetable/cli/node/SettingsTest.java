@@ -1,5 +1,7 @@
 package io.tidetable.cli.node;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -80,8 +82,32 @@ class SettingsTest {
     }
 
     @Test
+    void aParameterOverridesOnlyThatOfItsName() throws IOException {
+        Path file = Files.writeString(folder.resolve("node.conf"), "param = N=4\nparam = other=1\n");
+        NodeSettings both = NodeSettings.of(Optional.of(file), LEAST.with("param", "N=8"));
+        assertThatThrownBy(both::config).hasMessageContaining("the job has no parameter 'other'");
+
+        Files.writeString(file, "param = N=4\n");
+        assertThat(NodeSettings.of(Optional.of(file), LEAST.with("param", "N=8")).config().protocol().founding().job().parameters())
+                .containsExactly(new JobSpec.Parameter("N", "8"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"data = /a  # fast", "param = bad=spam\t#why", "data = /a ; fast", "data = # later", "data = \"/a\""})
+    void aCommentOrAQuoteDoesNotBecomePartOfAValue(String line) throws IOException {
+        Path file = Files.writeString(folder.resolve("node.conf"), "param = url=https://a/#b;c\n" + line);
+        assertThatThrownBy(() -> Settings.read(file)).hasMessageStartingWith(file + ", line 2: ");
+    }
+
+    @Test
+    void anEmptyPathIsNotTheWorkingFolder() {
+        NodeSettings settings = LEAST.with("data", "").applyTo(new NodeSettings(), "test");
+        assertThatThrownBy(settings::config).hasMessage("the setting data is required");
+    }
+
+    @Test
     void whatIsWrittenIsReadBack() throws IOException {
-        Settings settings = LEAST.with("param", "a=b=c # d").with("param", "e=");
+        Settings settings = LEAST.with("param", "a=b=c # d \\# e ; f").with("param", "e=");
         settings.write(folder.resolve("node.conf"));
         assertThat(Settings.read(folder.resolve("node.conf"))).isEqualTo(settings);
         assertThatThrownBy(() -> LEAST.with("param", "a=b\ntls=false").write(folder.resolve("node.conf")))

@@ -1,5 +1,6 @@
 package io.tidetable.net.auth;
 
+import io.tidetable.wire.TextFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -86,7 +87,7 @@ public final class AccountsFile {
 
     /** @throws IOException if the file is missing or lacks the header, and so says nothing of any account */
     static Contents readLeniently(Path file) throws IOException {
-        List<String> lines = Files.readAllLines(file, StandardCharsets.ISO_8859_1);
+        List<String> lines = TextFile.readAscii(file).lines().toList();
         if (lines.isEmpty() || !lines.getFirst().strip().equals(HEADER))
             throw new IOException(file + " does not start with '" + HEADER + "'");
         Map<String, Entry> entries = new HashMap<>();
@@ -130,7 +131,7 @@ public final class AccountsFile {
     }
 
     private static void append(Path file, String line) throws IOException {
-        String text = Files.readString(file);
+        String text = TextFile.readAscii(file);
         String start = text.isEmpty() || text.endsWith("\n") ? "" : "\n";
         Files.writeString(file, start + line + "\n", StandardOpenOption.APPEND, StandardOpenOption.SYNC);
     }

@@ -1,5 +1,6 @@
 package io.tidetable.node.security;
 
+import io.tidetable.wire.TextFile;
 import io.tidetable.consensus.ControlConfig;
 import io.tidetable.net.auth.AccountsFile;
 import io.tidetable.net.auth.Right;
@@ -101,7 +102,7 @@ public record SecretsFolder(Path folder) {
     }
 
     public ClusterSecret clusterSecret() throws IOException {
-        String text = Files.readString(clusterSecretFile()).strip();
+        String text = TextFile.read(clusterSecretFile()).strip();
         if (!text.matches("[0-9a-f]{" + 2 * ClusterSecret.BYTES + "}"))
             throw new IOException(clusterSecretFile() + " is damaged");
         return new ClusterSecret(HexFormat.of().parseHex(text));

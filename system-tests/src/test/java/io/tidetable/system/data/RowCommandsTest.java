@@ -1,5 +1,8 @@
 package io.tidetable.system.data;
 
+import java.nio.file.StandardOpenOption;
+import java.nio.channels.FileChannel;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,6 +38,33 @@ class RowCommandsTest extends LedgerCluster {
         assertThat(row("edited").isNull()).isTrue();
         run("import", "totals", export).json();
         assertThat(row("edited").toString()).isEqualTo("{\"sum\":4,\"note\":\"\",\"vector\":[1.5,-2.0]}");
+    }
+
+    @Test
+    void aFileOfKeysIsReadAsItWasMeantOrRefusedBeforeAnythingIsErased() throws IOException {
+        run("ingest", file(payment("listed1", 1) + payment("listed2", 1))).json();
+        for (String padded : List.of("\"listed2\"", "listed2 ", "listed2;;"))
+            assertThat(run("erase", "totals", "--keys", file("listed1\n" + padded)).error())
+                    .contains("[" + padded + "]", "Nothing was erased");
+        assertThat(run("erase", "totals", "--keys", file("listed1\n".getBytes(UTF_16LE))).error()).contains("UTF-16");
+        assertThat(row("listed1").isNull()).isFalse();
+
+        Path joined = file("\uFEFFuser\r\nlisted1\r\n\uFEFFlisted2\r\n");
+        JsonNode erased = run("erase", "totals", "--keys", joined, "--no-wait").json();
+        assertThat(erased.get("rows").asInt()).isEqualTo(2);
+        assertThat(erased.get("keys_without_rows").toString()).isEqualTo("[\"user\"]");
+    }
+
+    @Test
+    void anExportDeletesWhatAKilledOneLeftButNotTheFileOfOneThatRuns() throws IOException {
+        Path out = Files.createDirectory(folder.resolve("exports"));
+        for (String name : List.of("rows.1.partial", "rows.2.partial", "rows.mine.partial"))
+            Files.writeString(out.resolve(name), "rows");
+        try (FileChannel running = FileChannel.open(out.resolve("rows.2.partial"), StandardOpenOption.WRITE)) {
+            running.lock();
+            run("export", "totals", "-o", out.resolve("rows")).json();
+        }
+        assertThat(out.toFile().list()).containsExactlyInAnyOrder("rows", "rows.2.partial", "rows.mine.partial");
     }
 
     @Test

@@ -101,7 +101,7 @@ public record ClusterFolder(Path dir) {
     }
 
     Settings settings() throws IOException {
-        return Settings.read(settingsFile());
+        return Settings.readStored(settingsFile());
     }
 
     void save(Settings shared) throws IOException {

@@ -1,5 +1,8 @@
 package io.tidetable.tools.settings;
 
+import java.util.regex.Matcher;
+import java.util.function.BiConsumer;
+import io.tidetable.wire.TextFile;
 import io.tidetable.node.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,19 +35,44 @@ public record Settings(Map<String, List<String>> values) {
     private static final Pattern SERVICE_LINK = Pattern.compile(
             "(\\w+_)?(SERVICE_(HOST|PORT)\\w*=|PORT_\\d+_(TCP|UDP|SCTP)\\w*=|PORT=(tcp|udp|sctp)://).*");
 
-    /** Lines of {@code name = value}; those that start with # are comments. */
+    private static final String COMMENT_SIGN = "(?:#|//|;(?=.))";
+    /** After a space, such a sign may start a comment or belong to the value. A backslash before it says the second. */
+    private static final Pattern BARE_SIGN = Pattern.compile("(?<=^|\\s)" + COMMENT_SIGN);
+
+    private static final Pattern TO_ESCAPE = Pattern.compile("(?<=^|\\s)(?=\\\\*" + COMMENT_SIGN + ")");
+    private static final Pattern ESCAPE = Pattern.compile("(?<=^|\\s)\\\\(?=\\\\*" + COMMENT_SIGN + ")");
+
+    /** Reads a person's lines of {@code name = value}; those that start with # are comments. */
     public static Settings read(Path file) throws IOException {
-        List<String> lines = Files.readAllLines(file);
+        return read(file, (where, value) -> {
+            Matcher sign = BARE_SIGN.matcher(value);
+            if (sign.find())
+                throw new IllegalArgumentException(
+                        "%s: a comment needs a line of its own; if the %s is a part of the value, write \\%2$s"
+                                .formatted(where, sign.group()));
+            if (value.matches("[\"'].*")) throw new IllegalArgumentException(where + ": write the value without quotes");
+        });
+    }
+
+    /** Reads what {@link #write} wrote, in this release or an earlier one. */
+    public static Settings readStored(Path file) throws IOException {
+        return read(file, (_, _) -> {});
+    }
+
+    /** @param check gets each value after the name of its line */
+    private static Settings read(Path file, BiConsumer<String, String> check) throws IOException {
+        List<String> lines = TextFile.read(file).lines().toList();
         Settings settings = NONE;
         for (int i = 0; i < lines.size(); i++) {
-            String line = lines.get(i).replace("\uFEFF", "").strip();
+            String line = lines.get(i).strip();
             if (line.isEmpty() || line.startsWith("#")) continue;
             String[] parts = line.split("\\s*=\\s*", 2);
             String where = file + ", line " + (i + 1);
             if (parts.length < 2) throw new IllegalArgumentException(where + ": expected NAME = VALUE");
             if (!parts[0].equals(PARAM) && settings.values.containsKey(parts[0]))
                 throw new IllegalArgumentException(where + ": " + parts[0] + " is set twice");
-            settings = settings.with(parts[0], parts[1]);
+            check.accept(where, parts[1]);
+            settings = settings.with(parts[0], ESCAPE.matcher(parts[1]).replaceAll(""));
         }
         return settings;
     }
@@ -82,10 +110,7 @@ public record Settings(Map<String, List<String>> values) {
 
     /** Sets a value, or adds one more {@code param}. */
     public Settings with(String name, Object value) {
-        List<String> earlier = name.equals(PARAM) ? values.getOrDefault(name, List.of()) : List.of();
-        List<String> all =
-                Stream.concat(earlier.stream(), Stream.of(value.toString())).toList();
-        return over(new Settings(Map.of(name, all)), this);
+        return over(new Settings(Map.of(name, List.of(value.toString()))), this);
     }
 
     public Settings without(Collection<String> names) {
@@ -94,10 +119,13 @@ public record Settings(Map<String, List<String>> values) {
         return new Settings(rest);
     }
 
-    /** Where both have a setting, the upper one's counts. */
+    /** Where both have a setting, the upper one's counts. Each parameter is a setting of its own, whose last value counts. */
     public static Settings over(Settings upper, Settings lower) {
         Map<String, List<String>> merged = new TreeMap<>(lower.values);
-        merged.putAll(upper.values);
+        upper.values.forEach((name, all) -> merged.merge(
+                name,
+                all,
+                (below, above) -> name.equals(PARAM) ? Stream.concat(below.stream(), above.stream()).toList() : above));
         return new Settings(merged);
     }
 
@@ -107,7 +135,7 @@ public record Settings(Map<String, List<String>> values) {
         values.forEach((name, all) -> all.forEach(value -> {
             if (!value.equals(value.strip()) || value.lines().count() > 1)
                 throw new IllegalArgumentException(name + " cannot have a line break, or a space at either end");
-            text.append(name).append(" = ").append(value).append('\n');
+            text.append(name).append(" = ").append(TO_ESCAPE.matcher(value).replaceAll("\\\\")).append('\n');
         }));
         PrivateFiles.write(file, text.toString());
     }
