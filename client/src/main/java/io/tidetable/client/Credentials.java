@@ -3,7 +3,6 @@ package io.tidetable.client;
 import io.tidetable.wire.TextFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** An account and its secret. */

@@ -1,6 +1,5 @@
 package io.tidetable.cli.data;
 
-import java.util.Optional;
 import io.tidetable.cli.command.OneJobCommand;
 import io.tidetable.client.Erasure;
 import io.tidetable.client.RefusedException;
@@ -10,11 +9,11 @@ import io.tidetable.tools.text.JsonObjects;
 import io.tidetable.tools.text.Printable;
 import io.tidetable.wire.Refusal;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -97,8 +96,7 @@ public final class EraseCommand extends OneJobCommand {
         int more = keys.size() - KEYS_IN_REMARK;
         return more <= 0
                 ? String.join(", ", keys)
-                : String.join(", ", keys.subList(0, KEYS_IN_REMARK)) + " and " + more
-                        + " more, which --json lists";
+                : String.join(", ", keys.subList(0, KEYS_IN_REMARK)) + " and " + more + " more, which --json lists";
     }
 
     private void check(KeysFile file, Tidetable client, ObjectNode json) {

@@ -1,6 +1,5 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.wire.TextFile;
 import io.tidetable.cli.command.OneTableCommand;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
@@ -11,6 +10,7 @@ import io.tidetable.client.json.OutputJson;
 import io.tidetable.node.security.PrivateFiles;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;
+import io.tidetable.wire.TextFile;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;

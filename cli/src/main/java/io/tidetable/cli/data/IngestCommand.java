@@ -18,6 +18,7 @@ import io.tidetable.tools.ingest.NewEvents;
 import io.tidetable.tools.ingest.Overtaken;
 import io.tidetable.tools.ingest.Rereadable;
 import io.tidetable.tools.ingest.Resumption;
+import io.tidetable.tools.ingest.SkippedLines;
 import io.tidetable.tools.ingest.Start;
 import io.tidetable.tools.ingest.Survey;
 import io.tidetable.tools.ingest.stream.FileState;
@@ -77,7 +78,8 @@ public final class IngestCommand extends OneJobCommand {
 
     @Option(
             names = "--apply-whole",
-            description = "All events of the file are new, although it begins or ends as an earlier file did.")
+            description =
+                    "All events of the file are new, although it begins or ends as an earlier file did, or holds one.")
     private boolean applyWhole;
 
     @Option(
@@ -134,8 +136,12 @@ public final class IngestCommand extends OneJobCommand {
             streams = new FileStreams(client, source, input, sameAs);
             found = streams.find(sameAs, applyWhole, trust);
         }
-        Start start = found.start();
-        Remarks remarks = format.remarks(this::remark).after(start.after().line());
+        SkippedLines skipped = SkippedLines.of(input, source, found.start());
+        // Whoever goes on without a comparison has been told that edits above that place are not applied.
+        boolean settles =
+                skipped.readable() != 0 && (assumeSame || found.start().uncompared() > 0);
+        Start start = settles ? skipped.settled() : found.start();
+        Remarks remarks = format.remarks(this::remark).after(start.takenLines());
         try (Spool spool = new Spool(source)) {
             NewEvents events = NewEvents.read(input, start, spool, remarks);
             boolean anyNew = spool.records() > 0;
@@ -147,13 +153,23 @@ public final class IngestCommand extends OneJobCommand {
                         DroppedFields.of(client.map().catalog(), source.name()),
                         remarks,
                         "mend its name, or use --column FIELD=NAME");
+            if (anyNew && streams != null && !applyWhole) streams.refuseHeldFile(events);
             if (!found.remark().isEmpty()) remark(found.remark());
-            boolean adopts = found.adopted() && !start.isPastAll();
+            // A named stream's offset must count its events, so only a file's stream can take a state without any.
+            boolean adopts = streams != null
+                    && start.offset() > 0
+                    && !start.isPastAll()
+                    && (found.adopted() || settles || remarks.skipped() > 0);
             if (streams != null && (anyNew || adopts)) streams.record(start, events.firstEvent());
             var sender = new EventSender(client, events, acceptLate, acceptLeap);
             hasSent |= anyNew;
             if (anyNew) sender.send();
             else if (adopts) sender.sendStateAlone();
+            else if (remarks.skipped() > 0)
+                remark(
+                        "no event was sent with the skipped lines, so a later run reads them again: do not also send them"
+                                + " from another file");
+            if (skipped.readable() > 0 && !settles) throw skipped.failure(spool.records());
             summarize(start, spool.records(), remarks);
         }
     }
@@ -166,7 +182,7 @@ public final class IngestCommand extends OneJobCommand {
         if (state.isPresent()) {
             Survey survey = new Survey(stream.stream(), state.get());
             Survey.take(List.of(survey), input, source);
-            if (survey.isSameFile()) return Start.of(stream.stream(), state.get());
+            if (survey.isSameFile()) return survey.start();
         }
         return new Resumption(client, source, input, stream.stream(), stream.nextOffset()).find(trust);
     }
@@ -188,7 +204,7 @@ public final class IngestCommand extends OneJobCommand {
 
     private void summarize(Start start, long applied, Remarks remarks) {
         long already = start.after().events();
-        long skippedEarlier = start.after().skipped();
+        long skippedEarlier = start.skipped();
         if (skippedEarlier > 0)
             remark("an earlier run skipped " + skippedEarlier
                     + " bad lines, and no later run takes those. Send them from a file of their own");

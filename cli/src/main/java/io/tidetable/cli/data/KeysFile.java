@@ -22,7 +22,9 @@ record KeysFile(Path file, List<String> keys) {
     private static final Pattern PADDING = Pattern.compile("^[\\h\\p{Cf}\"',;]+|[\\h\\p{Cf}\"',;]+$");
 
     static KeysFile read(Path file) throws IOException {
-        return new KeysFile(file, TextFile.read(file).lines().filter(line -> !line.isEmpty()).toList());
+        return new KeysFile(
+                file,
+                TextFile.read(file).lines().filter(line -> !line.isEmpty()).toList());
     }
 
     /**
@@ -59,8 +61,11 @@ record KeysFile(Path file, List<String> keys) {
     private static List<String> withoutRow(Session session, String table, List<String> keys) {
         List<String> missing = new ArrayList<>();
         keys.stream().gather(Gatherers.windowFixed(READS_AT_ONCE)).forEach(some -> {
-            var reads = some.stream().map(key -> session.getAsync(RowKey.of(table, key))).toList();
-            for (int i = 0; i < some.size(); i++) if (Futures.await(reads.get(i)).row() == null) missing.add(some.get(i));
+            var reads = some.stream()
+                    .map(key -> session.getAsync(RowKey.of(table, key)))
+                    .toList();
+            for (int i = 0; i < some.size(); i++)
+                if (Futures.await(reads.get(i)).row() == null) missing.add(some.get(i));
         });
         return missing;
     }

@@ -185,6 +185,7 @@ final class NodeSettings {
 
     private static <T> T required(String setting, Optional<T> value) {
         // An empty path would mean the working folder.
-        return value.filter(given -> !given.toString().isBlank()).orElseThrow(() -> new IllegalArgumentException("the setting " + setting + " is required"));
+        return value.filter(given -> !given.toString().isBlank())
+                .orElseThrow(() -> new IllegalArgumentException("the setting " + setting + " is required"));
     }
 }

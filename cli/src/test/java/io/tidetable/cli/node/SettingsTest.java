@@ -1,7 +1,5 @@
 package io.tidetable.cli.node;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,10 +13,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class SettingsTest {
@@ -88,12 +88,24 @@ class SettingsTest {
         assertThatThrownBy(both::config).hasMessageContaining("the job has no parameter 'other'");
 
         Files.writeString(file, "param = N=4\n");
-        assertThat(NodeSettings.of(Optional.of(file), LEAST.with("param", "N=8")).config().protocol().founding().job().parameters())
+        assertThat(NodeSettings.of(Optional.of(file), LEAST.with("param", "N=8"))
+                        .config()
+                        .protocol()
+                        .founding()
+                        .job()
+                        .parameters())
                 .containsExactly(new JobSpec.Parameter("N", "8"));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"data = /a  # fast", "param = bad=spam\t#why", "data = /a ; fast", "data = # later", "data = \"/a\""})
+    @ValueSource(
+            strings = {
+                "data = /a  # fast",
+                "param = bad=spam\t#why",
+                "data = /a ; fast",
+                "data = # later",
+                "data = \"/a\""
+            })
     void aCommentOrAQuoteDoesNotBecomePartOfAValue(String line) throws IOException {
         Path file = Files.writeString(folder.resolve("node.conf"), "param = url=https://a/#b;c\n" + line);
         assertThatThrownBy(() -> Settings.read(file)).hasMessageStartingWith(file + ", line 2: ");

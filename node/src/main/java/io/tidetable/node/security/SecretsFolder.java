@@ -1,10 +1,10 @@
 package io.tidetable.node.security;
 
-import io.tidetable.wire.TextFile;
 import io.tidetable.consensus.ControlConfig;
 import io.tidetable.net.auth.AccountsFile;
 import io.tidetable.net.auth.Right;
 import io.tidetable.storage.io.Durably;
+import io.tidetable.wire.TextFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

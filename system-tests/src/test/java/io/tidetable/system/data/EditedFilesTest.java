@@ -1,5 +1,6 @@
 package io.tidetable.system.data;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -65,7 +66,7 @@ class EditedFilesTest extends LedgerCluster {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"first", "middle", "last", "removed", "added", "trimmed", "resaved", "most"})
+    @ValueSource(strings = {"first", "middle", "removed", "added", "trimmed", "resaved", "most"})
     void aFileThatIsEditedInPlaceIsRefusedAndGoesOnAfterItsOldEvents(String edit) throws IOException {
         String old = csv(edit, 1, 9);
         Path file = file(old);
@@ -76,7 +77,6 @@ class EditedFilesTest extends LedgerCluster {
                 switch (edit) {
                     case "first" -> grown.replace(",1,", ",0,");
                     case "middle" -> grown.replace(",5,", ",0,");
-                    case "last" -> grown.replace(",9,", ",0,");
                     case "removed" -> grown.replace(rows(edit, 5, 5), "");
                     case "added" -> grown.replace(rows(edit, 5, 5), rows(edit, 20, 22) + rows(edit, 5, 5));
                     case "trimmed" -> grown.replace(rows(edit, 1, 7), "");
@@ -88,6 +88,126 @@ class EditedFilesTest extends LedgerCluster {
         assertThat(applied(file, "--same-as", stream)).isOne();
         assertThat(applied(file)).isZero();
         assertThat(sum(edit)).isEqualTo(145);
+    }
+
+    @Test
+    void anEditedLastEventLooksLikeANewOneInItsPlaceSoTheUserMustVouchForIt() throws IOException {
+        Path file = file(csv("last", 1, 4));
+        String stream = streamOf(run("ingest", file));
+        Files.writeString(file, csv("last", 1, 3) + rows("last", 99, 100));
+        assertThat(run("ingest", file, "--same-as", stream).error())
+                .contains("If line 5 is that event", "--assume-same");
+        assertThat(applied(file, "--same-as", stream, "--assume-same")).isOne();
+        assertThat(sum("last")).isEqualTo(110);
+    }
+
+    @Test
+    void sameAsDoesNotGoByLineNumberOnceLinesHaveShifted() throws IOException {
+        String stream = streamOf(run("ingest", file(csv("shift", 1, 8))));
+        for (String copy : List.of(
+                csv("shift", 1, 3) + rows("shift", 20, 21),
+                csv("shift", 1, 3) + rows("shift", 20, 29),
+                csv("shift", 1, 1) + "\n\n" + rows("shift", 2, 7) + rows("shift", 20, 21)))
+            assertThat(run("ingest", file(copy), "--same-as", stream, "--assume-same")
+                            .error())
+                    .contains("cannot tell where");
+        assertThat(sum("shift")).isEqualTo(36);
+    }
+
+    @Test
+    void amongRepeatedLinesSameAsNeedsAllOfThemUnchanged() throws IOException {
+        String pair = rows("pairs", 1, 2);
+        String old = HEADER + pair + rows("pairs", 3, 3) + pair;
+        String stream = streamOf(run("ingest", file(old)));
+        for (String copy :
+                List.of(csv("pairs", 1, 3) + rows("pairs", 7, 9), HEADER + pair + rows("pairs", 1, 1) + pair))
+            assertThat(run("ingest", file(copy), "--same-as", stream).error()).contains("cannot tell where");
+        assertThat(applied(file((old + pair).replace("\n", "\r\n\r\n")), "--same-as", stream))
+                .isEqualTo(2);
+        assertThat(sum("pairs")).isEqualTo(12);
+    }
+
+    @Test
+    void onlyTheLastFileAtAPathGoesOnByItself() throws IOException {
+        Path file = file(csv("turns", 1, 1));
+        run("ingest", file).json();
+        run("ingest", Files.writeString(file, csv("turns", 10, 11))).json();
+        Files.writeString(file, csv("turns", 1, 2));
+        assertThat(run("ingest", file).error()).contains("--same-as", "--apply-whole");
+        assertThat(List.of(applied(file, "--apply-whole"), applied(file, "--apply-whole")))
+                .containsExactly(2, 0);
+        assertThat(sum("turns")).isEqualTo(25);
+    }
+
+    @Test
+    void aFileThatHasMovedAwayLeavesItsPathToNewFiles() throws IOException {
+        Path log = file(csv("left", 1, 1));
+        String stream = streamOf(run("ingest", log));
+        assertThat(applied(Files.move(log, folder.resolve("left.1")), "--same-as", stream))
+                .isZero();
+        assertThat(applied(Files.writeString(log, csv("left", 1, 2)), "--apply-whole"))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void theWholeOfAnIngestedFileIsRefusedAnywhereInAnother() throws IOException {
+        Path first = file(csv("held", 1, 2));
+        Path second = file(csv("held", 10, 12));
+        for (Path file : List.of(first, second)) run("ingest", file).json();
+        Files.writeString(first, csv("held", 10, 12), APPEND);
+        Path around = file(csv("held", 100, 150) + rows("held", 10, 14));
+        for (Path file : List.of(first, around))
+            assertThat(run("ingest", file).error()).contains("all 3 events of " + second, "--apply-whole");
+        assertThat(sum("held")).isEqualTo(36);
+        assertThat(applied(first, "--apply-whole")).isEqualTo(3);
+        assertThat(applied(Files.writeString(first, rows("held", 5, 5), APPEND)))
+                .isOne();
+    }
+
+    @Test
+    void eventsThatMerelyRepeatNeedNoFlag() throws IOException {
+        String one = rows("repeat", 1, 1);
+        String two = rows("repeat", 2, 2);
+        String three = rows("repeat", 3, 3);
+        for (String rows : List.of(one, two + one + one + three, three + two + three + one + three))
+            run("ingest", file(HEADER + rows)).json();
+        assertThat(sum("repeat")).isEqualTo(20);
+    }
+
+    @Test
+    void aCopyIsKnownAlthoughItsSkippedFirstLineIsNowAnEvent() throws IOException {
+        String text = HEADER + "accent,100,caf\u00e9\n" + rows("accent", 1, 3);
+        String stream = streamOf(run("ingest", file(text.getBytes(ISO_8859_1)), "--skip-bad-lines"));
+        assertThat(run("ingest", file(text)).error()).contains("--same-as " + stream);
+        assertThat(run("ingest", file(text.getBytes(ISO_8859_1)), "--encoding", "latin1")
+                        .error())
+                .contains("--same-as " + stream);
+        assertThat(sum("accent")).isEqualTo(6);
+    }
+
+    @Test
+    void aRunThatCanReadSkippedLinesLeavesThemOutAndFailsUntilTheUserKnows() throws IOException {
+        byte[] bad = "latin,100,caf\u00e9\n".getBytes(ISO_8859_1);
+        Path file = Files.write(file(csv("latin", 1, 2)), bad, APPEND);
+        assertThat(applied(file, "--skip-bad-lines")).isEqualTo(2);
+        assertThat(applied(Files.write(file, bad, APPEND), "--skip-bad-lines")).isZero();
+        Files.writeString(file, rows("latin", 3, 3), APPEND);
+        for (int run = 0; run < 2; run++)
+            assertThat(run("ingest", file, "--encoding", "latin1").error())
+                    .contains("skipped 2 bad lines that can be read");
+        assertThat(applied(file, "--encoding", "latin1", "--assume-same")).isZero();
+        assertThat(applied(file, "--encoding", "latin1")).isZero();
+        assertThat(sum("latin")).isEqualTo(6);
+    }
+
+    @Test
+    void aLineThatWasSkippedWhileHalfWrittenIsSentOnceItIsWhole() throws IOException {
+        String second = payment("torn", 10);
+        Path log = file(payment("torn", 1) + second.substring(0, 9));
+        assertThat(applied(log, "--skip-bad-lines")).isOne();
+        assertThat(applied(Files.writeString(log, second.substring(9), APPEND), "--skip-bad-lines"))
+                .isOne();
+        assertThat(sum("torn")).isEqualTo(11);
     }
 
     @Test
@@ -110,7 +230,7 @@ class EditedFilesTest extends LedgerCluster {
         run("ingest", file(csv("joined", 21, 30))).json();
         Path older = file(csv("joined", 1, 2));
         assertThat(run("ingest", older).error()).contains("--same-as " + stream);
-        assertThat(applied(older, "--same-as", stream)).isZero();
+        assertThat(run("ingest", older, "--same-as", stream).error()).contains("cannot tell where");
         assertThat(run("ingest", file(csv("joined", 1, 30))).error()).contains("would count twice");
         assertThat(sum("joined")).isEqualTo(55 + 255);
     }

@@ -173,11 +173,12 @@ class IngestCommandTest extends LedgerCluster {
     }
 
     @Test
-    void linesThatWereSkippedAfterTheLastEventAreTakenByALaterRun() throws IOException {
+    void linesThatWereSkippedAfterTheLastEventAreNotTakenByALaterRun() throws IOException {
         Path file = file(payment("late", 1) + "{\"user\": \"late\", \"amount_cents\": 10, \"x\": 1}\n");
         run("ingest", file, "--skip-bad-lines").json();
-        run("ingest", file, "--ignore-unknown", "--missing", "note").json();
-        assertThat(row("late").get("sum").asInt()).isEqualTo(11);
+        assertThat(run("ingest", file, "--ignore-unknown", "--missing", "note").error())
+                .contains("a file of their own");
+        assertThat(row("late").get("sum").asInt()).isOne();
     }
 
     @Test

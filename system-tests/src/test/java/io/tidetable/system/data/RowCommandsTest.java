@@ -1,9 +1,7 @@
 package io.tidetable.system.data;
 
-import java.nio.file.StandardOpenOption;
-import java.nio.channels.FileChannel;
-import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.*;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.client.EventBatch;
@@ -14,8 +12,10 @@ import io.tidetable.tools.export.Layout;
 import io.tidetable.tools.export.PackedRecords;
 import io.tidetable.wire.Catalog;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Base64;
@@ -44,9 +44,12 @@ class RowCommandsTest extends LedgerCluster {
     void aFileOfKeysIsReadAsItWasMeantOrRefusedBeforeAnythingIsErased() throws IOException {
         run("ingest", file(payment("listed1", 1) + payment("listed2", 1))).json();
         for (String padded : List.of("\"listed2\"", "listed2 ", "listed2;;"))
-            assertThat(run("erase", "totals", "--keys", file("listed1\n" + padded)).error())
+            assertThat(run("erase", "totals", "--keys", file("listed1\n" + padded))
+                            .error())
                     .contains("[" + padded + "]", "Nothing was erased");
-        assertThat(run("erase", "totals", "--keys", file("listed1\n".getBytes(UTF_16LE))).error()).contains("UTF-16");
+        assertThat(run("erase", "totals", "--keys", file("listed1\n".getBytes(UTF_16LE)))
+                        .error())
+                .contains("UTF-16");
         assertThat(row("listed1").isNull()).isFalse();
 
         Path joined = file("\uFEFFuser\r\nlisted1\r\n\uFEFFlisted2\r\n");

@@ -97,7 +97,8 @@ public final class CsvEvents {
     private void take(long line, List<CsvCell> cells) throws IOException {
         if (isBlank(cells, 0) || line == header.line()) return;
         if (line <= remarks.takenLines()) {
-            if (line > header.line()) listener.passedOver(line, LineHashes.ofCsv(cells));
+            boolean repeatsHeader = header.hasName(cells.getFirst().text()) && header.hasSameNames(cells);
+            if (line > header.line() && !repeatsHeader) listener.passedOver(line, LineHashes.ofCsv(cells));
         } else if (line < header.line()) leaveOutTitle(line, cells);
         else if (isHeaderToo(line, cells)) leaveOutHeader(line, cells);
         else {

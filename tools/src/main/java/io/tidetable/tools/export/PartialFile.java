@@ -22,8 +22,8 @@ record PartialFile(Path path, FileChannel channel) implements AutoCloseable {
         Path folder = target.toAbsolutePath().resolveSibling(".");
         String start = target.getFileName() + ".";
         String name = Pattern.quote(start) + "\\d+" + Pattern.quote(ENDING);
-        try (DirectoryStream<Path> others =
-                Files.newDirectoryStream(folder, file -> file.getFileName().toString().matches(name))) {
+        try (DirectoryStream<Path> others = Files.newDirectoryStream(
+                folder, file -> file.getFileName().toString().matches(name))) {
             for (Path other : others) deleteIfAbandoned(other);
         } catch (AccessDeniedException _) {
             // A drop folder takes files, but may not be listed.

@@ -1,6 +1,5 @@
 package io.tidetable.tools.export;
 
-import java.nio.channels.Channels;
 import io.tidetable.client.RowPage;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.TidetableException;
@@ -12,6 +11,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;

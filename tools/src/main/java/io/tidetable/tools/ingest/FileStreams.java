@@ -6,6 +6,7 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.tools.ingest.stream.FileIndex;
 import io.tidetable.tools.ingest.stream.FilePath;
 import io.tidetable.tools.ingest.stream.FileState;
+import io.tidetable.tools.ingest.stream.FirstEvents;
 import io.tidetable.tools.ingest.stream.LinePlace;
 import io.tidetable.tools.text.Printable;
 import io.tidetable.tools.upgrade.ReleasedFiles;
@@ -25,13 +26,15 @@ import org.jspecify.annotations.Nullable;
  * Finds the stream of a file for which the user named none. The first rule that fits decides.
  *
  * <ol>
- *   <li>A file that has a stream's path, and begins with the bytes that the stream remembers, goes on with that stream.
+ *   <li>A file that begins with the bytes of the last file at its path goes on with that file's stream, unless that has moved.
  *   <li>With {@code --same-as}, the file goes on with that stream.
  *   <li>A file that begins with the whole of one that an earlier release took goes on with that file's stream.
  *   <li>Without {@code --apply-whole}, a file is refused if it has a stream's first event, or has a stream's path and holds
  *       that stream's last event.
  *   <li>Any other file gets a new stream.
  * </ol>
+ *
+ * Without {@code --apply-whole}, a file is also refused if its new lines hold the whole of another stream's file.
  */
 public final class FileStreams {
     /**
@@ -46,6 +49,7 @@ public final class FileStreams {
     private final FilePath path;
     private final Opening opening;
     private final FileIndex byPath;
+    private final FirstEvents firstEvents;
 
     /** One for each hash of the opening, so the last is that of the first event. */
     private final List<FileIndex> byFirstEvent;
@@ -61,7 +65,11 @@ public final class FileStreams {
         path = input.path();
         var askedByPath = FileIndex.ofPath(client, source, path);
         opening = Opening.of(input, source);
-        byFirstEvent = awaitAll(opening.hashes().stream().map(hash -> FileIndex.ofFirstEvent(client, source, hash)));
+        var askedByFirstEvent = opening.hashes().stream()
+                .map(hash -> FileIndex.ofFirstEvent(client, source, hash))
+                .toList();
+        firstEvents = new FirstEvents(client, source);
+        byFirstEvent = awaitAll(askedByFirstEvent.stream());
         byPath = Futures.await(askedByPath);
         Stream<String> names = Stream.concat(byPath.streams().stream(), withFirstEvent().stream());
         for (var stream : awaitAll(Stream.concat(names, Stream.ofNullable(sameAs))
@@ -76,8 +84,7 @@ public final class FileStreams {
     public Found find(@Nullable String sameAs, boolean applyWhole, Resumption.Trust trust) throws IOException {
         if (opening.hashes().isEmpty()) return new Found(Start.ofNew(ownPrefix() + 0), false, "");
         for (Survey survey : surveys)
-            if (hadPath(survey) && survey.isSameFile())
-                return new Found(Start.of(survey.stream, survey.state), false, "");
+            if (hasPath(survey) && survey.isSameFile()) return new Found(survey.start(), false, "");
         if (sameAs != null) return sameAs(sameAs, trust);
         // Another run has found that this file is new, and has committed nothing so far.
         for (String stream : withFirstEvent())
@@ -108,6 +115,26 @@ public final class FileStreams {
                 pathIsKnown ? "another file had this path before, so all events of this one are new" : "");
     }
 
+    /** Refuses new lines that hold the whole of another stream's file. */
+    public void refuseHeldFile(NewEvents events) throws IOException {
+        // A run that was cut short has checked just these bytes, or was told to apply them.
+        for (Survey survey : surveys)
+            if (survey.stream.equals(events.start().stream())
+                    && survey.state.sha256().equals(events.print().whole())) return;
+        HeldFiles.Held held =
+                new HeldFiles(client, events).find(firstEvents.hashes()).orElse(null);
+        if (held == null) return;
+        String moved = events.start().offset() > 0
+                ? ""
+                : " If this is that file, moved or edited, send only what follows its events with --same-as "
+                        + held.stream();
+        throw new IOException(Printable.printable("this file holds all "
+                + held.state().last().events() + " events of "
+                + held.state().path().text() + ", which another run has taken; the last is in line " + held.lastLine()
+                + ". Nothing was applied, since they would count twice. Take those lines out or, if they are new events,"
+                + " use --apply-whole." + moved));
+    }
+
     /**
      * Lists the stream under the file's first event and path. Call it before anything is sent.
      *
@@ -121,6 +148,7 @@ public final class FileStreams {
                     || !byFirstEvent.getLast().tryToAdd(stream).streams().contains(stream)) throw new Overtaken();
         } else if (firstEvent == opening.firstEvent()) byFirstEvent.getLast().add(stream);
         else Futures.await(FileIndex.ofFirstEvent(client, source, firstEvent)).add(stream);
+        firstEvents.add(firstEvent);
         byPath.add(stream);
     }
 
@@ -135,18 +163,18 @@ public final class FileStreams {
                 .findFirst()
                 .orElse(null);
         if (survey == null) return new Found(compared(stream, offset, trust), true, "");
-        Start start = Start.of(stream, survey.state);
-        if (survey.isSameFile()) return new Found(start, true, "");
+        if (survey.isSameFile()) return new Found(survey.start(), true, "");
         boolean sameFirstEvent = survey.hasSameBytes() || opening.hashes().contains(survey.state.firstEvent());
-        if (sameFirstEvent && survey.endsEarlier())
-            return new Found(
-                    start.pastAll(survey.records()),
-                    false,
-                    "this file ends before line " + survey.state.last().line()
-                            + ", where the stream stands, so it is taken for an older copy");
-        LinePlace place = survey.endOfTakenEvents(sameFirstEvent);
+        boolean vouched = trust == Resumption.Trust.ASSUMED;
+        LinePlace place = survey.endOfTakenEvents(sameFirstEvent, vouched);
+        if (survey.state.skips().below() > 0 && !vouched)
+            throw new IOException(
+                    "cannot tell whether the lines after line " + place.line() + " are new, since an earlier run"
+                            + " skipped " + survey.state.skips().below()
+                            + " bad lines there. Nothing was applied. Take out those"
+                            + " that you have sent from another file, and add --assume-same to send all that follows that line.");
         return new Found(
-                start.inCopy(opening.firstEvent(), place),
+                Start.inCopy(stream, survey.state, opening.firstEvent(), place),
                 true,
                 "going on after line " + place.line() + ". Changes in that line or above it are not applied");
     }
@@ -194,6 +222,10 @@ public final class FileStreams {
 
     private Start compared(String stream, long committed, Resumption.Trust trust) throws IOException {
         return new Resumption(client, source, input, stream, committed).find(trust);
+    }
+
+    private boolean hasPath(Survey survey) {
+        return byPath.isNewest(survey.stream) && survey.state.path().hash() == path.hash();
     }
 
     private boolean hadPath(Survey survey) {

@@ -6,6 +6,7 @@ import io.tidetable.client.OverlapException;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
 import io.tidetable.tools.ingest.stream.LinePlace;
+import io.tidetable.tools.ingest.stream.Skips;
 import io.tidetable.tools.input.LineListener;
 import io.tidetable.tools.input.Remarks;
 import io.tidetable.tools.input.Spool;
@@ -119,7 +120,7 @@ public record Resumption(Tidetable client, Schema source, EventInput input, Stri
 
     private Start start(Reading reading, long uncompared) {
         BitSet fields = reading.spool.namedFields();
-        Start start = new Start(stream, committed, reading.last, reading.firstEvent, fields, uncompared);
+        Start start = new Start(stream, committed, reading.last, reading.firstEvent, fields, uncompared, Skips.NONE);
         return reading.last.events() < committed ? start.pastAll(reading.last.events()) : start;
     }
 

@@ -2,6 +2,7 @@ package io.tidetable.tools.ingest;
 
 import io.tidetable.tools.ingest.stream.FileState;
 import io.tidetable.tools.ingest.stream.LinePlace;
+import io.tidetable.tools.ingest.stream.Skips;
 import java.util.BitSet;
 
 /**
@@ -13,24 +14,42 @@ import java.util.BitSet;
  * @param fields the numbers of the fields that the stream's events have had
  * @param uncompared how many of the stream's events are taken for the input's without proof
  */
-public record Start(String stream, long offset, LinePlace after, long firstEvent, BitSet fields, long uncompared) {
+public record Start(
+        String stream, long offset, LinePlace after, long firstEvent, BitSet fields, long uncompared, Skips skips) {
     public static Start ofNew(String stream) {
-        return new Start(stream, 0, LinePlace.START, 0, new BitSet(), 0);
+        return new Start(stream, 0, LinePlace.START, 0, new BitSet(), 0, Skips.NONE);
     }
 
-    public static Start of(String stream, FileState state) {
-        return new Start(stream, state.offset(), state.last(), state.firstEvent(), BitSet.valueOf(state.fields()), 0);
+    static Start of(String stream, FileState state, LinePlace last) {
+        return new Start(
+                stream, state.offset(), last, state.firstEvent(), BitSet.valueOf(state.fields()), 0, state.skips());
     }
 
-    /** The same stream, for an edited copy of its file. */
-    Start inCopy(long firstEventOfCopy, LinePlace place) {
-        return new Start(stream, offset, place, firstEventOfCopy, fields, place.events());
+    /** For an edited copy of the stream's file, which has the last event in that place. */
+    static Start inCopy(String stream, FileState state, long firstEvent, LinePlace last) {
+        Skips skips = Skips.NONE.settling(state.skips().settled());
+        return new Start(
+                stream, state.offset(), last, firstEvent, BitSet.valueOf(state.fields()), last.events(), skips);
     }
 
-    /** For an older copy of the stream's file, of which nothing is to be sent. */
+    Start with(Skips other) {
+        return new Start(stream, offset, after, firstEvent, fields, uncompared, other);
+    }
+
+    /** How many of the input's first lines earlier runs have sent or left out. */
+    public long takenLines() {
+        return Math.max(after.line(), skips.lastLine());
+    }
+
+    /** How many bad lines earlier runs have left out. */
+    public long skipped() {
+        return after.skipped() + skips.below();
+    }
+
+    /** For an input whose events are the first of the stream's, so that nothing is to be sent. */
     Start pastAll(long events) {
         return new Start(
-                stream, offset, new LinePlace(Long.MAX_VALUE, 0, 0, events, 0), firstEvent, fields, uncompared);
+                stream, offset, new LinePlace(Long.MAX_VALUE, 0, 0, events, 0), firstEvent, fields, uncompared, skips);
     }
 
     public boolean isPastAll() {

@@ -9,22 +9,23 @@ import io.tidetable.tools.text.Printable;
 import java.io.IOException;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.OptionalLong;
+import java.util.Objects;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** What a file has in common with the one that a stream remembers. */
 public final class Survey {
     final String stream;
     final FileState state;
     private boolean sameBytes;
-    private OptionalLong hashAtLastLine = OptionalLong.empty();
+    private boolean lastLineGrew;
     private long linesWithLastEvent;
-    private long lineOfLastEvent;
-    private long hashAboveLastEvent;
-    private long hashAboveLastLine;
-    private long recordHash;
-    private long lines;
-    private long records;
+
+    /** The record that ends a start of the file which has just the stream's records. */
+    private @Nullable LinePlace afterSameRecords;
+
+    private @Nullable LinePlace withLastEvent;
+    private @Nullable LinePlace inLastLine;
 
     public Survey(String stream, FileState state) {
         this.stream = stream;
@@ -37,33 +38,42 @@ public final class Survey {
         NavigableSet<Long> lengths = new TreeSet<>();
         surveys.forEach(survey -> lengths.add(survey.state.bytes()));
         Fingerprint print = input.scan(source, lengths, new LineListener() {
+            private long records;
+            private long run;
+            private long hashAbove;
+
             @Override
             public void passedOver(long line, long hash) {
-                for (Survey survey : surveys) survey.see(line, hash);
+                records++;
+                run = RunHash.next(run, hash);
+                for (Survey survey : surveys) survey.see(line, hash, hashAbove, records, run);
+                hashAbove = hash;
             }
         });
-        for (Survey survey : surveys)
+        for (Survey survey : surveys) {
             survey.sameBytes = survey.state.sha256().equals(print.starts().get(survey.state.bytes()));
-    }
-
-    private void see(long line, long hash) {
-        lines = line;
-        records++;
-        long hashAbove = recordHash;
-        recordHash = hash;
-        if (line == state.last().line()) {
-            hashAtLastLine = OptionalLong.of(hash);
-            hashAboveLastLine = hashAbove;
+            survey.lastLineGrew = survey.sameBytes && print.withinLines().contains(survey.state.bytes());
         }
-        if (hash != state.last().hash()) return;
-        linesWithLastEvent++;
-        lineOfLastEvent = line;
-        hashAboveLastEvent = hashAbove;
     }
 
-    /** Whether the file is the stream's, grown or not. A last line that had no line end must not have grown. */
+    private void see(long line, long hash, long hashAbove, long records, long run) {
+        LinePlace last = state.last();
+        if (line == last.line()) inLastLine = last.movedTo(line, hash, hashAbove);
+        if (hash != last.hash()) return;
+        linesWithLastEvent++;
+        withLastEvent = last.movedTo(line, hash, hashAbove);
+        if (records == state.taken().records() && run == state.taken().hash()) afterSameRecords = withLastEvent;
+    }
+
+    /** Whether the file is the stream's, grown or not. A last event that had no line end must not have grown. */
     public boolean isSameFile() {
-        return sameBytes && hasLastEventInPlace();
+        return sameBytes && inLastLine != null && (!lastLineGrew || hasLastEventInPlace());
+    }
+
+    /** Where the stream goes on in its own file. A line that was skipped while it was half written is read again. */
+    public Start start() {
+        Start start = Start.of(stream, state, Objects.requireNonNull(inLastLine));
+        return lastLineGrew ? start.with(state.skips().withoutLast()) : start;
     }
 
     /** Whether the file begins with the bytes that the stream remembers. Their last line may have grown. */
@@ -76,43 +86,44 @@ public final class Survey {
     }
 
     /**
-     * Where the stream's events end in a file that the user says is an edited copy of the stream's. That is the line with
-     * the stream's last event. If no one line has that event and the file begins as before, it is the same line as before.
+     * Where the stream's events end in a file that the user says is an edited copy of the stream's.
      *
      * @param sameFirstEvent whether the file begins with the stream's first event
+     * @param vouched whether the user says that the line which had the last event still has it
      * @throws IOException if nothing in the file shows the place
      */
-    LinePlace endOfTakenEvents(boolean sameFirstEvent) throws IOException {
-        LinePlace last = state.last();
-        if (linesWithLastEvent == 1 && !mayBeAnEqualLine(sameFirstEvent))
-            return last.movedTo(lineOfLastEvent, last.hash(), hashAboveLastEvent);
-        if (sameFirstEvent && (hasLastEventInPlace() || (linesWithLastEvent == 0 && hashAtLastLine.isPresent())))
-            return last.movedTo(last.line(), hashAtLastLine.getAsLong(), hashAboveLastLine);
-        String finding = linesWithLastEvent == 1
-                ? "line " + lineOfLastEvent + " equals that stream's last event, but follows another line"
-                : (linesWithLastEvent == 0 ? "none" : linesWithLastEvent)
-                        + " of its lines hold that stream's last event";
+    LinePlace endOfTakenEvents(boolean sameFirstEvent, boolean vouched) throws IOException {
+        if (afterSameRecords != null) return afterSameRecords;
+        if (sameBytes && inLastLine != null) return inLastLine;
+        boolean wasRepeated = state.taken().equalToLast() > 1;
+        if (withLastEvent != null
+                && linesWithLastEvent == 1
+                && !wasRepeated
+                && !mayBeAnEqualLine(withLastEvent, sameFirstEvent)) return withLastEvent;
+
+        String ways = "Send the new lines from a file of their own.";
+        if (inLastLine != null && inLastLine.hashAbove() == state.last().hashAbove()) {
+            if (vouched) return inLastLine;
+            ways = "If line " + inLastLine.line()
+                    + " is that event, edited or not, add --assume-same to go on after it."
+                    + " Otherwise send the new lines from a file of their own.";
+        }
+        String finding = withLastEvent == null || linesWithLastEvent > 1
+                ? (withLastEvent == null ? "none" : linesWithLastEvent) + " of its lines hold that stream's last event"
+                : "line " + withLastEvent.line() + " equals that stream's last event, but "
+                        + (wasRepeated ? "so did an earlier event" : "follows another line");
         throw new IOException(Printable.printable("cannot tell where this file goes on from stream '" + stream + "': "
-                + finding + ". Nothing was applied. Send the new lines from a file of their own."));
+                + finding + ". Nothing was applied. " + ways));
     }
 
     /** Whether the one line that equals the last event may be another event, since both its place and the line above it differ. */
-    private boolean mayBeAnEqualLine(boolean sameFirstEvent) {
-        boolean allAboveWereCutOff = hashAboveLastEvent == 0 && !sameFirstEvent;
+    private boolean mayBeAnEqualLine(LinePlace found, boolean sameFirstEvent) {
+        boolean allAboveWereCutOff = found.hashAbove() == 0 && !sameFirstEvent;
         long above = state.last().hashAbove();
-        return !hasLastEventInPlace() && !allAboveWereCutOff && above != 0 && above != hashAboveLastEvent;
-    }
-
-    /** Whether the file ends before the line of the stream's last event, and no one line above has that event. */
-    boolean endsEarlier() {
-        return lines < state.last().line() && linesWithLastEvent != 1;
-    }
-
-    long records() {
-        return records;
+        return !hasLastEventInPlace() && !allAboveWereCutOff && above != 0 && above != found.hashAbove();
     }
 
     private boolean hasLastEventInPlace() {
-        return hashAtLastLine.equals(OptionalLong.of(state.last().hash()));
+        return inLastLine != null && inLastLine.hash() == state.last().hash();
     }
 }

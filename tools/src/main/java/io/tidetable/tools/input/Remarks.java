@@ -20,6 +20,7 @@ public final class Remarks {
     private final long takenLines;
     private final boolean silent;
     private long skipped;
+    private long lastSkipped;
     private long heldBackFrom;
 
     public Remarks(Consumer<String> say, boolean skipBadLines) {
@@ -91,6 +92,7 @@ public final class Remarks {
         RefusedException refusal = Lines.atLine(line, cause);
         if (!skipBadLines) throw refusal;
         skipped++;
+        lastSkipped = line;
         say("skipping " + refusal.getMessage());
     }
 
@@ -103,6 +105,11 @@ public final class Remarks {
 
     public long skipped() {
         return skipped;
+    }
+
+    /** The last bad line that was left out, or 0. */
+    public long lastSkipped() {
+        return lastSkipped;
     }
 
     public boolean skipsBadLines() {

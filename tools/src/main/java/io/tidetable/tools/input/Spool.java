@@ -61,12 +61,23 @@ public final class Spool implements AutoCloseable {
 
     public Spool(Schema source) throws IOException {
         this.source = source;
-        file = FileChannel.open(
+        file = unnamedFile();
+        out = new DataOutputStream(Channels.newOutputStream(file));
+    }
+
+    public static FileChannel unnamedFile() throws IOException {
+        return FileChannel.open(
                 Files.createTempFile("tidetable-", ".spool"),
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE,
                 StandardOpenOption.DELETE_ON_CLOSE);
-        out = new DataOutputStream(Channels.newOutputStream(file));
+    }
+
+    /** Explains a failed write to such a file. */
+    public static IOException unwritten(IOException cause) {
+        return new IOException(
+                "cannot write a temporary file in " + System.getProperty("java.io.tmpdir") + ": " + cause.getMessage(),
+                cause);
     }
 
     public Schema source() {
@@ -101,9 +112,7 @@ public final class Spool implements AutoCloseable {
             out.writeInt(batch.sizeBytes());
             out.write(batch.toBytes());
         } catch (IOException e) {
-            throw new IOException(
-                    "cannot write a temporary file in " + System.getProperty("java.io.tmpdir") + ": " + e.getMessage(),
-                    e);
+            throw unwritten(e);
         }
         records += batch.count();
         batch.moveNamedTo(named);

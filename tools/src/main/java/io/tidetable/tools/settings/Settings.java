@@ -1,11 +1,8 @@
 package io.tidetable.tools.settings;
 
-import java.util.regex.Matcher;
-import java.util.function.BiConsumer;
-import io.tidetable.wire.TextFile;
 import io.tidetable.node.security.PrivateFiles;
+import io.tidetable.wire.TextFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,6 +12,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -50,7 +49,8 @@ public record Settings(Map<String, List<String>> values) {
                 throw new IllegalArgumentException(
                         "%s: a comment needs a line of its own; if the %s is a part of the value, write \\%2$s"
                                 .formatted(where, sign.group()));
-            if (value.matches("[\"'].*")) throw new IllegalArgumentException(where + ": write the value without quotes");
+            if (value.matches("[\"'].*"))
+                throw new IllegalArgumentException(where + ": write the value without quotes");
         });
     }
 
@@ -125,7 +125,9 @@ public record Settings(Map<String, List<String>> values) {
         upper.values.forEach((name, all) -> merged.merge(
                 name,
                 all,
-                (below, above) -> name.equals(PARAM) ? Stream.concat(below.stream(), above.stream()).toList() : above));
+                (below, above) -> name.equals(PARAM)
+                        ? Stream.concat(below.stream(), above.stream()).toList()
+                        : above));
         return new Settings(merged);
     }
 
@@ -135,7 +137,10 @@ public record Settings(Map<String, List<String>> values) {
         values.forEach((name, all) -> all.forEach(value -> {
             if (!value.equals(value.strip()) || value.lines().count() > 1)
                 throw new IllegalArgumentException(name + " cannot have a line break, or a space at either end");
-            text.append(name).append(" = ").append(TO_ESCAPE.matcher(value).replaceAll("\\\\")).append('\n');
+            text.append(name)
+                    .append(" = ")
+                    .append(TO_ESCAPE.matcher(value).replaceAll("\\\\"))
+                    .append('\n');
         }));
         PrivateFiles.write(file, text.toString());
     }

@@ -18,10 +18,13 @@ import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.batch.StreamState;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -75,11 +78,20 @@ class EventSenderTest {
                     .mapToObj(n -> new LinePlace(n, n, n - 1, n, 0))
                     .toList();
             var input = new EventInput(new EventFile(), "file", "file", false);
-            var print = new Fingerprint(0, "", new TreeMap<>());
+            var print = new Fingerprint(0, "", new TreeMap<>(), Set.of());
             new EventSender(
                             client,
                             new NewEvents(
-                                    input, Start.ofNew("file"), spool, 1, ends, print, new BitSet(), Remarks.silent(0)),
+                                    input,
+                                    Start.ofNew("file"),
+                                    spool,
+                                    1,
+                                    ends,
+                                    print,
+                                    new BitSet(),
+                                    Remarks.silent(0),
+                                    new RecordLog(MemorySegment.NULL),
+                                    Map.of()),
                             false,
                             false)
                     .send();

@@ -43,7 +43,10 @@ public record FileIndex(Tidetable client, Schema source, String name, long chang
 
     /** Adds the stream, unless the list has been changed since it was read. Returns the list as it is afterwards. */
     public FileIndex tryToAdd(String stream) {
-        if (streams.contains(stream)) return this;
+        return streams.contains(stream) ? this : tryToPutFirst(stream);
+    }
+
+    private FileIndex tryToPutFirst(String stream) {
         try {
             var after = Futures.await(client.send(name, changes, changes + 1, new EventBatch(source), with(stream)));
             return new FileIndex(client, source, name, after.nextOffset(), decode(after.state()));
@@ -52,15 +55,20 @@ public record FileIndex(Tidetable client, Schema source, String name, long chang
         }
     }
 
-    /** Adds the stream, whatever other runs add meanwhile. */
+    /** Makes the stream the newest, whatever other runs add meanwhile. */
     public void add(String stream) {
         FileIndex index = this;
-        while (!index.streams.contains(stream)) index = index.tryToAdd(stream);
+        while (!index.isNewest(stream)) index = index.tryToPutFirst(stream);
+    }
+
+    public boolean isNewest(String stream) {
+        return streams.indexOf(stream) == 0;
     }
 
     private StreamState with(String stream) {
         for (int count = MAX_STREAMS; ; count--) {
             byte[] state = CODEC.encode(new State(Stream.concat(Stream.of(stream), streams.stream())
+                    .distinct()
                     .limit(count)
                     .toList()));
             if (state.length <= StreamState.MAX_BYTES) return new StreamState(state);

@@ -11,7 +11,7 @@ import java.nio.file.Path;
  * @param hash of the whole path
  */
 public record FilePath(String text, long hash) {
-    private static final int MAX_CHARS = 160;
+    private static final int MAX_CHARS = 128;
 
     public static FilePath of(String file) {
         String path = Path.of(file).toAbsolutePath().normalize().toString();

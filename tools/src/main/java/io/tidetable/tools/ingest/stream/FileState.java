@@ -2,7 +2,9 @@ package io.tidetable.tools.ingest.stream;
 
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.batch.StreamState;
+import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.MalformedException;
+import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.StoredCodec;
 import java.util.BitSet;
 import java.util.Optional;
@@ -18,7 +20,15 @@ import java.util.Optional;
  * @param fields as a {@link BitSet}, the numbers of the source's fields that the file has had
  */
 public record FileState(
-        long offset, FilePath path, long firstEvent, LinePlace last, long bytes, String sha256, byte[] fields) {
+        long offset,
+        FilePath path,
+        long firstEvent,
+        LinePlace last,
+        long bytes,
+        String sha256,
+        byte[] fields,
+        @Since(Format.V7) TakenRecords taken,
+        @Since(Format.V7) Skips skips) {
     /** Later fields are not remembered, so that the state stays within its limit. */
     public static final int MAX_FIELDS = 2048;
 

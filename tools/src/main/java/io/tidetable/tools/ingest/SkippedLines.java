@@ -1,0 +1,49 @@
+package io.tidetable.tools.ingest;
+
+import io.tidetable.client.Schema;
+import io.tidetable.tools.input.LineListener;
+import io.tidetable.tools.input.Spool;
+import java.io.IOException;
+
+/**
+ * The lines that earlier runs left out as bad, and that this run's options or job can read. No run applies them, since they may
+ * have been sent from another file. So a run that meets any must not report success.
+ *
+ * @param readable how many they are, without those of which the user has said that they know
+ */
+public record SkippedLines(Start start, long readable) {
+    public static SkippedLines of(EventInput input, Schema source, Start start) throws IOException {
+        if (start.skipped() == 0) return new SkippedLines(start, 0);
+        var counter = new LineListener() {
+            long events;
+            boolean past;
+
+            @Override
+            public void event(long line, long hash, long skippedBefore) {
+                past = line > start.takenLines();
+                if (!past) events++;
+            }
+
+            @Override
+            public boolean hasEnough() {
+                return past;
+            }
+        };
+        try (Spool spool = new Spool(source)) {
+            input.tryOut(spool, 0, counter);
+        }
+        return new SkippedLines(
+                start, counter.events - start.after().events() - start.skips().settled());
+    }
+
+    /** The start from which the stream will remember that the user knows of them. */
+    public Start settled() {
+        return start.with(start.skips().settling(start.skips().settled() + readable));
+    }
+
+    public IllegalStateException failure(long applied) {
+        return new IllegalStateException("committed " + applied + " new events, but an earlier run skipped " + readable
+                + " bad lines that can be read now. No later run takes those, since they may have been sent already."
+                + " Unless they have, send them from a file of their own. Then run this with --assume-same.");
+    }
+}
