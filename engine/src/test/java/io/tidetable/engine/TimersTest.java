@@ -15,6 +15,7 @@ import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.frame.Resent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -117,6 +118,36 @@ class TimersTest {
                     .satisfies(letter -> assertThat(letter).contains("ring", "retry:timer:ring"));
             assertThat(rig.read("alarms", "broken")).containsExactly(0L);
             assertThat(rig.scan("rings", rig.committed)).isEmpty();
+        }
+    }
+
+    @Test
+    void aResentFiringDoesNothingOnceItsTimerIsSetAnewOrItsRowIsGone() {
+        try (Rig rig = new Rig(TimersTest::alarms, 2, 1)) {
+            rig.send("import:alarms", Packing.pack("cleared", 0L), Packing.pack("anew", 900_000L))
+                    .commit();
+            for (String key : List.of("cleared", "anew", "gone")) rig.send("retry:timer:ring", Packing.pack(key, 500L));
+            rig.commit();
+            rig.recoverAll();
+
+            assertThat(rig.scan("rings", rig.committed)).containsOnlyKeys("cleared");
+            assertThat(rig.read("alarms", "anew")).containsExactly(900_000L);
+            assertThat(rig.read("alarms", "gone")).isNull();
+            assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed).values())
+                    .hasSize(2)
+                    .allSatisfy(letter -> assertThat(letter).contains(Resent.OUTDATED_FIRING));
+        }
+    }
+
+    /** A row does not record that its timer was set in between, so it looks as the failed firing left it. */
+    @Test
+    void expectedToFailNorOnceItsTimerHasBeenSetAnewAndCancelled() {
+        try (Rig rig = new Rig(TimersTest::alarms, 2, 1)) {
+            rig.send("settings", Packing.pack("k", 900_000L), Packing.pack("k", CANCEL))
+                    .commit();
+            rig.send("retry:timer:ring", Packing.pack("k", 500L));
+            var rings = rig.scan("rings", rig.commit());
+            assertThatThrownBy(() -> assertThat(rings).isEmpty()).isInstanceOf(AssertionError.class);
         }
     }
 

@@ -8,6 +8,7 @@ import io.tidetable.engine.flow.Pipe;
 import io.tidetable.engine.flow.RecordFailedError;
 import io.tidetable.engine.flow.Shuffle;
 import io.tidetable.engine.plan.EventTimeBuffer;
+import io.tidetable.engine.plan.OutdatedFiring;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.store.RowEditor;
 import io.tidetable.engine.task.TaskState;
@@ -19,7 +20,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a stage's fold on one thread, and is what the fold sees of its epoch. */
-final class StageContext extends Pipe implements Context, EventTimeBuffer.Lateness {
+final class StageContext extends Pipe implements Context, EventTimeBuffer.Lateness, OutdatedFiring.Occasion {
     private final KeyedFlow.@Nullable Fold fold;
     private final int key;
     private final Shuffle shuffle;
@@ -80,6 +81,11 @@ final class StageContext extends Pipe implements Context, EventTimeBuffer.Latene
     @Override
     public long timeMillis() {
         return timeMillis;
+    }
+
+    @Override
+    public boolean isReplay() {
+        return replaying;
     }
 
     @Override

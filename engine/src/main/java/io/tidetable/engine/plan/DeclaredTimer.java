@@ -84,9 +84,11 @@ final class DeclaredTimer implements TimerField {
         return new DeclaredFlow(firings, toString(), round).keyBy(key).fold(name, table, emits, fold);
     }
 
-    /** A dead letter that is sent again must not clear a timer that has been set since. */
     private void fire(KeyedFlow.Fold fold, Tuple firing, Row row, Context context) {
         long due = firing.get(time);
+        // Lineage holds only the firings that were folded, and earlier releases folded outdated ones too.
+        if (!firing.get(cancels) && isOutdated(due, row) && !((OutdatedFiring.Occasion) context).isReplay())
+            throw new OutdatedFiring();
         RowEditor editor = (RowEditor) row;
         long passedDeadline = inEventTime ? 0 : editor.deadlineBeforeRestore();
         if (row.timer(this) == due) row.cancelTimer(this);
@@ -97,6 +99,11 @@ final class DeclaredTimer implements TimerField {
         // It would fire again and again, ahead of all the key's records.
         if (inEventTime && row.timer(this) != 0 && row.timer(this) <= due)
             throw new IllegalStateException(this + " fired for " + due + ", and can only be set to a later time");
+    }
+
+    /** Only a dead letter that is sent again can be. Its failure left the timer cleared. */
+    private boolean isOutdated(long due, Row row) {
+        return !builtIn && (!row.exists() || (row.timer(this) != 0 && row.timer(this) != due));
     }
 
     String name() {

@@ -37,6 +37,10 @@ public record Resent(byte[] key, String stage, String source, BatchKind kind) {
     /** The stage of a letter whose sender could not pack it. */
     public static final String DECODING = "(decode)";
 
+    /** The cause of the letter that a timer's firing leaves if it is sent again too late. */
+    public static final String OUTDATED_FIRING =
+            "the timer has been set anew or its row is gone, so the firing did nothing";
+
     /** Whether a letter of that stage failed in a read task, after its sender had packed it. */
     public static boolean isReading(String stage) {
         return stage.equals(READING) || stage.equals(READING_BUNDLE) || stage.equals(READING_DATED_ROW);
