@@ -260,12 +260,11 @@ public final class IngestService {
                     request.id(),
                     Refusal.INVALID,
                     "the cluster has " + ClusterState.MAX_STREAMS + " streams: reuse one, or run close-streams"));
-        if (request.isOutdatedBy(state.job().catalog()) && hasNewEvents(request, position))
-            return Optional.of(new Reply.Refused(
-                    request.id(),
-                    Refusal.INVALID,
-                    "a deploy has added a field since these events were packed",
-                    RefusalDetail.SOURCE_GREW));
+        if (hasNewEvents(request, position)) {
+            Optional<Reply.Refused> outdated =
+                    OutdatedBatches.refusal(request, state.job().catalog());
+            if (outdated.isPresent()) return outdated;
+        }
         // Held here, the batch could still commit after its sender had given up, so the sender would learn no outcome.
         if (isKeptOut(position.stream()) && needsAdmission(request, position)) {
             lag.pushedBack(position.stream(), queuedNanos);
@@ -335,11 +334,19 @@ public final class IngestService {
             stream.abandon(whyItWaits(id));
         });
         // No epoch is open at a tick. So if this node knows the state of the tick, no epoch can take what it drops now.
-        if ((paused || gate.isClosed() || !full.isEmpty())
-                && tick.version() == version
-                && !state.arrears().any()) streams.forEach(this::refuseHeld);
+        if (tick.version() == version && !state.arrears().any()) {
+            streams.forEach(this::refuseIfDropped);
+            if (paused || gate.isClosed() || !full.isEmpty()) streams.forEach(this::refuseHeld);
+        }
         if (paused || gate.isClosed() || !only.isEmpty() || !full.isEmpty()) answer();
         reporter.tick(tick);
+    }
+
+    private void refuseIfDropped(StreamId id, Backlog stream) {
+        if (stream.heldBytes() == 0
+                || !OutdatedBatches.isDropped(id.source(), state.job().catalog())) return;
+        long next = state.stream(id).next();
+        stream.drop(batch -> batch.from() >= next && batch.to() > batch.from(), OutdatedBatches::ofDropped);
     }
 
     private void refuseHeld(StreamId id, Backlog stream) {
