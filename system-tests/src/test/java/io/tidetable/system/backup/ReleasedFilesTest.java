@@ -34,6 +34,7 @@ class ReleasedFilesTest {
     void theNodesFoldersRememberThem(Path archive) throws Exception {
         unpack(archive, folder);
         try (var cluster = LocalCluster.start(folder, LocalCluster.Options.DEFAULTS)) {
+            if (!archive.endsWith("8692ae8.tar.xz")) declareMoved(cluster);
             assertNoFileIsAppliedTwice(cluster);
             assertNoLetterIsAppliedTwice(cluster);
         }
@@ -46,9 +47,21 @@ class ReleasedFilesTest {
         try (var cluster =
                 LocalCluster.start(folder.resolve("new"), LocalCluster.Options.DEFAULTS.with("partitions", 7))) {
             Run.on(cluster, "restore", folder.resolve("backup")).json();
+            if (!archive.endsWith("8692ae8.tar.xz")) declareMoved(cluster);
             assertNoFileIsAppliedTwice(cluster);
             assertNoLetterIsAppliedTwice(cluster);
         }
+    }
+
+    /** Since 0.7.0 a stream remembers its file's path, and the archive was unpacked elsewhere. */
+    private void declareMoved(LocalCluster cluster) {
+        Stream.of("plain.jsonl", "table.csv", "zipped.jsonl.gz", "skips.csv", "grown.jsonl", "lone.csv")
+                .parallel()
+                .forEach(name -> {
+                    String refusal = Run.on(cluster, "ingest", input(name)).error();
+                    assertThat(refusal).contains("begins with the whole of");
+                    assertThat(applied(cluster, name + refusal.replaceAll("(?s).*( --same-as \\S+).*", "$1"))).containsOnly(0);
+                });
     }
 
     private void assertNoFileIsAppliedTwice(LocalCluster cluster) throws IOException {
