@@ -6,14 +6,20 @@ import io.tidetable.core.read.Reads;
 import io.tidetable.core.read.View;
 import io.tidetable.core.wal.IncomingUpdate;
 import io.tidetable.core.wal.Updates;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.RowUpdateReader;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.frame.UpdateFrame;
+import java.util.List;
 
 /** Holds a client's update to the limits, the catalog and the client's rights. */
 record UpdateCheck(Reads reads, GatedTables gated) implements Updates.Check {
+    /** Adds from this size on soon reach an integer's limit, and their verdicts then tell the integer's value. */
+    private static final double TESTING_AMOUNT = 0x1p48;
+
     @Override
     public boolean passes(IncomingUpdate update) {
         View view = reads.view();
@@ -32,8 +38,10 @@ record UpdateCheck(Reads reads, GatedTables gated) implements Updates.Check {
                                 + "' takes no updates until the job's copies have loaded, since its changes look one up");
                 return false;
             }
-            if (update.caller().mayRead(table) || !isConditional(body)) return true;
-            update.refuse(Refusal.FORBIDDEN, "a condition tells what the row holds, so it needs the read right too");
+            if (update.caller().mayRead(table) || !testsTheRow(body, view.catalog())) return true;
+            update.refuse(
+                    Refusal.FORBIDDEN,
+                    "a condition tells what the row holds, and so does an add of 2^48 or more, which may not fit; so they need the read right too");
         } catch (RestoreGate.Closed closed) {
             update.caller().reply(closed.refusal(request.id()));
         } catch (MalformedException e) {
@@ -59,8 +67,14 @@ record UpdateCheck(Reads reads, GatedTables gated) implements Updates.Check {
         return body;
     }
 
-    private static boolean isConditional(RowUpdateReader body) {
-        for (body.rewind(); body.nextEdit(); ) if (body.isCondition()) return true;
+    private static boolean testsTheRow(RowUpdateReader body, Catalog catalog) {
+        List<Catalog.Field> fields = catalog.tables().get(body.table()).fields();
+        for (body.rewind(); body.nextEdit(); ) {
+            if (body.isCondition()) return true;
+            if (body.add()
+                    && fields.get(body.subject()).type() == FieldType.INTEGER
+                    && Math.abs((double) body.integer()) >= TESTING_AMOUNT) return true;
+        }
         return false;
     }
 }
