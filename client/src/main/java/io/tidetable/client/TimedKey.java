@@ -1,5 +1,6 @@
 package io.tidetable.client;
 
+import io.tidetable.wire.Request;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -9,7 +10,7 @@ import java.util.regex.Pattern;
 
 /**
  * Idempotency keys that carry their time: a UUID of version 7, or a ULID. Both start with 48 bits of milliseconds. The cluster
- * refuses such a key if it is older than the keys that it knows, so the key is never applied twice.
+ * refuses such a key if it is older than the keys that it knows, or dated too far ahead, so the key is never applied twice.
  */
 public final class TimedKey {
     private static final int UUID_CHARS = 36;
@@ -40,6 +41,8 @@ public final class TimedKey {
         long millis = 0;
         if (UUID_V7.matcher(text).matches()) {
             millis = HexFormat.fromHexDigitsToLong(text, 0, 8) << 16 | HexFormat.fromHexDigitsToLong(text, 9, 13);
+            // Its version proves that this is a time, however wrong.
+            millis = Math.min(millis, Request.Update.LATEST_KEY_MILLIS);
         } else if (ULID.matcher(text).matches()) {
             for (int at = 0; at < ULID_TIME_CHARS; at++)
                 millis = millis << 5 | ULID_DIGITS.indexOf(Character.toUpperCase(text.charAt(at)));

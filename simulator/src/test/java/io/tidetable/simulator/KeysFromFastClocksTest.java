@@ -1,6 +1,7 @@
 package io.tidetable.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.wire.Reply;
@@ -35,5 +36,59 @@ class KeysFromFastClocksTest extends SmallEpochs {
 
         LateRetriesTest.assertExpired(retry);
         assertThat(countNow()).isEqualTo(1 + events);
+    }
+
+    @Test
+    void oneThatIsTooFarAheadToBeRecognisedLaterIsRefusedAtItsFirstUse() {
+        serve();
+        answer(leader(), move(0));
+
+        assertThat(add(state.committedMillis() + LIFETIME.toMillis()))
+                .isInstanceOfSatisfying(
+                        Reply.Refused.class,
+                        refused -> assertThat(refused.message()).contains("ahead of the cluster's time"));
+        answer(leader(), move(1));
+        assertThat(countNow()).isEqualTo(2);
+    }
+
+    @Test
+    void aRightClockIsNotAheadOfAnIdleCluster() {
+        serve();
+        answer(leader(), move(0));
+        long idleSinceMillis = state.committedMillis();
+        world.timeline.runFor(3 * LIFETIME.toNanos());
+
+        assertThat(add(idleSinceMillis + 3 * LIFETIME.toMillis())).isInstanceOf(Reply.Saved.class);
+    }
+
+    @Test
+    void aKeyThatOnlyLooksTimedIsTaken() {
+        serve();
+
+        assertThat(add(Request.Update.LATEST_KEY_MILLIS + 1)).isInstanceOf(Reply.Saved.class);
+    }
+
+    /** Shows an open bug: while batch time lags far behind all clocks, a key from a right clock is protected only by its fingerprint. */
+    @Test
+    void expectedToFailItIsRefusedAlsoWhileBatchTimeLags() {
+        serve();
+        long events = 0;
+        answer(leader(), move(events++));
+        long stepMillis = Duration.ofHours(1).toMillis();
+        for (var server : world.servers) {
+            server.handicaps.mostKeyBytes = 0;
+            server.handicaps.wallStepMillis = stepMillis;
+        }
+        long usedMillis = state.committedMillis();
+        assertThat(add(usedMillis + stepMillis)).isInstanceOf(Reply.Saved.class);
+        while (state.committedMillis() < usedMillis + 3 * LIFETIME.toMillis()) answer(leader(), move(events++));
+
+        Reply retry = add(usedMillis + stepMillis);
+
+        assertThatThrownBy(() -> LateRetriesTest.assertExpired(retry)).isInstanceOf(AssertionError.class);
+    }
+
+    private Reply add(long madeMillis) {
+        return answer(owner(partition(ACCOUNT)), LateRetriesTest.update(0, madeMillis));
     }
 }

@@ -108,6 +108,20 @@ class LateRetriesTest extends SmallEpochs {
         assertExpired(add(5, UNTIMED));
     }
 
+    @Test
+    void anErasureOfTheSameKeyInAnotherTableLeavesItRefused() {
+        add(0, UNTIMED);
+        runEpochs(10);
+        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(Ledger.TARGETS, ACCOUNT.bytes(), true, List.of()));
+        var erasure = new Request.Update(0, 0, 8, 8, state.committed(), body).erasing();
+        assertThat(answer(owner(partition(ACCOUNT)), erasure)).isInstanceOf(Reply.Saved.class);
+        runEpochs(3);
+
+        assertExpired(add(0, UNTIMED));
+        restartAll();
+        assertExpired(add(0, UNTIMED));
+    }
+
     private byte[] backedUp(long epoch) {
         var scan = new Request.ScanKeys(0, partition(ACCOUNT), 0, epoch);
         return ((Reply.Keys) answer(owner(partition(ACCOUNT)), scan)).used().fingerprints();

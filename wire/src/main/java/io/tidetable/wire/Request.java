@@ -120,6 +120,9 @@ public sealed interface Request {
         /** The request id is a hash of the table, the row's key and a key that the caller chose. */
         public static final long CALLER_KEY = -1;
 
+        /** The year 2100. A key with a later date only looks like a ULID, as a long order number may, and counts as one without a time. */
+        public static final long LATEST_KEY_MILLIS = 4_102_444_800_000L;
+
         public Update(long id, long cluster, long requestHigh, long requestLow, long born, byte[] body) {
             this(id, cluster, requestHigh, requestLow, born, body, false, 0, 0, false, Turn.NONE);
         }
@@ -320,11 +323,28 @@ public sealed interface Request {
      * Some rows of those partitions, from their owner. Exports, listings and ordered queries all use it.
      *
      * @param limit how many rows are wanted: 1 to {@link Limits#PAGE_ROWS}, or without an order {@link #UNLIMITED}
+     * @param needsLease whether a node without a read lease refuses a {@link Recent} epoch, since others may have shown later ones
      */
     @Tag(0x71e4)
-    record Query(long id, At at, Selection rows, List<Integer> partitions, Order order, int limit) implements Request {
+    record Query(
+            long id,
+            At at,
+            Selection rows,
+            List<Integer> partitions,
+            Order order,
+            int limit,
+            @Since(Format.V7) boolean needsLease)
+            implements Request {
         /** As many rows as a reply holds. All of such a query's work waits for the time between epochs. */
         public static final int UNLIMITED = Integer.MAX_VALUE;
+
+        public Query(long id, At at, Selection rows, List<Integer> partitions, Order order, int limit) {
+            this(id, at, rows, partitions, order, limit, false);
+        }
+
+        public Query needingLease(boolean needed) {
+            return new Query(id, at, rows, partitions, order, limit, needed);
+        }
 
         /** Which epoch is read. */
         public sealed interface At {}

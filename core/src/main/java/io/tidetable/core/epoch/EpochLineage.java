@@ -10,6 +10,7 @@ import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.HistoryChunk;
 import io.tidetable.core.wal.Cut;
+import io.tidetable.wire.Catalog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +29,7 @@ final class EpochLineage implements EpochRun.Listener {
 
     private final CommittedEpoch epoch;
     private final int jobVersion;
+    private final Catalog catalog;
     private final int rounds;
     private final int earlyBytes;
     private final long keptBytes;
@@ -62,6 +64,7 @@ final class EpochLineage implements EpochRun.Listener {
         this.groups = groups;
         this.sender = sender;
         jobVersion = context.state().job().number();
+        catalog = context.state().job().catalog();
         earlyBytes = context.tuning().chunkBytes() / EARLY_DIVISOR;
         int places = groups.replicas().size();
         requestIds = new IdempotencyTable.Applied[places];
@@ -114,7 +117,7 @@ final class EpochLineage implements EpochRun.Listener {
         }
         var lineage = new Lineage(jobVersion, epoch.timeMillis(), applied, outcome.digests(), inputRounds);
         send(place, lineage.toChunk(nextId(outcome.partition(), place, true), unsent));
-        requestIds[place] = IdempotencyTable.Applied.of(applied, epoch.timeMillis());
+        requestIds[place] = IdempotencyTable.Applied.of(applied, epoch.timeMillis(), catalog);
         partitions[place] = outcome.partition();
         records[place] = outcome.records();
         busyNanos[place] = outcome.busyNanos();

@@ -6,6 +6,9 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -99,20 +102,22 @@ public final class Fingerprints {
         return usedSeconds == 0 ? 0 : (usedSeconds + CLOCK_LEAD_SECONDS) * 1000;
     }
 
-    /** Drops the fingerprints of the row with that tag, and those of unknown rows. One mark stays, with the date of the newest. */
-    public synchronized void forget(long tag) {
-        long markSeconds = 0;
+    /** Drops the fingerprints with those tags, and those of unknown rows. One mark stays for each tag, with the date of its newest. */
+    public synchronized void forget(LongPredicate tags) {
+        Map<Long, Long> marks = new TreeMap<>();
+        Filter kept = (_, _, tag) -> !tags.test(tag) && !RowTag.isUnknown(tag);
         for (Shard shard : shards()) {
-            long[] newest = {0};
-            shard.forEach((_, seconds, own) -> {
-                if (RowTag.isUnknown(own)) forgottenSeconds = Math.max(forgottenSeconds, seconds);
-                if (own == tag || RowTag.isUnknown(own)) newest[0] = Math.max(newest[0], seconds);
+            boolean[] dropsAny = {false};
+            shard.forEach((fingerprint, seconds, tag) -> {
+                if (kept.keeps(fingerprint, seconds, tag)) return;
+                dropsAny[0] = true;
+                if (RowTag.isUnknown(tag)) forgottenSeconds = Math.max(forgottenSeconds, seconds);
+                else marks.merge(erasureMark(tag), seconds, Math::max);
             });
-            if (newest[0] > 0) rebuild(shard, (_, _, own) -> own != tag && !RowTag.isUnknown(own), THINNED_LOAD);
-            markSeconds = Math.max(markSeconds, newest[0]);
+            if (dropsAny[0]) rebuild(shard, kept, THINNED_LOAD);
         }
         strays = RowTag.NONE;
-        if (markSeconds > 0) put(erasureMark(tag), markSeconds, RowTag.NONE);
+        marks.forEach((mark, seconds) -> put(mark, seconds, RowTag.NONE));
     }
 
     /** Rows share a mark, so it says too little to confirm a guess. Another row's mark only shortens how far back a row's keys count as known. */

@@ -4,6 +4,7 @@ import io.tidetable.core.idempotency.IdempotencyTable.Applied;
 import io.tidetable.core.message.FlatEntries;
 import io.tidetable.core.message.FlatEntry;
 import io.tidetable.core.message.LogEntry;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.RowUpdateReader;
 import java.nio.LongBuffer;
@@ -29,7 +30,7 @@ final class IdEntries {
 
     private IdEntries() {}
 
-    static Applied of(FlatEntries flat, long timeMillis) {
+    static Applied of(FlatEntries flat, long timeMillis, Catalog catalog) {
         var entry = new FlatEntry();
         var body = new RowUpdateReader();
         long[] out = new long[flat.size() * WIDTH];
@@ -44,11 +45,12 @@ final class IdEntries {
             out[at + STAMP] = entry.stamp();
             out[at + POSITION] = entry.position();
             out[at + EXPIRES] = entry.expires();
-            out[at + TAG] = isCallersKey(entry) ? RowTag.ofHash(body.keyHash()) : RowTag.NONE;
+            out[at + TAG] = isCallersKey(entry) ? RowTag.of(body, catalog) : RowTag.NONE;
             at += WIDTH;
             expires = Math.max(expires, entry.expires());
             isRun &= entry.idKind() == LogEntry.IdKind.MADE_UP && expires - out[STAMP] <= SHORT_LIFE_EPOCHS;
-            if (entry.idKind() == LogEntry.IdKind.ERASURE) erased.add(RowTag.ofHash(body.keyHash()));
+            if (entry.idKind() == LogEntry.IdKind.ERASURE)
+                RowTag.erasedWith(body, catalog).forEach(erased::add);
             if (entry.requestHigh() != RestoredKeys.CARRIER) continue;
             isRun = false;
             LongBuffer keys = keysOf(entry.decode(), restored);

@@ -8,6 +8,7 @@ import static io.tidetable.core.idempotency.IdEntries.TAG;
 import static io.tidetable.core.idempotency.IdEntries.WIDTH;
 
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /** An append-only part of an {@link IdempotencyTable}, which expires whole. */
 final class IdPage {
@@ -55,9 +56,9 @@ final class IdPage {
         if (RowTag.isErased(source[at + TAG])) oldestErasedStamp = Math.min(oldestErasedStamp, source[at + STAMP]);
     }
 
-    void erase(long tag) {
+    void erase(LongPredicate tags) {
         for (int at = 0; lastKeyStamp > 0 && at < count * WIDTH; at += WIDTH) {
-            if (entries[at + TAG] != tag && !RowTag.isUnknown(entries[at + TAG])) continue;
+            if (!tags.test(entries[at + TAG]) && !RowTag.isUnknown(entries[at + TAG])) continue;
             entries[at + TAG] = RowTag.erased(entries[at + TAG]);
             oldestErasedStamp = Math.min(oldestErasedStamp, entries[at + STAMP]);
         }

@@ -16,6 +16,7 @@ import io.tidetable.core.message.FlatEntries;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.metadata.UncountedEpochs;
 import io.tidetable.core.spi.engine.OffHeap;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Restoring;
 import io.tidetable.wire.RowUpdate;
@@ -29,6 +30,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -167,9 +169,16 @@ public final class IdempotencyTable {
      * the key may have been used before its date. At least half of the lifetime is left for new keys to arrive in.
      */
     public static long answersSinceMillis(Context context) {
-        long lifeMillis = context.tuning().keyLifetime().toMillis();
-        long leadMillis = Math.min(1000 * Fingerprints.CLOCK_LEAD_SECONDS, lifeMillis / 2);
-        return context.state().committedMillis() - lifeMillis + leadMillis;
+        return context.state().committedMillis()
+                - context.tuning().keyLifetime().toMillis()
+                + clockLeadMillis(context);
+    }
+
+    /** By how much the clock that dates a key may be ahead. */
+    public static long clockLeadMillis(Context context) {
+        return Math.min(
+                1000 * Fingerprints.CLOCK_LEAD_SECONDS,
+                context.tuning().keyLifetime().toMillis() / 2);
     }
 
     /** A caller's key that was made after this time is recognised if it was used. It is 0 if no key has been forgotten. */
@@ -177,11 +186,18 @@ public final class IdempotencyTable {
         return withAnswers(fingerprints.knownSinceMillis(), context);
     }
 
-    /** The same for the keys of one row, which an erasure of that row's key in any table has dropped. */
-    public long knownSinceMillis(byte[] rowKey, Context context) {
-        return fingerprints.hasErasureMarks()
-                ? withAnswers(fingerprints.knownSinceMillis(RowTag.of(rowKey)), context)
-                : knownSinceMillis(context);
+    /** The same for the keys of the update's row, which an erasure may have dropped. */
+    public long knownSinceMillis(RowUpdateReader update, Context context) {
+        return withAnswers(fingerprintsSinceMillis(update, context), context);
+    }
+
+    /** A key of the update's row that was made after this time has its fingerprint if it was used. It is 0 if none is missing. */
+    public long fingerprintsSinceMillis(RowUpdateReader update, Context context) {
+        if (!fingerprints.hasErasureMarks()) return fingerprints.knownSinceMillis();
+        return Math.max(
+                fingerprints.knownSinceMillis(
+                        RowTag.of(update, context.state().job().catalog())),
+                fingerprints.knownSinceMillis(RowTag.inAnyTable(update.keyHash())));
     }
 
     private static long withAnswers(long since, Context context) {
@@ -204,8 +220,8 @@ public final class IdempotencyTable {
      * @param runExpires the latest expiry if the ids can be kept as one run, or else 0
      */
     public record Applied(long[] entries, long timeMillis, List<byte[]> restored, List<Long> erased, long runExpires) {
-        public static Applied of(List<LogEntry> updates, long timeMillis) {
-            return IdEntries.of(FlatEntries.of(updates), timeMillis);
+        public static Applied of(List<LogEntry> updates, long timeMillis, Catalog catalog) {
+            return IdEntries.of(FlatEntries.of(updates), timeMillis, catalog);
         }
     }
 
@@ -223,7 +239,7 @@ public final class IdempotencyTable {
             fingerprints.restore(page);
             baseDue = true;
         }
-        for (long tag : applied.erased) erase(tag);
+        if (!applied.erased.isEmpty()) erase(applied.erased);
     }
 
     private void addRun(Applied applied) {
@@ -241,11 +257,13 @@ public final class IdempotencyTable {
             fingerprints.add(Fingerprints.of(source[at + HIGH], source[at + LOW]), timeMillis, tag);
     }
 
-    /** Drops the fingerprints of a row. Its ids stay for their life, under a tag from which a load makes no fingerprint. */
-    private void erase(long tag) {
+    /** Drops the fingerprints of those rows. Their ids stay for their life, under a tag from which a load makes no fingerprint. */
+    private void erase(List<Long> tags) {
+        long[] sorted = tags.stream().mapToLong(Long::longValue).sorted().toArray();
+        LongPredicate isErased = tag -> Arrays.binarySearch(sorted, tag) >= 0;
         straysInBase = strays();
-        fingerprints.forget(tag);
-        for (IdPage page : pages) page.erase(tag);
+        fingerprints.forget(isErased);
+        for (IdPage page : pages) page.erase(isErased);
         baseDue = true;
     }
 

@@ -1,11 +1,20 @@
 package io.tidetable.core.idempotency;
 
+import com.dynatrace.hash4j.hashing.Hasher32;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Partitioning;
-import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.RowUpdateReader;
+import io.tidetable.wire.catalog.DroppedTables;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
- * The hash of a row's key, by which an erasure finds the row's request ids and fingerprints, and no other row's. A tag would confirm
+ * The hash of a row's key and table, by which an erasure finds the row's request ids and fingerprints, and no other row's. A tag would confirm
  * a guess of the key, so the erasure leaves only the tag's {@link #blurred} form.
+ *
+ * <p>Its high half is that of the key's hash, which chooses the partition. Its low half also depends on the table's name, and not on the
+ * table's number, which a restore changes. Tags from 0.7.0 are {@linkplain #inAnyTable the key's hash alone}.
  *
  * <p>A tag whose high 32 bits are zero is no hash. It is one of the constants, or it marks a <em>stray</em> key: a key of an unknown
  * row, which a restore has copied into each partition that may have the row. A stray key's tag has the range of the row's hash.
@@ -30,16 +39,35 @@ public final class RowTag {
     private static final long STRAY = STRAY_ERASED << 1;
     private static final long LEAST_HASH = STRAY << 1;
 
+    private static final Hasher32 NAME_HASHER = Hashing.murmur3_32();
+
     private RowTag() {}
 
     /** None of the constants. */
-    public static long of(byte[] rowKey) {
-        return ofHash(Partitioning.hash(rowKey, 0, rowKey.length));
+    public static long of(String table, long keyHash) {
+        return inAnyTable(keyHash ^ Integer.toUnsignedLong(NAME_HASHER.hashCharsToInt(table)));
     }
 
-    /** Of the row that an encoded {@link RowUpdate} names. */
-    public static long ofUpdate(byte[] body) {
-        return ofHash(RowUpdate.keyHash(body));
+    /** The tag that 0.7.0 gave to the rows of that key in all tables. */
+    public static long inAnyTable(long keyHash) {
+        return isHash(keyHash) ? keyHash : keyHash | LEAST_HASH;
+    }
+
+    /** The tag of the row that an update names. */
+    static long of(RowUpdateReader update, Catalog catalog) {
+        return of(DroppedTables.declaredName(catalog, update.table()), update.keyHash());
+    }
+
+    /** The tags that an erasure of that row removes. They include the key's tags in dropped tables, which no erasure can name. */
+    static LongStream erasedWith(RowUpdateReader update, Catalog catalog) {
+        long keyHash = update.keyHash();
+        return LongStream.concat(
+                LongStream.of(of(update, catalog), inAnyTable(keyHash)),
+                IntStream.range(0, catalog.tables().size())
+                        .filter(table ->
+                                Catalog.isReplaced(catalog.tables().get(table).name())
+                                        && !DroppedTables.hasSuccessor(catalog, table))
+                        .mapToLong(table -> of(DroppedTables.declaredName(catalog, table), keyHash)));
     }
 
     /** The tag under which a key of that partition goes into a cluster with another number of partitions. */
@@ -115,9 +143,5 @@ public final class RowTag {
 
     private static boolean isHash(long tag) {
         return tag < 0 || tag >= LEAST_HASH;
-    }
-
-    static long ofHash(long keyHash) {
-        return isHash(keyHash) ? keyHash : keyHash | LEAST_HASH;
     }
 }

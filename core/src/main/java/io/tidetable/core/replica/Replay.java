@@ -57,7 +57,7 @@ record Replay(Catalog catalog, Map<Integer, Program> programs, long wholeEpoch, 
         }
         return new Folded(
                 epoch,
-                IdempotencyTable.Applied.of(lineage.updates(), lineage.timeMillis()),
+                IdempotencyTable.Applied.of(lineage.updates(), lineage.timeMillis(), catalog),
                 bytes,
                 host.nanos() - start,
                 divergence);

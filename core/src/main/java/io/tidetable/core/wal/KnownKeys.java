@@ -2,9 +2,9 @@ package io.tidetable.core.wal;
 
 import io.tidetable.core.idempotency.Fingerprints;
 import io.tidetable.core.idempotency.IdempotencyTable;
-import io.tidetable.core.idempotency.RowTag;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.replica.Replica;
+import io.tidetable.wire.Request;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
@@ -35,7 +35,7 @@ final class KnownKeys {
     /** How far back the keys of the update's row are known, or 0 if none has been forgotten. */
     long sinceMillis(IncomingUpdate update, IdempotencyTable idempotency) {
         return update.request.hasCallersKey()
-                ? idempotency.knownSinceMillis(update.body.key(), context)
+                ? idempotency.knownSinceMillis(update.body, context)
                 : idempotency.knownSinceMillis(context);
     }
 
@@ -46,11 +46,27 @@ final class KnownKeys {
             return Optional.of("this key was used for this row before, and its answer has expired" + ADVICE);
         long madeMillis = update.request.keyMillis();
         if (madeMillis == 0 || madeMillis > IdempotencyTable.answersSinceMillis(context)) return Optional.empty();
-        long since = fingerprints.knownSinceMillis(RowTag.of(update.body.key()));
+        long since = idempotency.fingerprintsSinceMillis(update.body, context);
         if (madeMillis > since) return Optional.empty();
         return Optional.of("this key was made at %s, and keys are known only since %s%s"
                 .formatted(
                         time(madeMillis), time(Math.min(since, IdempotencyTable.answersSinceMillis(context))), ADVICE));
+    }
+
+    /**
+     * Empty unless the key is dated so far ahead that it would still seem new after its fingerprint had gone. Batch time stands
+     * still in an idle cluster and may lag after an outage, so this node's clock counts too.
+     */
+    Optional<String> whyTooEarly(IncomingUpdate update) {
+        long madeMillis = update.request.keyMillis();
+        if (madeMillis == 0 || madeMillis > Request.Update.LATEST_KEY_MILLIS) return Optional.empty();
+        long nowMillis =
+                Math.max(context.state().committedMillis(), context.host().wallMillis());
+        long leadMillis = IdempotencyTable.clockLeadMillis(context);
+        if (madeMillis <= nowMillis + leadMillis) return Optional.empty();
+        return Optional.of(
+                "this key is dated over %d ms ahead of the cluster's time, %s, so a late retry could not be recognised; set the sender's clock right, and make a new key"
+                        .formatted(leadMillis, time(nowMillis)));
     }
 
     static long fingerprint(IncomingUpdate update) {

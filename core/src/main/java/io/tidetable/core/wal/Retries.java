@@ -37,7 +37,8 @@ final class Retries {
             return answerAsBefore(update, update.idLow, replica)
                     // Earlier releases logged callers' keys as they were sent, and a retry may cross the upgrade.
                     || answerAsBefore(update, request.requestLow(), replica)
-                    || refuseLateRetry(update, replica);
+                    || refuse(update, Refusal.KEY_EXPIRED, keys.whyExpired(update, replica.idempotency()))
+                    || refuse(update, Refusal.INVALID, keys.whyTooEarly(update));
         if (!isFirstTry(update, log) && answerAsBefore(update, update.idLow, replica)) return true;
         if (!lapsed(request.birth(), request.birth() + lifetime(request))) return false;
         String age = "is more than " + lifetime(request) + " epochs old";
@@ -78,9 +79,8 @@ final class Retries {
                 && recent.surelyLacks(birth, update.idHash());
     }
 
-    private boolean refuseLateRetry(IncomingUpdate update, Replica replica) {
-        Optional<String> why = keys.whyExpired(update, replica.idempotency());
-        why.ifPresent(message -> update.refuse(Refusal.KEY_EXPIRED, message));
+    private static boolean refuse(IncomingUpdate update, Refusal reason, Optional<String> why) {
+        why.ifPresent(message -> update.refuse(reason, message));
         return why.isPresent();
     }
 

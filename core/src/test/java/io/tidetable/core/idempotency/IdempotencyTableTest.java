@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.metadata.UncountedEpochs;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdate;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class IdempotencyTableTest {
@@ -35,7 +37,20 @@ class IdempotencyTableTest {
     }
 
     private static IdempotencyTable.Applied applied(List<LogEntry> entries) {
-        return IdempotencyTable.Applied.of(entries, 0);
+        return IdempotencyTable.Applied.of(entries, 0, catalog("viewers"));
+    }
+
+    private static Catalog catalog(String... tables) {
+        return new Catalog(
+                1,
+                Stream.concat(Stream.of(Catalog.DEAD_LETTERS), Stream.of(tables))
+                        .map(name -> new Catalog.Table(name, List.of(), 0))
+                        .toList(),
+                List.of());
+    }
+
+    private static long hash(String key) {
+        return RowUpdate.keyHash(body(key, 0));
     }
 
     /** When batch time has long passed, so that the epoch decides. */
@@ -161,7 +176,7 @@ class IdempotencyTableTest {
         long began = 1_800_000_000_000L;
         long lifeMillis = Limits.REQUEST_ID_EPOCHS * BEAT.toMillis();
         IdempotencyTable owner = idempotency();
-        owner.add(IdempotencyTable.Applied.of(List.of(entry(1, 5)), began));
+        owner.add(IdempotencyTable.Applied.of(List.of(entry(1, 5)), began, catalog("viewers")));
         IdempotencyTable follower = idempotency();
         owner.slices().forEach(slice -> follower.restore(slice.encode(0)));
 
@@ -232,7 +247,7 @@ class IdempotencyTableTest {
             assertThat(LongStream.rangeClosed(0, others)
                             .filter(id -> !table.fingerprints().contains(Fingerprints.of(7, id))))
                     .containsExactly(0L);
-        long tag = RowTag.of("alice".getBytes(UTF_8));
+        long tag = RowTag.of("viewers", hash("alice"));
         for (var slice : erased.slices())
             assertThat(Arrays.stream(slice.entries()).anyMatch(word -> word == tag))
                     .isFalse();
@@ -251,12 +266,33 @@ class IdempotencyTableTest {
 
     @Test
     void aRestoredKeyKeepsItsRowSoAnErasureOfAnotherRowLeavesItAlone() {
-        IdempotencyTable restored = restoredWith(RowTag.of("bob".getBytes(UTF_8)));
+        IdempotencyTable restored = restoredWith(RowTag.of("viewers", hash("bob")));
         restored.add(applied(List.of(keyed(3, 6, LogEntry.IdKind.ERASURE))));
 
         assertThat(restored.fingerprints().contains(Fingerprints.of(7, 0))).isTrue();
         assertThat(restored.erasedUntilMillis()).isZero();
         assertThat(restored.strays()).isEqualTo(RowTag.NONE);
+    }
+
+    @Test
+    void anErasureTakesItsKeyFromDroppedTablesAndFromTagsWithoutATableButNotFromOtherTables() {
+        long alice = hash("alice");
+        IdempotencyTable restored = restoredWith(
+                RowTag.of("videos", alice),
+                RowTag.of("viewers", alice),
+                RowTag.of("gone", alice),
+                RowTag.inAnyTable(alice),
+                RowTag.inAnyTable(hash("bob")));
+
+        restored.add(IdempotencyTable.Applied.of(
+                List.of(keyed(9, 6, LogEntry.IdKind.ERASURE)),
+                0,
+                catalog("viewers", "replaced:2:videos", "videos", "replaced:3:gone")));
+
+        assertThat(LongStream.range(0, 5).filter(id -> restored.fingerprints().contains(Fingerprints.of(7, id))))
+                .containsExactly(0L, 4L);
+        assertThat(restored.fingerprints().knownSinceMillis(RowTag.inAnyTable(alice)))
+                .isPositive();
     }
 
     @Test

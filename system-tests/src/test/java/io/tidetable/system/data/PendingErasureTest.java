@@ -206,7 +206,8 @@ class PendingErasureTest extends LedgerCluster {
                             .at("/rows/0")
                             .isNull())
                     .isTrue();
-            assertThat(filesWith(idle, RowTag.of(update.row().key()))).isEmpty();
+            assertThat(filesWith(idle, RowTag.of("totals", RowUpdate.keyHash(body))))
+                    .isEmpty();
             // No fingerprint is left to refuse it, and the answer says so.
             Saved again = client.session().update(update);
             assertThat(again.position()).isNotEqualTo(first.position());

@@ -24,7 +24,14 @@ public final class DroppedTables {
 
     /** Whether another table now has the name that the replaced table of that number had. */
     public static boolean hasSuccessor(Catalog catalog, int replaced) {
-        String name = catalog.tables().get(replaced).name();
-        return catalog.tableIndex(name.substring(name.indexOf(':', Catalog.REPLACED_PREFIX.length()) + 1)) >= 0;
+        return catalog.tableIndex(declaredName(catalog, replaced)) >= 0;
+    }
+
+    /** The name under which a job declared the table of that number, even if the table has been dropped or replaced since. */
+    public static String declaredName(Catalog catalog, int table) {
+        String name = catalog.tables().get(table).name();
+        return Catalog.isReplaced(name)
+                ? name.substring(name.indexOf(':', Catalog.REPLACED_PREFIX.length()) + 1)
+                : name;
     }
 }
