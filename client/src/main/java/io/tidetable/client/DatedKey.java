@@ -11,6 +11,9 @@ import java.util.regex.Pattern;
  * An idempotency key that was made up for a caller who gave none. It names its cluster and the epoch of its birth, so once
  * the cluster has forgotten it, a repeat is refused instead of applied again. Its text is
  * {@code tt1.CLUSTER.BIRTH.RANDOM}.
+ *
+ * @param cluster the id of the job that made it. Each job of a cluster has its own.
+ * @param random a UUID of version 7, whose time dates the key in the cluster's other jobs
  */
 public record DatedKey(long cluster, long birth, UUID random) {
     private static final String PREFIX = "tt1.";
@@ -27,6 +30,11 @@ public record DatedKey(long cluster, long birth, UUID random) {
                 HexFormat.fromHexDigitsToLong(parts.group(1)),
                 Long.parseLong(parts.group(2)),
                 UUID.fromString(parts.group(3))));
+    }
+
+    /** Empty for a key that 0.7.0 or an earlier release made. */
+    Optional<Long> millis() {
+        return TimedKey.millisOf(random.toString().getBytes(StandardCharsets.ISO_8859_1));
     }
 
     /** The text for {@link Update#withKey(String)}. */

@@ -13,7 +13,7 @@ import java.util.function.Predicate;
  *
  * @param rows in no useful order, unless the query names one. A page that is not the last may be short, or empty.
  * @param cursor where the next page starts, from any client; {@link #NO_CURSOR} after the last
- * @param stale as in a read; only an ordered answer can be stale
+ * @param stale as in a read. Later pages keep the first one's epoch, so they turn stale as that ages.
  */
 public record Listing(long epoch, List<Entry> rows, long cursor, boolean stale) {
     public Listing(long epoch, List<Entry> rows, long cursor) {

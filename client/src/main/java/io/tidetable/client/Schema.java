@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Schema {
     private static final int CACHED_SELECTIONS = 64;
 
+    private final @Nullable JobId job;
     private final String name;
     private final int number;
     private final int firstWidth;
@@ -39,16 +41,18 @@ public final class Schema {
 
     /** @param firstWidth as in {@link Catalog#firstWidth} */
     public Schema(String name, int number, List<Catalog.Field> fields, int firstWidth) {
-        this(name, number, fields, firstWidth, Projection.ALL, null);
+        this(null, name, number, fields, firstWidth, Projection.ALL, null);
     }
 
     private Schema(
+            @Nullable JobId job,
             String name,
             int number,
             List<Catalog.Field> fields,
             int firstWidth,
             Projection projection,
             @Nullable Schema whole) {
+        this.job = job;
         this.projection = projection;
         this.whole = whole;
         this.firstWidth = firstWidth;
@@ -70,6 +74,16 @@ public final class Schema {
                         .add(i);
         }
         byParent.replaceAll((parent, numbers) -> List.copyOf(numbers));
+    }
+
+    /** The same schema, whose {@link #number} counts in that job alone. */
+    public Schema inJob(JobId owner) {
+        return new Schema(owner, name, number, fields, firstWidth, projection, whole);
+    }
+
+    /** The job of a source that a client gave. */
+    public Optional<JobId> job() {
+        return Optional.ofNullable(job);
     }
 
     public String name() {
@@ -118,7 +132,7 @@ public final class Schema {
         BitSet numbers = new BitSet();
         for (String field : names) numbers.set(field(field));
         List<Catalog.Field> chosen = numbers.stream().mapToObj(fields::get).toList();
-        selected = new Schema(name, number, chosen, chosen.size(), Projection.of(numbers), this);
+        selected = new Schema(job, name, number, chosen, chosen.size(), Projection.of(numbers), this);
         if (selections.size() >= CACHED_SELECTIONS) selections.clear();
         if (names.size() == chosen.size()) selections.put(List.copyOf(names), selected);
         return selected;
@@ -147,7 +161,7 @@ public final class Schema {
                     eased.size() < requiredFrom && field.required(),
                     field.mostItems(),
                     field.mostItemBytes()));
-        return new Schema(name, number, eased, firstWidth);
+        return new Schema(job, name, number, eased, firstWidth, Projection.ALL, null);
     }
 
     /** The field's number, or -1. */

@@ -45,7 +45,7 @@ public interface Session {
     /** Completes once the update is on three disks or, if it has conditions, has been applied. Fails with {@link RefusedException} or {@link OutcomeUnknownException}. */
     CompletableFuture<Saved> updateAsync(Update update);
 
-    /** Moves this session to an epoch that holds everything that anyone had acknowledged before the call, and gives it. */
+    /** Moves this session to an epoch that holds everything that anyone had acknowledged before the call, and gives it. The next read in each other job first syncs there. */
     CompletableFuture<Long> syncAsync();
 
     /**
@@ -80,7 +80,10 @@ public interface Session {
      */
     Listing query(Query query);
 
-    /** Makes later reads show this committed epoch or a newer one, such as the epoch that a producer was given. */
+    /**
+     * Makes later reads show this committed epoch or a newer one, such as the epoch that a producer was given. It must be an epoch
+     * of this object's job, or of a producer from the same client. For another job's epoch, go {@link #through} that job's client.
+     */
     void advanceTo(long epoch);
 
     /** What this session has seen and done, as printable text without commas. It has a fixed size for each job. */
@@ -118,6 +121,7 @@ public interface Session {
      * The same session, for a server whose callers keep no token and may use other servers too. Such a server must wait for
      * {@link Tidetable#whenEverywhere} before it passes a read on, and only then does the read count for the session. That seldom
      * takes time, since reads through this object get a new epoch only when all servers may pass it on.
+     * A sync through this object covers its own job alone.
      */
     Session forPool();
 

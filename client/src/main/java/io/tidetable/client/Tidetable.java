@@ -75,7 +75,7 @@ public interface Tidetable extends Operator {
         return session;
     }
 
-    /** Makes up a key for {@link Update#withKey(String)} that is never applied twice, however late it is sent again. */
+    /** Makes up a key for {@link Update#withKey(String)} that is never applied twice, however late it is sent again. It suits every job's tables. */
     CompletableFuture<DatedKey> newKey();
 
     /**
@@ -97,8 +97,19 @@ public interface Tidetable extends Operator {
      */
     Schema table(String name);
 
-    /** @throws UnknownNameException if {@link #map} lacks it */
+    /**
+     * The source that {@link #producer} sends to. It blocks if only a named job reads the source, but not on the network thread.
+     *
+     * @throws UnknownNameException if {@link #map} knows of no such source
+     */
     Schema source(String name);
+
+    /**
+     * This job's source of that name, even if the job no longer reads it.
+     *
+     * @throws UnknownNameException if {@link #map} lacks it
+     */
+    Schema ownSource(String name);
 
     /** A producer of a fresh stream. */
     default Producer producer(String source) {
@@ -107,7 +118,7 @@ public interface Tidetable extends Operator {
 
     Producer producer(ProducerOptions options);
 
-    /** Sends one batch, whose first event has that offset, through any node. Completes once it is committed. */
+    /** Sends one batch, whose first event has that offset, through any node. Completes once it is committed. A batch for another job's source is refused. */
     default CompletableFuture<Reply.Committed> send(String stream, long offset, EventBatch batch) {
         return send(stream, offset, offset + batch.count(), batch);
     }

@@ -177,9 +177,17 @@ public final class Update {
         return new Update(row, delete, edits, same, dated, place);
     }
 
-    /** False if its key was made up for another cluster, whose epochs mean nothing in this one. */
+    /** False if its key was made up for another cluster or job, whose epochs mean nothing in this one. */
     public boolean suits(long cluster) {
         return dated == null || dated.cluster() == cluster;
+    }
+
+    /** For another job of the cluster than the one that made its {@link DatedKey}: the key counts as a {@link TimedKey} there, if it has a time. */
+    public Update withKeyByTime() {
+        long millis = dated == null ? 0 : dated.millis().orElse(0L);
+        if (identity == null || millis == 0) return this;
+        var timed = new Identity(identity.high, identity.low, Request.Update.CALLER_KEY, identity.doubtful, millis);
+        return new Update(row, delete, edits, timed, null, place);
     }
 
     /** Whether it adds to a field, so that applying it twice would count twice. */

@@ -75,7 +75,8 @@ class CursorTest {
         return new Reply.Parts(
                 scan.id(),
                 List.of(new Reply.Part(
-                        rows.toByteArray(), left.size() > count ? rank(left.get(count)) : Reply.Part.END)));
+                        rows.toByteArray(), left.size() > count ? rank(left.get(count)) : Reply.Part.END)),
+                false);
     }
 
     private static long rank(String key) {

@@ -81,6 +81,6 @@ class ListingTest {
                 rows.writeBytes(part);
             }
         }
-        return new Reply.Parts(id, List.of(new Reply.Part(rows.toByteArray(), Reply.Part.END)));
+        return new Reply.Parts(id, List.of(new Reply.Part(rows.toByteArray(), Reply.Part.END)), false);
     }
 }

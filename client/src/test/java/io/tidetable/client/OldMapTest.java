@@ -84,7 +84,7 @@ class OldMapTest {
         cluster.script = got -> {
             if (got.request() instanceof Request.Query scan) {
                 scanned.add(scan.rows().table());
-                got.reply(id -> new Reply.Parts(id, List.of(new Reply.Part(new byte[0], Reply.Part.END))));
+                got.reply(id -> new Reply.Parts(id, List.of(new Reply.Part(new byte[0], Reply.Part.END)), false));
             } else
                 got.reply(id -> got.request() instanceof Request.Pin ? new Reply.Done(id) : new Reply.AtEpoch(id, 10));
         };

@@ -254,8 +254,8 @@ class ReadTest {
             else if (got.request() instanceof Request.Query scan) {
                 long rank = ((Request.Query.FromRank) scan.order()).rank();
                 byte[] found = rank == 1 ? new byte[] {1, (byte) got.node(), 1, 6} : new byte[0];
-                got.reply(id ->
-                        new Reply.Parts(id, List.of(new Reply.Part(found, rank == 2 ? Reply.Part.END : rank + 1))));
+                got.reply(id -> new Reply.Parts(
+                        id, List.of(new Reply.Part(found, rank == 2 ? Reply.Part.END : rank + 1)), false));
             } else if (((Request.Pin) got.request()).epoch() == 20 && got.node() == 1) got.refuse(Refusal.EPOCH_GONE);
             else got.reply(Reply.Done::new);
         };
@@ -294,7 +294,7 @@ class ReadTest {
             if (got.request() instanceof Request.Sync) got.reply(id -> new Reply.AtEpoch(id, epoch.getAndIncrement()));
             else if (!(got.request() instanceof Request.Query)) got.reply(Reply.Done::new);
             else if (epoch.get() <= firstKept.get()) got.refuse(Refusal.NOT_OWNER);
-            else got.reply(id -> new Reply.Parts(id, List.of(new Reply.Part(new byte[0], Reply.Part.END))));
+            else got.reply(id -> new Reply.Parts(id, List.of(new Reply.Part(new byte[0], Reply.Part.END)), false));
         };
         Snapshot.Reader<Long, RuntimeException> reader = snapshot -> {
             snapshot.scan("t", 1, page -> {});

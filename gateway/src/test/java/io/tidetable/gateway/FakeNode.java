@@ -69,6 +69,7 @@ public final class FakeNode implements AutoCloseable {
 
     public volatile boolean stale;
     public volatile Catalog catalog = CATALOG;
+    public volatile JobDirectory jobs = JobDirectory.EMPTY;
 
     /** Whether it is cut off, and so refuses the reads of an account's own updates. */
     public volatile boolean cutOff;
@@ -114,7 +115,7 @@ public final class FakeNode implements AutoCloseable {
                         : atHome.apply((Request.Read) read),
                 () -> cutOff ? Duration.ofMinutes(1) : Duration.ZERO,
                 () -> 0,
-                () -> JobDirectory.EMPTY);
+                () -> jobs);
     }
 
     public List<Received> received() {

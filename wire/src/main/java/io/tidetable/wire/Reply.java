@@ -223,7 +223,8 @@ public sealed interface Reply {
 
     /** @param parts one or more. After a partition's last part comes the first of the query's next partition. */
     @Tag(0x71ea)
-    record Parts(long id, List<Part> parts) implements Reply {}
+    record Parts(
+            long id, List<Part> parts, @Since(Format.V7) boolean stale) implements Reply {}
 
     /** The first rows of all the query's partitions, in its order. */
     @Tag(0x71eb)

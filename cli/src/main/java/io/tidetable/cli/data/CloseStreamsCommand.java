@@ -52,7 +52,7 @@ public final class CloseStreamsCommand extends OneJobCommand {
                         prefix + Request.Produce.ANY_ENDING,
                         0,
                         Request.Produce.CLOSED,
-                        new EventBatch(client.source(source))))
+                        new EventBatch(client.ownSource(source))))
                 .toList()
                 .forEach(Futures::await);
         report(

@@ -106,6 +106,9 @@ public final class IngestCommand extends OneJobCommand {
             throw new IllegalArgumentException("--same-as is for a file, without --stream and without --apply-whole");
         String source =
                 sourceName != null ? sourceName : onlySource(client.map().catalog());
+        if (!client.source(source).job().orElseThrow().equals(client.jobId()))
+            throw new IllegalArgumentException("job '%s' does not read the source '%s'"
+                    .formatted(client.jobId().name(), source));
         Reply.StreamOffset named = stream == null ? null : Futures.await(client.stream(source, stream));
         try (Rereadable copy = Rereadable.of(file, named == null || named.nextOffset() > 0)) {
             var input = new EventInput(format, file, copy.file(), streamName != null && !finished);

@@ -75,17 +75,24 @@ public final class QueryCommand extends OneTableCommand {
         // System.out would swallow a failed write.
         OutputStream out = new FileOutputStream(FileDescriptor.out);
         if (order != null) {
-            write(session.query(query.orderBy(order).limit(limit == null ? Query.DEFAULT_LIMIT : limit)), out);
+            write(ask(session, query.orderBy(order).limit(limit == null ? Query.DEFAULT_LIMIT : limit)), out);
             return;
         }
         long left = limit == null ? Long.MAX_VALUE : limit;
         do {
-            Listing page = session.query(query.limit((int) Math.min(left, Listing.MOST_ROWS)));
+            Listing page = ask(session, query.limit((int) Math.min(left, Listing.MOST_ROWS)));
             List<Listing.Entry> wanted = page.rows().stream().limit(left).toList();
             write(new Listing(page.epoch(), wanted, page.cursor()), out);
             left -= wanted.size();
             query = query.after(page.cursor());
         } while (left > 0 && query.cursor() != Listing.NO_CURSOR);
+    }
+
+    private Listing ask(Session session, Query query) {
+        Listing page = session.query(query);
+        if (page.stale() && query.cursor() == Listing.NO_CURSOR)
+            remark("epoch " + page.epoch() + " is stale: it may be more than two intervals old");
+        return page;
     }
 
     private static void write(Listing page, OutputStream out) throws IOException {

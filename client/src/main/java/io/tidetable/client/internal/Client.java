@@ -23,9 +23,9 @@ import io.tidetable.client.Query;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Schema;
-import io.tidetable.client.Session;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.TimedKey;
 import io.tidetable.client.internal.admin.ClientAdmin;
 import io.tidetable.client.internal.admin.JobDeploys;
 import io.tidetable.client.internal.admin.JointEraser;
@@ -44,7 +44,6 @@ import io.tidetable.client.internal.produce.StreamProducer;
 import io.tidetable.client.internal.read.ReadLists;
 import io.tidetable.client.internal.scan.OutputRead;
 import io.tidetable.client.internal.scan.PinnedSnapshot;
-import io.tidetable.client.internal.scan.QueryRunner;
 import io.tidetable.client.internal.update.ClientSession;
 import io.tidetable.client.internal.update.Routing;
 import io.tidetable.wire.Outputs;
@@ -64,6 +63,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -136,15 +136,19 @@ public final class Client implements Tidetable {
         return dispatcher
                 .submit(MapCall.any(dispatcher))
                 .thenCompose(first -> first instanceof Reply.ClusterMap map && map.cutOff()
-                        ? dispatcher
-                                .submit(MapCall.current(dispatcher, 0), CURRENT_MAP_WAIT, false)
-                                .exceptionally(none -> first)
-                        : CompletableFuture.completedFuture(first));
+                        ? tryCurrentMap()
+                        : CompletableFuture.completedFuture(null));
+    }
+
+    private CompletableFuture<Void> tryCurrentMap() {
+        return dispatcher
+                .submit(MapCall.current(dispatcher, 0), CURRENT_MAP_WAIT, false)
+                .handle((map, none) -> null);
     }
 
     @Override
-    public Session session() {
-        return new ClientSession(readLists, new Routing(this));
+    public ClientSession session() {
+        return new ClientSession(readLists, new Routing(this, jobs));
     }
 
     @Override
@@ -159,6 +163,10 @@ public final class Client implements Tidetable {
 
     @Override
     public CompletableFuture<Tidetable> jobOfAsync(String table) {
+        return jobs.followHome().thenCompose(done -> byKnownMaps(table));
+    }
+
+    private CompletableFuture<Tidetable> byKnownMaps(String table) {
         return hasTable(table) ? CompletableFuture.completedFuture(this) : jobs.ofTable(this, table);
     }
 
@@ -169,7 +177,7 @@ public final class Client implements Tidetable {
 
     @Override
     public @Nullable Tidetable connectedJobOf(String table) {
-        return hasTable(table) ? this : jobs.connectedTo(table);
+        return !jobId().isMain() && hasTable(table) ? this : jobs.connectedTo(table);
     }
 
     @Override
@@ -189,7 +197,8 @@ public final class Client implements Tidetable {
         boolean current = view.epochAgeNanos(System.nanoTime())
                 < KEY_DATE_INTERVALS * view.topology().intervalNanos();
         return (current ? CompletableFuture.<Void>completedFuture(null) : refresh())
-                .thenApply(done -> new DatedKey(view.topology().cluster(), view.epoch(), UUID.randomUUID()));
+                .thenApply(done ->
+                        new DatedKey(view.topology().cluster(), view.epoch(), UUID.fromString(TimedKey.next())));
     }
 
     @Override
@@ -211,20 +220,39 @@ public final class Client implements Tidetable {
     public Schema table(String name) {
         if (!hasTable(name) && !dispatcher.loop().inEventLoop())
             return jobOf(name).table(name);
+        if (map().withheld().tables().contains(name) && mayWaitForMap()) Futures.await(tryCurrentMap());
         return dispatcher.view().topology().table(name);
     }
 
     @Override
     public Schema source(String name) {
+        if (!mayWaitForMap()) return ownSource(name);
+        if (hasMovedAway(name)) return Futures.await(jobs.ofSource(name)).ownSource(name);
+        if (map().withheld().sources().contains(name)) Futures.await(tryCurrentMap());
+        return ownSource(name);
+    }
+
+    /** A client inside a node hears of deploys from that node. */
+    private boolean mayWaitForMap() {
+        return dispatcher.options().home() == null && !dispatcher.loop().inEventLoop();
+    }
+
+    @Override
+    public Schema ownSource(String name) {
         return dispatcher.view().topology().source(name);
     }
 
     @Override
     public Producer producer(ProducerOptions options) {
         if (closed.get()) throw Dispatcher.closedRefusal();
+        // A producer stays with its job, and the source may have moved since the last map.
+        if (mayWaitForMap()) Futures.await(tryCurrentMap());
         if (isAnotherJobs(options.source()) && !dispatcher.loop().inEventLoop()) {
             Tidetable reader = Futures.await(jobs.ofSource(options.source()));
-            if (!reader.jobId().isMain()) return reader.producer(options);
+            if (!reader.jobId().isMain()) {
+                jobs.mixEpochs();
+                return reader.producer(options);
+            }
         }
         Producer producer = new StreamProducer(dispatcher, options, producers::remove);
         producers.add(producer);
@@ -235,6 +263,7 @@ public final class Client implements Tidetable {
     public CompletableFuture<Reply.Committed> send(
             String stream, long from, long to, EventBatch batch, StreamState state) {
         try {
+            dispatcher.view().topology().requireSource(batch.source());
             return dispatcher.submit(new SendCall(dispatcher, StreamBatch.of(stream, from, to, batch, state, false)));
         } catch (RefusedException e) {
             return CompletableFuture.failedFuture(e);
@@ -243,6 +272,18 @@ public final class Client implements Tidetable {
 
     @Override
     public CompletableFuture<Reply.StreamOffset> stream(String source, String stream) {
+        // The source may have moved since the last map.
+        return streamByKnownMap(source, stream)
+                .exceptionallyCompose(failure ->
+                        Futures.cause(failure) instanceof RefusedException refused && refused.restsOnCatalog()
+                                ? tryCurrentMap()
+                                        .thenCompose(done -> hasMovedAway(source)
+                                                ? streamByKnownMap(source, stream)
+                                                : CompletableFuture.failedFuture(failure))
+                                : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<Reply.StreamOffset> streamByKnownMap(String source, String stream) {
         return isAnotherJobs(source) && !jobs.directory().jobs().isEmpty()
                 ? jobs.ofSource(source).thenCompose(reader -> ((Client) reader).ownStream(source, stream))
                 : ownStream(source, stream);
@@ -250,11 +291,16 @@ public final class Client implements Tidetable {
 
     /** Whoever has asked for a named job's client means that job's sources alone. */
     private boolean isAnotherJobs(String source) {
-        return jobId().isMain() && map().catalog().sourceIndex(source) < 0;
+        return (jobId().isMain() && map().catalog().sourceIndex(source) < 0) || hasMovedAway(source);
+    }
+
+    /** The catalog of main keeps the sources that it no longer reads. A client inside a node has chosen its job, and still means those. */
+    private boolean hasMovedAway(String source) {
+        return jobId().isMain() && dispatcher.options().home() == null && jobs.isOnlyNamedJobs(source);
     }
 
     private CompletableFuture<Reply.StreamOffset> ownStream(String source, String stream) {
-        Schema schema = source(source);
+        Schema schema = ownSource(source);
         return send(stream, 0, new EventBatch(schema))
                 .thenApply(at -> new Reply.StreamOffset(schema.number(), stream, at.nextOffset(), at.state()));
     }
@@ -266,8 +312,7 @@ public final class Client implements Tidetable {
 
     @Override
     public Listing list(String table, Predicate<Listing.Entry> keep, int limit, long cursor) {
-        if (!hasTable(table)) return jobOf(table).list(table, keep, limit, cursor);
-        return QueryRunner.answer(dispatcher, Query.of(table).limit(limit).after(cursor), keep, 0);
+        return session().query(Query.of(table).limit(limit).after(cursor), keep);
     }
 
     @Override
@@ -288,8 +333,14 @@ public final class Client implements Tidetable {
 
     @Override
     public CompletableFuture<OutputPage> readOutputAsync(String output, OutputCursor cursor, int limit, Duration wait) {
-        return jobOfAsync(Outputs.PREFIX + output)
-                .thenCompose(job -> OutputRead.start(job, ((Client) job).dispatcher, output, cursor, limit, wait));
+        String log = Outputs.PREFIX + output;
+        Function<Tidetable, CompletableFuture<OutputPage>> read =
+                job -> OutputRead.start(job, ((Client) job).dispatcher, output, cursor, limit, wait);
+        return jobOfAsync(log)
+                .thenCompose(job -> read.apply(job)
+                        .exceptionallyCompose(failure -> new Routing(job, jobs).hasLost(List.of(log))
+                                ? jobOfAsync(log).thenCompose(read)
+                                : CompletableFuture.failedFuture(failure)));
     }
 
     @Override

@@ -32,6 +32,8 @@ public final class Reads {
 
     private record Waiter(Request request, Caller caller, BooleanSupplier ready, Runnable then, long deadlineNanos) {}
 
+    private record Freshness(long epoch, long untilNanos) {}
+
     private final Context context;
     private final ClusterState state;
     private final Lease lease;
@@ -46,6 +48,10 @@ public final class Reads {
     private final StandbyReads standbyReads;
     private final ColdReads coldReads;
     private volatile View view;
+
+    /** Of the epoch before the newest, as it was last published. */
+    private volatile Freshness previous = new Freshness(-1, 0);
+
     private volatile boolean servedPools;
 
     public Reads(Context context, Lease lease, Replicas replicas) {
@@ -118,7 +124,10 @@ public final class Reads {
             for (Replica replica : standing) standbys[replica.partition()] = replica;
         }
         context.ports().engine().learn(state.outputClock());
-        view = current();
+        View next = current();
+        if (next.newest().epoch() != view.newest().epoch())
+            previous = new Freshness(view.newest().epoch(), view.freshUntilNanos());
+        view = next;
         wakeWaiters();
     }
 
@@ -265,6 +274,14 @@ public final class Reads {
     public boolean stale(View seen, CommittedEpoch epoch) {
         int behind = seen.readable().size() - 1 - seen.readable().lastIndexOf(epoch);
         return behind > 1 || context.now() > seen.freshUntilNanos();
+    }
+
+    /** As {@link #stale}, for an epoch that no other node need have judged as its newest. Any thread. */
+    public boolean staleByItself(long epoch) {
+        View seen = view;
+        if (epoch == seen.newest().epoch()) return context.now() > seen.freshUntilNanos();
+        Freshness before = previous;
+        return epoch != before.epoch || context.now() > before.untilNanos;
     }
 
     public static Reply.Refused gone(long id, long epoch) {

@@ -52,7 +52,7 @@ final class PageSearch implements Search {
 
     @Override
     public Reply reply(long id, boolean stale, int catalogVersion) {
-        return new Reply.Parts(id, parts);
+        return new Reply.Parts(id, parts, stale);
     }
 
     private static int count(byte[] rows) {

@@ -83,6 +83,10 @@ public final class Queries {
             case Request.Query.Pinned pinned ->
                 context.host().execute(() -> answerPinned(query, pinned.scan(), caller, caller::reply));
             case Request.Query.Recent recent -> {
+                if (query.needsLease() && !reads.holdsReadLease()) {
+                    caller.reply(Reads.cutOff(query.id()));
+                    return;
+                }
                 View view = reads.view();
                 Optional<CommittedEpoch> epoch =
                         recent.exact() ? view.find(recent.epoch()) : Optional.of(view.newest());
@@ -105,7 +109,10 @@ public final class Queries {
 
     void answerPinned(Request.Query query, long scan, Caller caller, Consumer<Reply> answer) {
         PinnedEpoch pin = scans.find(scan);
-        if (pin == null) answer.accept(Scans.ended(query.id()));
+        // A table that has been made anew since a listing began would seem empty at the listing's epoch.
+        if (pin == null
+                || (scan == Request.Pin.ofListings(pin.epoch.epoch())
+                        && query.rows().table() >= pin.catalog.tables().size())) answer.accept(Scans.ended(query.id()));
         else start(query, pin, caller, answer);
     }
 
@@ -192,7 +199,7 @@ public final class Queries {
             this.search = search;
             this.caller = caller;
             this.answer = answer;
-            stale = reads.stale(reads.view(), pin.epoch);
+            stale = reads.staleByItself(pin.epoch.epoch());
         }
 
         void begin(boolean atOnce) {

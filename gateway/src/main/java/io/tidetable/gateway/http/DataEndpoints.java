@@ -20,23 +20,26 @@ import io.tidetable.gateway.pipeline.Clients;
 import io.tidetable.gateway.request.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads, updates and events. */
 record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
     CompletableFuture<Response> get(Tidetable client, Exchange request, ReadSet row) {
-        return show(request.openSession(client), row, found -> found.found(0) ? 200 : 404);
+        Session session = request.openSession(client);
+        request.writes().showTo(session, row);
+        return show(session, row, found -> found.found(0) ? 200 : 404);
     }
 
     private CompletableFuture<Response> show(Session session, ReadSet row, ToIntFunction<RowSet> status) {
         return read(
                 session,
                 row,
-                0,
                 found -> Response.json(
                         status.applyAsInt(found),
                         out -> atEpoch(out, found).name("row").row(found, 0)));
@@ -46,15 +49,18 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
         Session session = request.openSession(client);
         int counted = request.footprint().weight();
         return work.runIf(request.hasLargeBody(), () -> KeysJson.reads(request.takeBody()))
-                .thenCompose(reads ->
-                        read(session, reads, new ReadLoad(client, reads).weight() - counted, DataEndpoints::showAll));
+                .thenCompose(reads -> {
+                    request.writes().showTo(session, reads);
+                    return work.counting(
+                            reads.selection(0).table(),
+                            new ReadLoad(client, reads).weight() - counted,
+                            () -> read(session, reads, DataEndpoints::showAll));
+                });
     }
 
-    private CompletableFuture<Response> read(
-            Session session, ReadSet reads, int weight, Function<RowSet, Response> show) {
-        return work.holding(
-                weight,
-                held -> session.readAsync(reads, held).thenCompose(rows -> work.format(held, () -> show.apply(rows))));
+    private CompletableFuture<Response> read(Session session, ReadSet reads, Function<RowSet, Response> show) {
+        return work.holding(held ->
+                session.readAsync(reads, held).thenCompose(rows -> work.format(held, () -> show.apply(rows))));
     }
 
     private static Response showAll(RowSet rows) {
@@ -68,6 +74,7 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
 
     CompletableFuture<Response> list(Tidetable client, Exchange request, Route.ListRows list) {
         Session session = request.openSession(client);
+        request.writes().showAllTo(session, client.jobId());
         return work.listings().page(session, list.query()).thenCompose(page -> {
             List<@Nullable Row> rows = new ArrayList<>();
             page.rows().forEach(entry -> rows.add(entry.row()));
@@ -99,7 +106,15 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
         return work.runIf(request.hasLargeBody(), () -> UpdateJson.parse(key, request.takeBody()))
                 .thenCompose(update -> request.withIdempotencyKey(update, client))
                 .thenCompose(session::updateAsync)
-                .thenApply(saved -> Response.json(200, out -> UpdateJson.describe(saved, out)))
+                .thenApply(saved -> {
+                    // The session has followed the table if that has just moved to another job.
+                    request.writes()
+                            .onUpdate(
+                                    Objects.requireNonNullElse(client.connectedJobOf(key.table()), client),
+                                    key,
+                                    saved.stamp());
+                    return Response.json(200, out -> UpdateJson.describe(saved, out));
+                })
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof UnmetConditionException
                         // The verdict stands even if the row cannot be read just now, and is then a plain error.
                         ? show(session, new ReadSet().add(Selection.all(key.table()), key.key()), _ -> 412)
@@ -110,6 +125,10 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
     /** The body goes as one batch, so it commits whole or not at all. */
     CompletableFuture<Response> send(Tidetable client, Exchange request, Route.SendEvents events, PostOrder.Turn turn) {
         Session session = request.openSession(client);
+        LongConsumer reached = epoch -> {
+            session.advanceTo(epoch);
+            request.writes().onEvents(client, epoch);
+        };
         return work.runIf(request.hasLargeBody(), request::takeBody)
                 .thenCompose(lines -> withBatch(
                         client,
@@ -122,9 +141,9 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
                                         events.offset() + batch.count(),
                                         () -> client.send(events.stream(), events.offset(), batch)),
                                 listing(client, request, events, batch))))
-                .thenApply(committed -> atOffset(session, 200, committed.epoch(), committed.nextOffset(), _ -> {}))
+                .thenApply(committed -> atOffset(reached, 200, committed.epoch(), committed.nextOffset(), _ -> {}))
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof OverlapException overlap
-                        ? CompletableFuture.completedFuture(uncompared(session, overlap))
+                        ? CompletableFuture.completedFuture(uncompared(reached, overlap))
                         : CompletableFuture.failedFuture(failure));
     }
 
@@ -170,9 +189,9 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
     }
 
     /** Its sender may have sent those events before, so the session moves on to an epoch that holds them. */
-    private static Response uncompared(Session session, OverlapException overlap) {
+    private static Response uncompared(LongConsumer reached, OverlapException overlap) {
         Failure.Kind kind = Failure.Kind.UNCOMPARED;
-        return atOffset(session, kind.status(), overlap.epoch(), overlap.nextOffset(), out -> {
+        return atOffset(reached, kind.status(), overlap.epoch(), overlap.nextOffset(), out -> {
             out.name("uncompared_from").number(overlap.from());
             out.name("uncompared_to").number(overlap.to());
             out.name("error").string(kind.code());
@@ -185,8 +204,8 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
     }
 
     private static Response atOffset(
-            Session session, int status, long epoch, long nextOffset, Consumer<JsonText> more) {
-        session.advanceTo(epoch);
+            LongConsumer reached, int status, long epoch, long nextOffset, Consumer<JsonText> more) {
+        reached.accept(epoch);
         return Response.json(status, out -> {
             out.name("epoch").number(epoch);
             out.name("next_offset").number(nextOffset);

@@ -54,6 +54,7 @@ final class Exchange implements Call {
     private final Upload upload;
     private final Endpoints endpoints;
     private final PostOrder postOrder;
+    private final PipelinedWrites writes;
     private final List<byte[]> body = new ArrayList<>(1);
     private @Nullable Route route;
     private Optional<String> job = Optional.empty();
@@ -61,6 +62,9 @@ final class Exchange implements Call {
     private @Nullable RuntimeException refusal;
     private @Nullable Session session;
     private @Nullable String madeUpKey;
+
+    /** The table whose job serves the request, or empty. Null until it is needed. */
+    private @Nullable String subject;
 
     /** For a post of events that had to wait; completes once it is answered or dropped. */
     private @Nullable CompletableFuture<Void> ended;
@@ -71,12 +75,19 @@ final class Exchange implements Call {
     private boolean keepAlive;
     private long arrivalNanos;
 
-    Exchange(HttpRequest head, Channel channel, Budget uploads, Endpoints endpoints, PostOrder postOrder) {
+    Exchange(
+            HttpRequest head,
+            Channel channel,
+            Budget uploads,
+            Endpoints endpoints,
+            PostOrder postOrder,
+            PipelinedWrites writes) {
         this.head = head;
         this.loop = channel.eventLoop();
         this.upload = new Upload(channel, uploads);
         this.endpoints = endpoints;
         this.postOrder = postOrder;
+        this.writes = writes;
     }
 
     void setTarget(Router.Target target) {
@@ -122,6 +133,7 @@ final class Exchange implements Call {
         keepAlive = connectionStays;
         arrivalNanos = System.nanoTime();
         upload.complete();
+        writes.onRequest(tokens());
     }
 
     long arrivalNanos() {
@@ -138,6 +150,11 @@ final class Exchange implements Call {
 
     PostOrder postOrder() {
         return postOrder;
+    }
+
+    /** Those of the whole connection. */
+    PipelinedWrites writes() {
+        return writes;
     }
 
     EventLoop loop() {
@@ -225,8 +242,12 @@ final class Exchange implements Call {
         if (job.isPresent()) return named.name().equals(job.get());
         if (route instanceof Route.SendEvents events)
             return named.names().sources().contains(events.source());
-        return route != null
-                && route.subject().filter(named.names().tables()::contains).isPresent();
+        if (route instanceof Route.ReadOutput read)
+            return named.names().outputs().contains(read.output());
+        if (route == null) return false;
+        if (subject == null)
+            subject = (route instanceof Route.ReadRows ? KeysJson.firstTable(body) : route.subject()).orElse("");
+        return named.names().tables().contains(subject);
     }
 
     @Override
@@ -280,6 +301,7 @@ final class Exchange implements Call {
         return new Answer() {
             @Override
             public void write(ChannelHandlerContext context) {
+                writes.onAnswer();
                 byte[] body = head.method().equals(HttpMethod.HEAD) ? NO_BODY : response.body();
                 var _ = context.write(headOf(response).with(body, context.alloc()), context.voidPromise());
             }

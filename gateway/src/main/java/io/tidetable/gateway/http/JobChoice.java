@@ -11,7 +11,7 @@ final class JobChoice {
     static CompletableFuture<Tidetable> of(Exchange request, Tidetable main) {
         Route route = request.route();
         String table = route.subject().orElse(null);
-        if (request.job().isEmpty() && table != null && main.hasTable(table))
+        if (request.job().isEmpty() && table != null && main.equals(main.connectedJobOf(table)))
             return CompletableFuture.completedFuture(main);
         // The answer to a read or write carries a session even if no job is found.
         if (table != null || route instanceof Route.SendEvents) request.openSession(main);

@@ -6,8 +6,12 @@ import io.tidetable.client.RowKey;
 import io.tidetable.client.Selection;
 import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.gateway.request.Failure;
+import java.io.ByteArrayInputStream;
+import java.io.SequenceInputStream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -26,6 +30,20 @@ final class KeysJson {
     /** A read is admitted before it is parsed, and counted in full afterwards. */
     static int mostKeysIn(long bodyBytes) {
         return Math.clamp(bodyBytes / MIN_BYTES_PER_KEY, 1, GatewayLimits.IN_FLIGHT_PER_CONNECTION);
+    }
+
+    /** Reads no further than the first key's table. Empty if the body is malformed before that. */
+    static Optional<String> firstTable(List<byte[]> chunks) {
+        var json = new SequenceInputStream(Collections.enumeration(
+                chunks.stream().map(ByteArrayInputStream::new).toList()));
+        try (JsonParser in = JsonMapper.shared().createParser(json)) {
+            for (JsonToken token; (token = in.nextToken()) != null && token != JsonToken.END_OBJECT; )
+                if (token == JsonToken.VALUE_STRING && "table".equals(in.currentName()))
+                    return Optional.of(in.getString());
+        } catch (JacksonException _) {
+            // The whole parse names the fault.
+        }
+        return Optional.empty();
     }
 
     /** @throws Failure or {@link RefusedException}, naming what is wrong */

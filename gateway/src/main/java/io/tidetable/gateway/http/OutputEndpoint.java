@@ -8,6 +8,7 @@ import io.tidetable.client.Row;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.OutputJson;
+import io.tidetable.gateway.limits.GatewayLimits;
 import io.tidetable.gateway.limits.HeavyWork;
 import io.tidetable.gateway.request.Failure;
 import java.time.Duration;
@@ -47,7 +48,7 @@ final class OutputEndpoint {
         Session session = request.openSession(client);
         return read.cursor()
                 .map(CompletableFuture::completedFuture)
-                .orElseGet(() -> OutputCursor.from(read.from(), session))
+                .orElseGet(() -> start(client, read.from(), session))
                 .thenCompose(cursor -> page(client, read, cursor, read.limit()))
                 .thenCompose(page -> {
                     if (!page.records().isEmpty())
@@ -55,6 +56,15 @@ final class OutputEndpoint {
                     List<@Nullable Row> rows = new ArrayList<>();
                     page.records().forEach(record -> rows.add(record.fields()));
                     return work.format(rows, () -> Response.json(200, out -> OutputJson.page(out, page)));
+                });
+    }
+
+    /** The caller's session only follows the sync that finds "now". Otherwise its next read in each other job would sync too. */
+    private static CompletableFuture<OutputCursor> start(Tidetable client, String from, Session session) {
+        return OutputCursor.from(from, client.session().withTimeout(GatewayLimits.DEADLINE))
+                .thenApply(cursor -> {
+                    if (from.equals("now")) session.advanceTo(cursor.fromEpoch() - 1);
+                    return cursor;
                 });
     }
 

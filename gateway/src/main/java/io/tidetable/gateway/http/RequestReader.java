@@ -44,6 +44,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private final @Nullable Failure portFull;
 
     private final PostOrder postOrder = new PostOrder();
+    private final PipelinedWrites writes = new PipelinedWrites();
 
     /** Null between requests, and while a refused body is dropped. */
     private @Nullable Exchange arriving;
@@ -65,7 +66,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         idleChecks = 0;
         if (part instanceof HttpRequest head) {
             keepAlive = portFull == null && HttpUtil.isKeepAlive(head);
-            arriving = new Exchange(head, context.channel(), uploads, endpoints, postOrder);
+            arriving = new Exchange(head, context.channel(), uploads, endpoints, postOrder, writes);
         }
         boolean last = part instanceof LastHttpContent;
         Exchange exchange = arriving;

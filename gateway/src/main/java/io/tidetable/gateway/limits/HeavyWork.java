@@ -34,7 +34,7 @@ public final class HeavyWork {
 
     /** @throws Failure if the rows are over {@link GatewayLimits#ROWS_BYTES}, or there is no room for them */
     public <T> CompletableFuture<T> format(List<@Nullable Row> rows, Supplier<T> work) {
-        return holding(0, held -> {
+        return holding(held -> {
             held.hold(
                     rows.stream()
                             .mapToLong(row -> row == null ? 0 : row.sizeBytes())
@@ -48,24 +48,32 @@ public final class HeavyWork {
         return runIf(rows.areLarge(), work);
     }
 
+    /** Runs a read, and frees the room that its rows take when it ends. */
+    public <T> CompletableFuture<T> holding(Function<HeldRows, CompletableFuture<T>> read) {
+        HeldRows rows = new HeldRows(budgets.largeReplies());
+        return CompletableFuture.completedFuture(rows).thenCompose(read).whenComplete((_, _) -> rows.release());
+    }
+
     /**
-     * Runs a read, and frees the room that its rows take when it ends.
+     * Runs a read of the job that has that table.
      *
      * @param weight what it counts among the requests in flight, beyond what its connection has counted
+     * @throws Failure if the node or that job has no room for it
      */
-    public <T> CompletableFuture<T> holding(int weight, Function<HeldRows, CompletableFuture<T>> read) {
-        if (weight > 0 && !budgets.inFlight().tryTake(weight)) throw Budgets.tooManyInFlight();
-        HeldRows rows = new HeldRows(budgets.largeReplies());
-        CompletableFuture<T> result;
-        try {
-            result = read.apply(rows);
-        } catch (RuntimeException e) {
-            result = CompletableFuture.failedFuture(e);
+    public <T> CompletableFuture<T> counting(String table, int weight, Supplier<CompletableFuture<T>> read) {
+        if (weight <= 0) return read.get();
+        if (!budgets.inFlight().tryTake(weight)) throw Budgets.tooManyInFlight();
+        long job = JobShares.jobOf(table, budgets.jobs().directory().get());
+        if (!budgets.jobs().tryTake(job, weight, 0)) {
+            budgets.inFlight().giveBack(weight);
+            throw JobRoom.usedUp();
         }
-        return result.whenComplete((_, _) -> {
-            rows.release();
-            if (weight > 0) budgets.inFlight().giveBack(weight);
-        });
+        return CompletableFuture.completedFuture(read)
+                .thenCompose(Supplier::get)
+                .whenComplete((_, _) -> {
+                    budgets.inFlight().giveBack(weight);
+                    budgets.jobs().giveBack(job, weight, 0);
+                });
     }
 
     public Listings listings() {

@@ -28,6 +28,10 @@ public final class JobShares {
                 : directory.find(test).map(NamedJob::number).orElse(JobDirectory.MAIN_NUMBER);
     }
 
+    static long jobOf(String table, JobDirectory directory) {
+        return jobAmong(directory, named -> named.names().tables().contains(table));
+    }
+
     /** It only counts. The caller charges the budget itself. */
     public boolean tryTake(long job, long amount) {
         if (job == UNSHARED || amount == 0) return true;

@@ -38,8 +38,7 @@ public final class Listings {
         if (!room.tryTake(1))
             return CompletableFuture.failedFuture(new RefusedException(
                     Refusal.BUSY, "a node's ports ask at most " + MAX_AT_ONCE + " queries at once; try again shortly"));
-        long job = JobShares.jobAmong(
-                directory.get(), named -> named.names().tables().contains(query.table()));
+        long job = JobShares.jobOf(query.table(), directory.get());
         if (!shares.tryTake(job, 1)) {
             room.giveBack(1);
             return CompletableFuture.failedFuture(JobRoom.usedUp());

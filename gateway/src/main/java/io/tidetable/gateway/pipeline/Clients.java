@@ -58,6 +58,14 @@ public final class Clients {
         return client.state() == Future.State.SUCCESS ? client.resultNow() : null;
     }
 
+    /** Completes once the map of main lists the jobs that this node knows of. */
+    public CompletableFuture<Void> followJobs(Tidetable main) {
+        return Objects.requireNonNull(options.home()).jobs().get().revision()
+                        > main.map().jobs().revision()
+                ? main.refresh()
+                : CompletableFuture.completedFuture(null);
+    }
+
     /** For the status, which matters most when the node has not joined. */
     public Operator operator(Login login, EventLoop loop) {
         return operators.computeIfAbsent(new Key(loop, login), key -> Operator.of(options(key)));

@@ -1,9 +1,11 @@
 package io.tidetable.gateway.resp;
 
 import io.tidetable.gateway.pipeline.Login;
+import io.tidetable.gateway.request.Answer;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.gateway.request.Footprint;
 import io.tidetable.gateway.request.Operation;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
@@ -88,10 +90,14 @@ record ConnectionCommands(Connection connection) {
         command.expectArguments(0, 1);
         return new Plan(Footprint.EVERYTHING, Operation.OTHER, () -> {
             RespWriter out = connection.reply();
-            return connection.seat().forReads(false).thenApply(open -> {
-                if (command.count() == 1) open.session().merge(command.text(0));
-                return out.bulk(open.session().token());
-            });
+            SharedSessions.Seat seat = connection.seat();
+            CompletableFuture<?> inNamedJobs = seat.catchUpInNamedJobs();
+            return seat.forReads(false)
+                    .thenCombine(inNamedJobs, (open, _) -> open)
+                    .thenCompose(open -> {
+                        if (command.count() == 1) open.session().merge(command.text(0));
+                        return seat.token(open).<Answer>thenApply(out::bulk);
+                    });
         });
     }
 

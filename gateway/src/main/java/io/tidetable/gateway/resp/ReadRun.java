@@ -134,10 +134,8 @@ final class ReadRun implements Call {
                 : statesAge ? seat.forStaleReads(connection.wasCrowded()) : seat.forReads(connection.wasCrowded());
         return Stages.then(
                 caughtUp,
-                open -> work.holding(
-                        0,
-                        held -> fetch(open.session(), seat, held)
-                                .thenCompose(rows -> answer(open.client(), rows, held, out))));
+                open -> work.holding(held ->
+                        fetch(open.session(), seat, held).thenCompose(rows -> answer(open.client(), rows, held, out))));
     }
 
     /**

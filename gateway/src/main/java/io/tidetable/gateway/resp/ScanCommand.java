@@ -50,13 +50,21 @@ record ScanCommand(Connection connection, Listings listings) {
                 .after(cursor);
         return new Plan(Footprint.EVERYTHING, Operation.OTHER, () -> {
             RespWriter out = connection.reply();
+            // Later pages keep the first one's epoch, however old that gets.
+            boolean takesStale = connection.isReadOnly() || cursor != Listing.NO_CURSOR;
             return connection
                     .seat(Right.READ)
                     .inJobOf(query.table())
                     .thenCompose(SharedSessions.Seat::forAnyEpoch)
-                    .thenCompose(open -> QueryCommand.whenEverywhere(
-                            open.client(), listings.page(open.client().session(), query)))
-                    .thenApply(page -> write(page, pattern.table(), out));
+                    .thenCompose(
+                            open -> QueryCommand.whenEverywhere(open.client(), listings.page(open.session(), query)))
+                    .thenApply(page -> {
+                        if (page.stale() && !takesStale)
+                            throw Failure.Kind.STALE.because(
+                                    "epoch " + page.epoch()
+                                            + " may be more than two intervals old; try again, or take it with TT.QUERY or READONLY");
+                        return write(page, pattern.table(), out);
+                    });
         });
     }
 

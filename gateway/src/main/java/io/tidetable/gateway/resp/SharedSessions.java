@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +88,7 @@ final class SharedSessions {
         private final Map<JobId, Seat> inNamedJobs = new HashMap<>();
         private @Nullable CompletableFuture<Open> opened;
         private @Nullable CompletableFuture<Open> waited;
+        private @Nullable CompletableFuture<Open> triedNamedJobs;
         private final Attempts<Open> caughtUp =
                 new Attempts<>(() -> forUpdates().thenCompose(this::catchUp));
         private final Attempts<Open> polled = new Attempts<>(() -> forAnyEpoch().thenCompose(this::poll));
@@ -118,17 +120,55 @@ final class SharedSessions {
         /** A connection catches up in each job by itself, so that no job waits for another. */
         CompletableFuture<Seat> inJobOf(String table) {
             Tidetable main = client();
-            if (main != null && main.hasTable(table)) return CompletableFuture.completedFuture(this);
+            if (main != null && main.equals(main.connectedJobOf(table))) return CompletableFuture.completedFuture(this);
             return forUpdates()
-                    .thenCompose(open -> open.client().jobOfAsync(table).thenApply(job -> {
-                        if (job.jobId().isMain()) return this;
-                        inNamedJobs
-                                .keySet()
-                                .removeIf(known -> open.client().map().jobs().wasRemoved(known.number()));
-                        return inNamedJobs.computeIfAbsent(
-                                job.jobId(),
-                                _ -> new Seat(name, shared, login, loop, () -> CompletableFuture.completedFuture(job)));
+                    .thenCompose(open -> open.client().jobOfAsync(table).thenApply(job -> in(job, open)));
+        }
+
+        private Seat in(Tidetable job, Open main) {
+            if (job.jobId().isMain()) return this;
+            inNamedJobs.keySet().removeIf(known -> main.client().map().jobs().wasRemoved(known.number()));
+            return inNamedJobs.computeIfAbsent(
+                    job.jobId(),
+                    _ -> new Seat(name, shared, login, loop, () -> CompletableFuture.completedFuture(job)));
+        }
+
+        /** Only the connection's first call waits for that, and only for a few intervals, since a job may be down. */
+        CompletableFuture<?> catchUpInNamedJobs() {
+            return forUpdates()
+                    .thenCompose(main -> clients.followJobs(main.client()).thenCompose(_ -> {
+                        CompletableFuture<?> all = CompletableFuture.allOf(usableJobs(main)
+                                .map(job -> main.client()
+                                        .jobAsync(job.name())
+                                        .thenCompose(client ->
+                                                in(client, main).caughtUp.current()))
+                                .toArray(CompletableFuture<?>[]::new));
+                        if (triedNamedJobs == null) triedNamedJobs = withinPatience(all, main);
+                        return triedNamedJobs;
                     }));
+        }
+
+        /** The session's token. Unless this connection has caught up in every job, the token makes its bearer catch up in the named ones. */
+        CompletableFuture<String> token(Open main) {
+            String token = main.session().token();
+            if (usableJobs(main)
+                    .map(inNamedJobs::get)
+                    .allMatch(there -> there != null && there.caughtUp.hasSucceeded()))
+                return CompletableFuture.completedFuture(token);
+            Session bearer = main.client().session(token).withTimeout(GatewayLimits.DEADLINE);
+            return bearer.catchUpAsync().thenApply(_ -> bearer.token());
+        }
+
+        /** The named jobs in which the account may have read or updated rows. */
+        private Stream<JobId> usableJobs(Open main) {
+            return main.client().map().jobs().jobs().stream()
+                    .filter(job -> {
+                        Account account = login.account().inJob(job.name());
+                        return job.names().tables().stream()
+                                .anyMatch(table ->
+                                        account.mayOn(Right.READ, table) || account.mayOn(Right.UPDATE, table));
+                    })
+                    .map(job -> new JobId(job.number(), job.name()));
         }
 
         /** Starts catching up in main, and in the named jobs that the account has used on this thread. */

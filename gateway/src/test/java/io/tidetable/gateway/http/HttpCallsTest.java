@@ -1,6 +1,7 @@
 package io.tidetable.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.gateway.TestGateway;
 import io.tidetable.wire.Reply;
@@ -254,5 +255,17 @@ class HttpCallsTest {
 
         assertThat(gateway.get("/readyz").status()).isEqualTo(503);
         assertThat(gateway.get("/healthz").status()).isEqualTo(200);
+    }
+
+    /** Shows an open bug: no node can tell this retry from a second delete. */
+    @Test
+    void expectedToFailADeleteWithoutAKeyIsAppliedOnceIfItIsSentTwice() {
+        String row = "/v1/tables/viewers/rows/retried";
+        gateway.post(row, "{\"delete\": true}");
+        gateway.post(row, "{\"set\": {\"views\": 5}}");
+        gateway.post(row, "{\"delete\": true}");
+
+        assertThatThrownBy(() -> assertThat(gateway.get(row).status()).isEqualTo(200))
+                .isInstanceOf(AssertionError.class);
     }
 }

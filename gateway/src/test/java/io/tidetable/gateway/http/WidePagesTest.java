@@ -88,7 +88,7 @@ class WidePagesTest {
             rows.writeBytes(bytes);
             rows.writeBytes(new byte[] {1, 0});
         }
-        return new Reply.Parts(scan.id(), List.of(new Reply.Part(rows.toByteArray(), Reply.Part.END)));
+        return new Reply.Parts(scan.id(), List.of(new Reply.Part(rows.toByteArray(), Reply.Part.END)), false);
     }
 
     /** All records are in the first shard, and of one epoch. */

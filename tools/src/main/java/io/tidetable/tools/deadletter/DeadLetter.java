@@ -100,7 +100,7 @@ public record DeadLetter(
         if (Resent.isReading(stage) && !held().stage().equals(Resent.READING)) return json.put("record_base64", record);
         try {
             if (undecoded()) return json.set("record", toJson(KeptRecord.CODEC.decode(record)));
-            return json.putRawValue("record", new RawValue(new Row(client.source(source), record).toString()));
+            return json.putRawValue("record", new RawValue(new Row(client.ownSource(source), record).toString()));
         } catch (MalformedException | UnknownNameException e) {
             return json.put("record_base64", record);
         }

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ public final class JobClients {
     private final Function<JobRoute, CompletableFuture<Tidetable>> connect;
     private final Consumer<Tidetable> disconnect;
     private final Map<Long, CompletableFuture<Tidetable>> byNumber = new ConcurrentHashMap<>();
+    private volatile boolean mixesEpochs;
 
     /** @param dispatcher main's */
     public JobClients(
@@ -55,6 +57,16 @@ public final class JobClients {
         return main.map().jobs();
     }
 
+    /** Call when the client of main hands out a named job's producer, whose user need not know of that job. */
+    public void mixEpochs() {
+        mixesEpochs = true;
+    }
+
+    /** Whether an epoch's number that the user gives to main may be another job's. */
+    public boolean mixesEpochs() {
+        return mixesEpochs;
+    }
+
     /** It needs no quorum if the node that is asked knows the job. */
     public CompletableFuture<Tidetable> named(String name) {
         if (name.equals(JobDirectory.MAIN)) return CompletableFuture.completedFuture(main);
@@ -74,6 +86,20 @@ public final class JobClients {
                         .toList());
     }
 
+    /** Whether the client's own node knows of a newer version of main, which may have given up a table or a source. */
+    private boolean lacksDeployOfMain() {
+        HomeNode home = dispatcher.options().home();
+        return home != null
+                && home.catalogVersion().getAsInt() > main.map().catalog().version();
+    }
+
+    /** Fetches the map of main if the client's own node has a newer one. It needs no quorum. */
+    public CompletableFuture<?> followHome() {
+        return lacksDeployOfMain()
+                ? dispatcher.submit(MapCall.any(dispatcher))
+                : CompletableFuture.completedFuture(null);
+    }
+
     /** The client of the job that has a table, which may be an output's log. The asker's own tables come first. */
     public CompletableFuture<Tidetable> ofTable(Tidetable asker, String table) {
         Optional<NamedJob> listed = listing(table);
@@ -86,7 +112,7 @@ public final class JobClients {
 
     /** As {@link #ofTable}, if that needs no wait. Otherwise null. */
     public @Nullable Tidetable connectedTo(String table) {
-        if (main.hasTable(table)) return main;
+        if (main.hasTable(table)) return lacksDeployOfMain() ? null : main;
         if (isBehindHome()) return null;
         CompletableFuture<Tidetable> client =
                 listing(table).map(job -> byNumber.get(job.number())).orElse(null);
@@ -100,6 +126,16 @@ public final class JobClients {
 
     /** The client of main if that job reads the source, or else that of the only job that does. */
     public CompletableFuture<Tidetable> ofSource(String source) {
+        return followHome().thenCompose(done -> readerOf(source));
+    }
+
+    /** Whether main does not read the source and a named job does, by the last map. A feed's source belongs to its follower alone. */
+    public boolean isOnlyNamedJobs(String source) {
+        return readersOf(source).stream().anyMatch(job -> !job.names().follows().contains(source))
+                && !main.map().catalog().names().sources().contains(source);
+    }
+
+    private CompletableFuture<Tidetable> readerOf(String source) {
         if (main.map().catalog().names().sources().contains(source)) return CompletableFuture.completedFuture(main);
         if (source.startsWith(Catalog.IMPORT_PREFIX))
             return main.jobOfAsync(source.substring(Catalog.IMPORT_PREFIX.length()));
@@ -131,6 +167,23 @@ public final class JobClients {
                         .filter(listed -> !listed.isStarting())
                         .orElseThrow(() ->
                                 new RefusedException(Refusal.UNAVAILABLE, "job '" + job.name() + "' is starting"))));
+    }
+
+    /** Whether the client of any of the cluster's jobs passes the test. A job that is down matters only if no other passes. */
+    public CompletableFuture<Boolean> anyMatch(Predicate<Tidetable> test) {
+        if (test.test(main)) return CompletableFuture.completedFuture(true);
+        var found = new CompletableFuture<Boolean>();
+        var unused = main.refresh()
+                .thenCompose(done -> CompletableFuture.allOf(directory().jobs().stream()
+                        .map(job -> of(job).thenAccept(client -> {
+                            if (test.test(client)) found.complete(true);
+                        }))
+                        .toArray(CompletableFuture<?>[]::new)))
+                .whenComplete((done, failure) -> {
+                    if (failure == null) found.complete(false);
+                    else found.completeExceptionally(failure);
+                });
+        return found;
     }
 
     /** The clients of named jobs that have connected. */

@@ -102,7 +102,7 @@ public final class ClusterView {
         if (current) epochSeenNanos = now;
         if (current && !confirmedSince(askedNanos)) confirmedNanos = askedNanos;
         if (known != null && !supersedes(map, known)) return false;
-        Topology next = new Topology(map);
+        Topology next = new Topology(map, job());
         topology = next;
         contacts = Stream.concat(seeds.stream(), next.addresses().stream())
                 .distinct()

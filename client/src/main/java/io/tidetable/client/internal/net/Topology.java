@@ -1,5 +1,6 @@
 package io.tidetable.client.internal.net;
 
+import io.tidetable.client.JobId;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Schema;
@@ -21,6 +22,7 @@ import java.util.function.IntPredicate;
 /** One cluster map, arranged for look-ups. Immutable. */
 public final class Topology {
     private final Reply.ClusterMap map;
+    private final JobId job;
     private final List<String> addresses;
     private final int[] owners;
     private final List<String> owning;
@@ -28,7 +30,8 @@ public final class Topology {
     private final Map<String, Schema> tables = new LinkedHashMap<>();
     private final Map<String, Schema> sources = new LinkedHashMap<>();
 
-    Topology(Reply.ClusterMap map) {
+    Topology(Reply.ClusterMap map, JobId job) {
+        this.job = job;
         this.map = map;
         addresses = map.nodes().stream().map(Reply.Endpoint::address).toList();
         owners = map.owners().stream().mapToInt(Integer::intValue).toArray();
@@ -44,10 +47,11 @@ public final class Topology {
             sources.put(
                     source.name(),
                     new Schema(
-                            source.name(),
-                            sources.size(),
-                            source.fields(),
-                            map.catalog().firstWidth(source.name())));
+                                    source.name(),
+                                    sources.size(),
+                                    source.fields(),
+                                    map.catalog().firstWidth(source.name()))
+                            .inJob(job));
     }
 
     public Reply.ClusterMap map() {
@@ -129,6 +133,29 @@ public final class Topology {
     public Schema source(String name) {
         if (map.withheld().sources().contains(name)) throw new UnknownNameException("source", name);
         return find(sources, "source", name);
+    }
+
+    /**
+     * Only a source's number goes to the nodes, and another job's source may have the same number and field types.
+     *
+     * @throws RefusedException if that number does not stand for that source here
+     */
+    public void requireSource(Schema source) {
+        JobId owner = source.job().orElse(job);
+        if (!owner.equals(job))
+            throw RefusedException.invalid(
+                    owner.name().equals(job.name())
+                            ? "this batch was made for another job of the name '%s', and one of the two has been removed: get the job's client and its source again"
+                                    .formatted(job.name())
+                            : "this batch is for the source '%s' of job '%s', and not for job '%s': send it through client.job(\"%s\")"
+                                    .formatted(source.name(), owner.name(), job.name(), owner.name()));
+        // A source that is newer than this map is left to the nodes, and so is a dropped table's.
+        if (source.number() < 0 || source.number() >= map.catalog().sources().size()) return;
+        String here = map.catalog().sources().get(source.number()).name();
+        if (!here.equals(source.name()) && !Catalog.isReplaced(here) && !Catalog.isReplaced(source.name()))
+            throw RefusedException.invalid(
+                    "this batch is for a source '%s', but the source of its number in job '%s' is '%s'"
+                            .formatted(source.name(), job.name(), here));
     }
 
     /** The fields of an output's records, with the number of its table. */

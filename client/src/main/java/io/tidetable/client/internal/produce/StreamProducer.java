@@ -67,6 +67,7 @@ public final class StreamProducer implements Producer {
         if (batch.source().number() != source.number())
             throw RefusedException.invalid("this producer sends to '" + source.name() + "', not '"
                     + batch.source().name() + "'");
+        dispatcher.view().topology().requireSource(batch.source());
         StreamBatch packed = StreamBatch.of(options.stream(), nextOffset, to, batch, state, options.bulk());
         int charge = charge(batch);
         if (dispatcher.loop().inEventLoop() && !hasRoomFor(batch))

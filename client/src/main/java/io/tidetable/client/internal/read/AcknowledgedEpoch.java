@@ -22,14 +22,16 @@ import org.jspecify.annotations.Nullable;
  * already. An acknowledged update may have missed the epoch that is open now, but the next one applies it (R6).
  *
  * <p>So it does both, and takes the first answer. The timeout is for the nodes to answer. Once all have, the cluster is only
- * slow, and each of the two commits gets a time of its own.
+ * slow. Unless the caller has set a deadline of its own, each of the two commits then gets a time of its own.
  */
 public final class AcknowledgedEpoch {
     /** Unless the caller has set a deadline of its own, a commit may take this many of the client's timeouts. */
     private static final int TIMEOUTS_PER_COMMIT = 6;
 
     private final Dispatcher dispatcher;
-    private final Duration perCommit;
+    /** Null if the deadline holds for all steps together. */
+    private final @Nullable Duration perCommit;
+
     private final boolean newestSuffices;
     private final Duration patience;
     private final CompletableFuture<Long> found = new CompletableFuture<>();
@@ -42,7 +44,7 @@ public final class AcknowledgedEpoch {
         this.dispatcher = dispatcher;
         this.newestSuffices = newestSuffices;
         Duration timeout = own != null ? own : dispatcher.options().timeout();
-        perCommit = own != null ? own : timeout.multipliedBy(TIMEOUTS_PER_COMMIT);
+        perCommit = own != null ? null : timeout.multipliedBy(TIMEOUTS_PER_COMMIT);
         patience = Duration.ofNanos(4 * dispatcher.view().topology().intervalNanos());
         deadlineNanos = System.nanoTime() + timeout.toNanos();
     }
@@ -95,7 +97,7 @@ public final class AcknowledgedEpoch {
 
     private CompletableFuture<Long> committedAfter(long epoch, int step) {
         if (step > steps) {
-            deadlineNanos = System.nanoTime() + perCommit.toNanos();
+            if (perCommit != null) deadlineNanos = System.nanoTime() + perCommit.toNanos();
             steps = step;
         }
         return ask(id -> new Request.AwaitEpoch(id, epoch + 1, (int) patience.toMillis()));
@@ -122,10 +124,9 @@ public final class AcknowledgedEpoch {
         return Futures.cause(failure) instanceof RefusedException refused && refused.reason() == Refusal.UNAVAILABLE;
     }
 
-    private RefusedException tooSlow() {
+    private static RefusedException tooSlow() {
         return new RefusedException(
                 Refusal.UNAVAILABLE,
-                "the nodes answer, but the next epoch has not committed within %d ms; see the status, or allow more time"
-                        .formatted(perCommit.toMillis()));
+                "the nodes answer, but the next epoch has not committed in time; see the status, or allow more time");
     }
 }

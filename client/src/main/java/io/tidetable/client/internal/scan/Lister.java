@@ -1,13 +1,10 @@
 package io.tidetable.client.internal.scan;
 
-import io.tidetable.client.Futures;
 import io.tidetable.client.Listing;
 import io.tidetable.client.Query;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowPage;
 import io.tidetable.client.Schema;
-import io.tidetable.client.internal.net.Dispatcher;
-import io.tidetable.client.internal.net.MapCall;
 import io.tidetable.client.internal.net.Topology;
 import io.tidetable.client.internal.read.AcknowledgedEpoch;
 import io.tidetable.client.internal.read.NewestEpoch;
@@ -49,7 +46,9 @@ public final class Lister {
     /** The owners of this many partitions start at once, and of as many more for each partition that the page has finished. */
     private static final int AHEAD = 32;
 
-    private final Dispatcher dispatcher;
+    private static final int FIRST_PAGE_TRIES = 10;
+
+    private final QueryCalls calls;
     private final Topology topology;
     private final Schema table;
     private final Predicate<Listing.Entry> keep;
@@ -68,18 +67,13 @@ public final class Lister {
     private long bytes;
 
     private Lister(
-            Dispatcher dispatcher,
-            Query query,
-            Predicate<Listing.Entry> keep,
-            Request.Query.At at,
-            long epoch,
-            long place) {
-        this.dispatcher = dispatcher;
+            QueryCalls calls, Query query, Predicate<Listing.Entry> keep, Request.Query.At at, long epoch, long place) {
+        this.calls = calls;
         this.keep = keep;
         this.epoch = epoch;
         this.place = place;
-        step = step(dispatcher);
-        topology = dispatcher.view().topology();
+        step = step(calls);
+        topology = calls.topology();
         ResolvedQuery resolved = ResolvedQuery.of(query, topology);
         table = resolved.shown();
         int first = (int) (place >>> Integer.SIZE);
@@ -87,7 +81,7 @@ public final class Lister {
                 .forEach((owner, partitions) -> byOwner.put(
                         owner,
                         new PartStream(
-                                dispatcher,
+                                calls,
                                 owner,
                                 at,
                                 resolved.selection(),
@@ -96,34 +90,46 @@ public final class Lister {
     }
 
     /** @param firstEpoch chooses the epoch of a first page */
-    static Listing page(Dispatcher dispatcher, Query query, Predicate<Listing.Entry> keep, LongSupplier firstEpoch) {
+    static Listing page(QueryCalls calls, Query query, Predicate<Listing.Entry> keep, LongSupplier firstEpoch) {
         long cursor = query.cursor();
-        long place = (cursor & (1L << PLACE_BITS) - 1) * step(dispatcher);
-        if (cursor < 0 || place >>> Integer.SIZE >= dispatcher.view().topology().partitions())
+        long place = (cursor & (1L << PLACE_BITS) - 1) * step(calls);
+        if (cursor < 0 || place >>> Integer.SIZE >= calls.topology().partitions())
             throw RefusedException.invalid("that is no cursor of this cluster");
         if (cursor >>> PLACE_BITS > EPOCH_MASK) throw gone();
-        if (cursor == Listing.NO_CURSOR)
-            return PinnedSnapshot.atNewestEpoch(
-                    firstEpoch, dispatcher, epoch -> firstPage(dispatcher, query, keep, epoch));
-        long epoch = resume(dispatcher, cursor >>> PLACE_BITS);
+        if (cursor == Listing.NO_CURSOR) return begin(calls, query, keep, firstEpoch);
+        long epoch = resume(calls, cursor >>> PLACE_BITS);
         var pinned = new Request.Query.Pinned(Request.Pin.ofListings(epoch));
-        return new Lister(dispatcher, query, keep, pinned, epoch, place).fill(query.limit());
+        return new Lister(calls, query, keep, pinned, epoch, place).fill(query.limit());
+    }
+
+    /** An epoch without a pin stays readable for about a second, so the page may need a newer one. */
+    private static Listing begin(
+            QueryCalls calls, Query query, Predicate<Listing.Entry> keep, LongSupplier firstEpoch) {
+        for (int tries = 1; ; tries++) {
+            long epoch = firstEpoch.getAsLong();
+            calls.fetchMap(epoch);
+            try {
+                return firstPage(calls, query, keep, epoch);
+            } catch (RefusedException e) {
+                if (e.reason() != Refusal.EPOCH_GONE || tries == FIRST_PAGE_TRIES) throw e;
+            }
+        }
     }
 
     /** A pin costs the owners as much as their folds do, so the epoch is pinned only if the page takes long or has a successor. */
-    private static Listing firstPage(Dispatcher dispatcher, Query query, Predicate<Listing.Entry> keep, long epoch) {
-        Future<?> pinning = dispatcher
+    private static Listing firstPage(QueryCalls calls, Query query, Predicate<Listing.Entry> keep, long epoch) {
+        Future<?> pinning = calls.dispatcher()
                 .loop()
                 .scheduleAtFixedRate(
-                        () -> pin(dispatcher, epoch, PAGE_TIME.multipliedBy(2)),
-                        dispatcher.view().topology().intervalNanos() / 4,
+                        () -> pin(calls, epoch, PAGE_TIME.multipliedBy(2)),
+                        calls.topology().intervalNanos() / 4,
                         PAGE_TIME.toNanos(),
                         TimeUnit.NANOSECONDS);
         try {
-            Listing page = new Lister(dispatcher, query, keep, new Request.Query.Recent(epoch, true), epoch, 0)
-                    .fill(query.limit());
+            Listing page =
+                    new Lister(calls, query, keep, new Request.Query.Recent(epoch, true), epoch, 0).fill(query.limit());
             if (page.cursor() != Listing.NO_CURSOR)
-                pin(dispatcher, epoch, LEASE).forEach(Futures::await);
+                pin(calls, epoch, LEASE).forEach(pinned -> calls.await(() -> pinned));
             return page;
         } finally {
             pinning.cancel(false);
@@ -131,27 +137,26 @@ public final class Lister {
     }
 
     /** How many ranks one value of the cursor covers: 1 up to 64 partitions, and 64 with 4,096. */
-    private static long step(Dispatcher dispatcher) {
-        int partitionBits = Integer.SIZE
-                - Integer.numberOfLeadingZeros(dispatcher.view().topology().partitions() - 1);
+    private static long step(QueryCalls calls) {
+        int partitionBits =
+                Integer.SIZE - Integer.numberOfLeadingZeros(calls.topology().partitions() - 1);
         return 1L << Math.max(0, partitionBits + Integer.SIZE - PLACE_BITS);
     }
 
     /** A node that has joined since has no pin to renew, which matters only if it is asked for rows. */
-    private static long resume(Dispatcher dispatcher, long lowBits) {
-        long newest = dispatcher.await(() -> NewestEpoch.poll(dispatcher)
-                .exceptionallyCompose(unanswered -> AcknowledgedEpoch.orNewest(dispatcher, null))
-                .exceptionallyCompose(behindBacklog -> NewestEpoch.pollPatiently(dispatcher)));
+    private static long resume(QueryCalls calls, long lowBits) {
+        long newest = calls.await(() -> NewestEpoch.poll(calls.dispatcher())
+                .exceptionallyCompose(unanswered -> AcknowledgedEpoch.orNewest(calls.dispatcher(), calls.timeLeft())));
         long epoch = newest - ((newest - lowBits) & EPOCH_MASK);
-        dispatcher.await(() -> dispatcher.submit(MapCall.current(dispatcher, epoch)));
-        var unused = pin(dispatcher, epoch, LEASE);
+        calls.fetchMap(epoch);
+        var unused = pin(calls, epoch, LEASE);
         return epoch;
     }
 
-    private static List<CompletableFuture<Reply.Done>> pin(Dispatcher dispatcher, long epoch, Duration lease) {
-        return dispatcher.view().topology().addresses().stream()
+    private static List<CompletableFuture<Reply.Done>> pin(QueryCalls calls, long epoch, Duration lease) {
+        return calls.topology().addresses().stream()
                 .map(node -> PinnedSnapshot.ask(
-                        dispatcher,
+                        calls.dispatcher(),
                         node,
                         Reply.Done.class,
                         id -> new Request.Pin(id, Request.Pin.ofListings(epoch), epoch, (int) lease.toMillis())))
@@ -159,16 +164,22 @@ public final class Lister {
     }
 
     private Listing fill(int limit) {
-        long end = (long) dispatcher.view().topology().partitions() << Integer.SIZE;
-        long deadline = System.nanoTime() + PAGE_TIME.toNanos();
+        long end = (long) calls.topology().partitions() << Integer.SIZE;
+        long deadline = System.nanoTime()
+                + Math.min(PAGE_TIME.toNanos(), calls.timeLeft().toNanos() / 2);
         boolean room;
         do room = addSlice(limit);
         while (room
                 && place < end
                 && (System.nanoTime() - deadline < 0
                         || streamOf((int) (place >>> Integer.SIZE)).hasAsked()));
+        // The epoch ages while the page is made. If any owner found it fresh, it was fresh when the page was asked for.
+        boolean stale = byOwner.values().stream().noneMatch(PartStream::foundFresh);
         return new Listing(
-                epoch, rows, place == end ? Listing.NO_CURSOR : (epoch & EPOCH_MASK) << PLACE_BITS | place / step);
+                epoch,
+                rows,
+                place == end ? Listing.NO_CURSOR : (epoch & EPOCH_MASK) << PLACE_BITS | place / step,
+                stale);
     }
 
     /** Returns whether the page has room for more. */

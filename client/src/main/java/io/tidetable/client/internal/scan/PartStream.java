@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of some partitions of one owner, part by part. One request fetches as many parts as a reply holds. */
 public final class PartStream {
-    private final Dispatcher dispatcher;
+    private final QueryCalls calls;
     private final String owner;
     private final Request.Query.At at;
     private final List<Integer> all;
@@ -27,6 +27,7 @@ public final class PartStream {
 
     private long rank;
     private int partitionsGiven;
+    private boolean foundFresh;
     private @Nullable CompletableFuture<Reply.Parts> asked;
 
     public PartStream(
@@ -36,7 +37,17 @@ public final class PartStream {
             Selection selection,
             List<Integer> partitions,
             long rank) {
-        this.dispatcher = dispatcher;
+        this(QueryCalls.ofSnapshot(dispatcher), owner, at, selection, partitions, rank);
+    }
+
+    PartStream(
+            QueryCalls calls,
+            String owner,
+            Request.Query.At at,
+            Selection selection,
+            List<Integer> partitions,
+            long rank) {
+        this.calls = calls;
         this.owner = owner;
         this.at = at;
         all = partitions;
@@ -60,6 +71,11 @@ public final class PartStream {
             asked = ask(limit);
     }
 
+    /** Whether any answer has called the epoch fresh. */
+    boolean foundFresh() {
+        return foundFresh;
+    }
+
     /** Whether the next part is here or on its way. */
     boolean hasAsked() {
         return !fetched.isEmpty() || asked != null;
@@ -70,7 +86,9 @@ public final class PartStream {
         if (fetched.isEmpty()) {
             CompletableFuture<Reply.Parts> reply = asked != null ? asked : ask(limit);
             asked = null;
-            fetched.addAll(Futures.await(reply).parts());
+            Reply.Parts answer = Futures.await(reply);
+            fetched.addAll(answer.parts());
+            foundFresh |= !answer.stale();
             partitions = partitions.subList(
                     (int) fetched.stream().filter(Reply.Part::isLast).count(), partitions.size());
             rank = fetched.getLast().isLast() ? 0 : fetched.getLast().next();
@@ -87,7 +105,7 @@ public final class PartStream {
             // The partition may have moved around the time of the pin. Whoever owned it then keeps the rows of this
             // epoch.
             var found = new CompletableFuture<Reply.Parts>();
-            var unused = CompletableFuture.allOf(dispatcher.view().topology().addresses().stream()
+            var unused = CompletableFuture.allOf(calls.topology().addresses().stream()
                             .filter(node -> !node.equals(owner))
                             .map(node ->
                                     ask(node, wanted.subList(0, 1), from, limit).thenAccept(found::complete))
@@ -98,8 +116,7 @@ public final class PartStream {
     }
 
     private CompletableFuture<Reply.Parts> ask(String node, List<Integer> wanted, long from, int limit) {
-        return QueryCall.ask(
-                dispatcher,
+        return calls.ask(
                 node,
                 Reply.Parts.class,
                 limit,

@@ -3,11 +3,9 @@ package io.tidetable.client.internal.scan;
 import io.tidetable.client.Listing;
 import io.tidetable.client.Query;
 import io.tidetable.client.RefusedException;
-import io.tidetable.client.internal.net.Dispatcher;
-import io.tidetable.client.internal.net.MapCall;
 import io.tidetable.client.internal.read.AcknowledgedEpoch;
 import io.tidetable.client.internal.read.NewestEpoch;
-import java.util.concurrent.CompletableFuture;
+import io.tidetable.wire.Reply;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -19,40 +17,43 @@ public final class QueryRunner {
      * @param keep a further filter of an unordered query's rows, which runs in the client
      * @param leastEpoch what the caller's session needs
      */
-    public static Listing answer(Dispatcher dispatcher, Query query, Predicate<Listing.Entry> keep, long leastEpoch) {
+    public static Listing answer(QueryCalls calls, Query query, Predicate<Listing.Entry> keep, long leastEpoch) {
         if (query.limit() < 1 || query.limit() > Listing.MOST_ROWS)
             throw RefusedException.invalid("a page has 1 to " + Listing.MOST_ROWS + " rows, not " + query.limit());
         if (query.order().isPresent() && query.cursor() != Listing.NO_CURSOR)
             throw RefusedException.invalid("a query with an order has one page, so it takes no cursor");
-        // Refuses to block a network thread.
-        dispatcher.await(() -> CompletableFuture.completedFuture(true));
-        int catalog = catalogVersion(dispatcher);
-        try {
-            return byKnownSchema(dispatcher, query, keep, leastEpoch);
-        } catch (RefusedException e) {
-            if (!e.restsOnCatalog()) throw e;
-            // A deploy may have added the table, the field or the choice.
-            dispatcher.await(() -> dispatcher.submit(MapCall.current(dispatcher, 0)));
-            if (catalogVersion(dispatcher) == catalog) throw e;
-            return byKnownSchema(dispatcher, query, keep, leastEpoch);
+        while (true) {
+            Reply.ClusterMap before = calls.topology().map();
+            try {
+                Listing page = byKnownSchema(calls, query, keep, leastEpoch);
+                // The epoch was chosen for the table of that number, and the name may have gone to a new table since.
+                if (numberOf(query, before) == numberOf(query, calls.topology().map())) return page;
+            } catch (RefusedException e) {
+                if (!e.restsOnCatalog()) throw e;
+                // A deploy may have added the table, the field or the choice, and the account may have gained a right.
+                calls.fetchMap(0);
+                Reply.ClusterMap now = calls.topology().map();
+                if (now.catalog().version() == before.catalog().version()
+                        && now.withheld().equals(before.withheld())) throw e;
+            }
         }
     }
 
+    private static int numberOf(Query query, Reply.ClusterMap map) {
+        return map.catalog().tableIndex(query.table());
+    }
+
     private static Listing byKnownSchema(
-            Dispatcher dispatcher, Query query, Predicate<Listing.Entry> keep, long leastEpoch) {
-        LongSupplier acknowledged = () -> Math.max(leastEpoch, acknowledgedEpoch(dispatcher, query.table()));
-        if (query.order().isEmpty()) return Lister.page(dispatcher, query, keep, acknowledged);
-        return TopQuery.answer(dispatcher, query, query.synced() ? acknowledged.getAsLong() : leastEpoch);
+            QueryCalls calls, Query query, Predicate<Listing.Entry> keep, long leastEpoch) {
+        LongSupplier acknowledged = () -> Math.max(leastEpoch, acknowledgedEpoch(calls, query.table()));
+        if (query.order().isEmpty()) return Lister.page(calls, query, keep, acknowledged);
+        return TopQuery.answer(calls, query, query.synced() ? acknowledged.getAsLong() : leastEpoch);
     }
 
     /** An epoch that shows all that has been acknowledged for the table. The newest will do, unless updates of the table wait. */
-    private static long acknowledgedEpoch(Dispatcher dispatcher, String table) {
-        return dispatcher.await(() -> NewestEpoch.pollIfSettled(
-                        dispatcher, dispatcher.view().topology().table(table).number())
-                .exceptionallyCompose(unsettled -> AcknowledgedEpoch.find(dispatcher, null)));
-    }
-
-    private static int catalogVersion(Dispatcher dispatcher) {
-        return dispatcher.view().topology().map().catalog().version();
+    private static long acknowledgedEpoch(QueryCalls calls, String table) {
+        return calls.await(() -> NewestEpoch.pollIfSettled(
+                        calls.dispatcher(), calls.topology().table(table).number())
+                .exceptionallyCompose(unsettled -> AcknowledgedEpoch.find(calls.dispatcher(), calls.timeLeft())));
     }
 }

@@ -5,8 +5,6 @@ import io.tidetable.client.Listing;
 import io.tidetable.client.Query;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Row;
-import io.tidetable.client.internal.net.Dispatcher;
-import io.tidetable.client.internal.net.MapCall;
 import io.tidetable.client.internal.net.Topology;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -24,15 +22,15 @@ import java.util.concurrent.locks.LockSupport;
 final class TopQuery {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
 
-    private final Dispatcher dispatcher;
+    private final QueryCalls calls;
     private final Topology topology;
     private final ResolvedQuery query;
     private final TopRows.Order order;
     private final int limit;
 
-    private TopQuery(Dispatcher dispatcher, Query asked) {
-        this.dispatcher = dispatcher;
-        topology = dispatcher.view().topology();
+    private TopQuery(QueryCalls calls, Query asked) {
+        this.calls = calls;
+        topology = calls.topology();
         query = ResolvedQuery.of(asked, topology);
         String field = asked.order().orElseThrow();
         boolean descending = field.startsWith("-");
@@ -41,17 +39,18 @@ final class TopQuery {
     }
 
     /** Starts again on a new map if a partition moves, a node is lost or a job is deployed. */
-    static Listing answer(Dispatcher dispatcher, Query query, long leastEpoch) {
-        long deadline = System.nanoTime() + dispatcher.options().timeout().toNanos();
+    static Listing answer(QueryCalls calls, Query query, long leastEpoch) {
+
         for (int failures = 0; ; failures++) {
             try {
-                return new TopQuery(dispatcher, query).ask(leastEpoch);
+                return new TopQuery(calls, query).ask(leastEpoch);
             } catch (RefusedException e) {
                 boolean passes = PartStream.lacksRows(e) || e.reason() == Refusal.UNAVAILABLE;
-                if (!passes || System.nanoTime() - deadline > 0) throw e;
+                if (!passes || calls.deadline().get().hasPassed()) throw e;
             }
-            LockSupport.parkNanos(failures * RETRY_PAUSE.toNanos());
-            Futures.await(dispatcher.submit(MapCall.current(dispatcher, 0)));
+            LockSupport.parkNanos(
+                    Math.min(failures * RETRY_PAUSE.toNanos(), calls.timeLeft().toNanos()));
+            calls.fetchMap(0);
         }
     }
 
@@ -70,8 +69,7 @@ final class TopQuery {
         Map<String, CompletableFuture<Reply.Top>> asked = new HashMap<>();
         owners.forEach((owner, partitions) -> asked.put(
                 owner,
-                QueryCall.ask(
-                        dispatcher,
+                calls.ask(
                         owner,
                         Reply.Top.class,
                         limit,

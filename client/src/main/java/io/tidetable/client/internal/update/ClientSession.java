@@ -1,5 +1,6 @@
 package io.tidetable.client.internal.update;
 
+import io.tidetable.client.Futures;
 import io.tidetable.client.Listing;
 import io.tidetable.client.MultiReadResult;
 import io.tidetable.client.Query;
@@ -15,12 +16,14 @@ import io.tidetable.client.Selection;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
+import io.tidetable.client.internal.net.Deadline;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.read.AcknowledgedEpoch;
 import io.tidetable.client.internal.read.MultiRead;
 import io.tidetable.client.internal.read.NewestEpoch;
 import io.tidetable.client.internal.read.ReadCall;
 import io.tidetable.client.internal.read.ReadLists;
+import io.tidetable.client.internal.scan.QueryCalls;
 import io.tidetable.client.internal.scan.QueryRunner;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.ReadOptions;
@@ -29,12 +32,16 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.RowUpdate;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +52,11 @@ public final class ClientSession implements Session {
     private static final int SETTLED_EPOCHS = 2;
 
     private static final CompletableFuture<Void> MOVED = CompletableFuture.completedFuture(null);
+
+    /** The part of a call that runs in the job of its tables. */
+    private interface Step<T> {
+        CompletableFuture<T> run(ClientSession there, Deadline deadline);
+    }
 
     private final ReadLists lists;
     private final Dispatcher dispatcher;
@@ -133,16 +145,20 @@ public final class ClientSession implements Session {
 
     @Override
     public CompletableFuture<RowSet> readAsync(ReadSet reads, @Nullable ObjIntConsumer<RowSet> arrived) {
-        if (!isOwn(reads)) return readElsewhere(tablesOf(reads), there -> there.readAsync(reads, arrived));
-        return start(reads, state.leastEpoch(reads), read -> read.watchedBy(arrived));
+        return read(
+                tablesOf(reads),
+                (there, deadline) ->
+                        there.start(reads, there.state.leastEpoch(reads), deadline, read -> read.watchedBy(arrived)));
     }
 
     @Override
     public CompletableFuture<RowSet> readEachAsync(ReadSet reads) {
+        Step<RowSet> each = (there, deadline) ->
+                there.start(reads, there.state.leastEpoch(reads), deadline, MultiRead::failingApart);
         // A row of an unknown table, or of another job than the first row's, fails by itself.
-        if (reads.size() > 0 && routing.isNamedJobs(reads.selection(0).table()))
-            return readElsewhere(List.of(reads.selection(0).table()), there -> there.readEachAsync(reads));
-        return start(reads, state.leastEpoch(reads), MultiRead::failingApart);
+        boolean elsewhere =
+                reads.size() > 0 && routing.isNamedJobs(reads.selection(0).table());
+        return read(elsewhere ? List.of(reads.selection(0).table()) : List.of(), each);
     }
 
     @Override
@@ -162,24 +178,26 @@ public final class ClientSession implements Session {
 
     @Override
     public CompletableFuture<Long> syncAsync() {
-        return moveTo(AcknowledgedEpoch.find(dispatcher, ownTimeout));
+        return state.owedSync()
+                .settleBy(() -> moveTo(AcknowledgedEpoch.find(dispatcher, ownTimeout)))
+                .thenApply(this::oweOtherJobs);
     }
 
     @Override
     public CompletableFuture<Long> catchUpAsync() {
         return moveTo(NewestEpoch.poll(dispatcher)
-                .exceptionallyCompose(unanswered -> AcknowledgedEpoch.orNewest(dispatcher, ownTimeout)));
+                        .exceptionallyCompose(unanswered -> AcknowledgedEpoch.orNewest(dispatcher, ownTimeout)))
+                .thenApply(this::oweOtherJobs);
     }
 
     private CompletableFuture<Long> moveTo(CompletableFuture<Long> found) {
-        return moveTo(found, positions.nextSync());
+        return found.thenCompose(epoch -> observe(epoch).thenApply(revealed -> epoch));
     }
 
-    private CompletableFuture<Long> moveTo(CompletableFuture<Long> found, int sync) {
-        return found.thenCompose(epoch -> observe(epoch).thenApply(revealed -> {
-            state.onSynced(epoch, sync);
-            return epoch;
-        }));
+    /** A pool catches up in each job by itself. Otherwise each new connection would hold up the others' reads. */
+    private long oweOtherJobs(long epoch) {
+        if (!options.pooled()) positions.onSyncedIn(dispatcher.view().job().number());
+        return epoch;
     }
 
     /** Moves the session to that epoch. A pool's session moves only once the epoch is revealed, or all its reads would wait for that. */
@@ -197,24 +215,39 @@ public final class ClientSession implements Session {
 
     @Override
     public Listing query(Query query) {
-        return isOwn(query.table())
-                ? queryOwn(query)
-                : dispatcher
-                        .await(() -> readElsewhere(List.of(query.table()), CompletableFuture::completedFuture))
-                        .queryOwn(query);
+        return query(query, row -> true);
     }
 
-    private Listing queryOwn(Query query) {
+    /** @param keep a further filter of an unordered query's rows, which runs in the client */
+    public Listing query(Query query, Predicate<Listing.Entry> keep) {
+        List<String> tables = List.of(query.table());
+        Deadline deadline = Deadline.after(timeout);
+        for (boolean first = true; ; first = false) {
+            ClientSession there = dispatcher.await(
+                    () -> inJobOf(tables, deadline, synced((found, left) -> CompletableFuture.completedFuture(found))));
+            try {
+                return there.queryOwn(query, keep, deadline);
+            } catch (RefusedException e) {
+                if (!first || !there.choosesAgain(tables)) throw e;
+            }
+        }
+    }
+
+    private Listing queryOwn(Query query, Predicate<Listing.Entry> keep, Deadline deadline) {
         // The account may have updated any of the table's rows.
         Query asked = options.updates() == ReadOptions.Updates.ANY ? query : query.sync();
-        Listing page = QueryRunner.answer(dispatcher, asked, row -> true, state.leastEpoch(query.table()));
+        boolean needsLease = options.pooled() || options.updates() == ReadOptions.Updates.OWN;
+        Listing page = QueryRunner.answer(
+                new QueryCalls(dispatcher, () -> deadline, needsLease), asked, keep, state.leastEpoch(query.table()));
         var unused = observe(page.epoch());
         return page;
     }
 
     @Override
     public void advanceTo(long epoch) {
-        state.onRead(epoch);
+        // A sync in every job reaches the epoch, whichever job's it is.
+        if (dispatcher.view().job().isMain() && routing.jobs().mixesEpochs()) positions.oweAll();
+        else state.onRead(epoch);
     }
 
     @Override
@@ -267,38 +300,75 @@ public final class ClientSession implements Session {
         return new ClientSession(other.lists, other.routing, positions, callsUnderWay, ownTimeout, overlay, options);
     }
 
-    private boolean isOwn(String table) {
-        return dispatcher.view().topology().hasTable(table);
-    }
-
-    private boolean isOwn(ReadSet reads) {
-        String checked = null;
+    private static List<String> tablesOf(ReadSet reads) {
+        Set<String> tables = new LinkedHashSet<>();
+        String last = null;
         for (int i = 0; i < reads.size(); i++) {
             String table = reads.selection(i).table();
-            if (!table.equals(checked) && !isOwn(table)) return false;
-            checked = table;
+            if (!table.equals(last)) tables.add(table);
+            last = table;
         }
-        return true;
+        return List.copyOf(tables);
     }
 
-    private static List<String> tablesOf(ReadSet reads) {
-        return IntStream.range(0, reads.size())
-                .mapToObj(i -> reads.selection(i).table())
-                .distinct()
-                .toList();
+    private <T> CompletableFuture<T> read(List<String> tables, Step<T> read) {
+        return call(tables, synced(read));
     }
 
-    /** A sync waits for its own job alone, since another may be down. Each other job makes it up before its next read. */
-    private <T> CompletableFuture<T> readElsewhere(
-            List<String> tables, Function<ClientSession, CompletableFuture<T>> read) {
-        return routing.inJobOf(tables, job -> {
-            ClientSession there = through(job);
-            int syncs = positions.syncs();
-            return there.state.syncs() >= syncs
-                    ? read.apply(there)
-                    : there.moveTo(AcknowledgedEpoch.find(there.dispatcher, ownTimeout), syncs)
-                            .thenCompose(epoch -> read.apply(there));
+    /** Every kind of read passes through here, and so first makes up the sync that its job is owed. */
+    private static <T> Step<T> synced(Step<T> read) {
+        return (there, deadline) -> there.state.owedSync().isOwed()
+                ? there.makeUpSync(deadline).thenCompose(done -> read.run(there, deadline))
+                : read.run(there, deadline);
+    }
+
+    /** A sync that another read has started ends by that read's deadline, which may come before this one. */
+    private CompletableFuture<Void> makeUpSync(Deadline deadline) {
+        var isOwn = new AtomicBoolean();
+        CompletableFuture<Void> sync = state.owedSync().settleTogether(() -> {
+            isOwn.set(true);
+            return moveTo(AcknowledgedEpoch.find(dispatcher, deadline.left()));
         });
+        return deadline.limit(sync, dispatcher, "this read follows a sync, and its job has not synced in time")
+                .exceptionallyCompose(failure -> isOwn.get() || deadline.hasPassed() || dispatcher.closed()
+                        ? CompletableFuture.failedFuture(failure)
+                        : makeUpSync(deadline));
+    }
+
+    /** Runs a call in the job of its tables, and once more if it was refused by a job that has lost them. */
+    private <T> CompletableFuture<T> call(List<String> tables, Step<T> step) {
+        var result = new CompletableFuture<T>();
+        attempt(tables, step, Deadline.after(timeout), true, result);
+        return result;
+    }
+
+    private <T> void attempt(
+            List<String> tables, Step<T> step, Deadline deadline, boolean first, CompletableFuture<T> result) {
+        var chosen = new AtomicReference<ClientSession>();
+        var unused = inJobOf(tables, deadline, (there, left) -> {
+                    chosen.set(there);
+                    return step.run(there, left);
+                })
+                .whenComplete((value, failure) -> {
+                    ClientSession there = chosen.get();
+                    if (failure == null) result.complete(value);
+                    else if (first
+                            && there != null
+                            && Futures.cause(failure) instanceof RefusedException
+                            && there.choosesAgain(tables)) attempt(tables, step, deadline, false, result);
+                    else result.completeExceptionally(Futures.cause(failure));
+                });
+    }
+
+    /** A pool's server chooses the job itself, since it must know whose epochs it passes on. */
+    private boolean choosesAgain(List<String> tables) {
+        return !options.pooled() && routing.hasLost(tables);
+    }
+
+    private <T> CompletableFuture<T> inJobOf(List<String> tables, Deadline deadline, Step<T> step) {
+        if (routing.hasAll(tables)) return step.run(this, deadline);
+        return deadline.limit(routing.jobOf(tables), dispatcher, "the table's job was not found in time")
+                .thenCompose(job -> step.run(through(job), deadline));
     }
 
     /** Counts a call in, and says whether it may be held: only if its caller shows that it does not wait for each answer. */
@@ -307,7 +377,11 @@ public final class ClientSession implements Session {
     }
 
     private CompletableFuture<ReadResult> readOne(RowKey key, @Nullable List<String> fields, boolean async) {
-        if (!isOwn(key.table())) return readElsewhere(List.of(key.table()), there -> there.readOne(key, fields, async));
+        return read(List.of(key.table()), (there, deadline) -> there.readOwn(key, fields, async, deadline));
+    }
+
+    private CompletableFuture<ReadResult> readOwn(
+            RowKey key, @Nullable List<String> fields, boolean async, Deadline deadline) {
         SessionState.Need need = state.need(key, overlay);
         var call = new ReadCall(dispatcher, key, fetched(fields, need), need.epoch(), false, options) {
             @Override
@@ -321,15 +395,16 @@ public final class ClientSession implements Session {
                 callsUnderWay.decrementAndGet();
             }
         };
-        return dispatcher.submit(call, timeout, begin(async));
+        return dispatcher.submit(call, deadline.left(), begin(async));
     }
 
-    private CompletableFuture<RowSet> start(ReadSet reads, long leastEpoch, UnaryOperator<MultiRead> setUp) {
+    private CompletableFuture<RowSet> start(
+            ReadSet reads, long leastEpoch, Deadline deadline, UnaryOperator<MultiRead> setUp) {
         if (reads.size() == 0 || reads.size() > Limits.READ_KEYS)
             return CompletableFuture.failedFuture(
                     RefusedException.invalid("a read takes 1 to " + Limits.READ_KEYS + " keys, not " + reads.size()));
         return setUp.apply(new MultiRead(lists, reads, options))
-                .start(leastEpoch, timeout)
+                .start(leastEpoch, deadline.left())
                 .thenApply(rows -> {
                     var unused = observe(rows.epoch());
                     return rows;
@@ -338,11 +413,16 @@ public final class ClientSession implements Session {
 
     private CompletableFuture<MultiReadResult> readAll(
             List<RowKey> keys, @Nullable List<String> fields, @Nullable ObjIntConsumer<RowSet> arrived) {
-        for (RowKey key : keys)
-            if (!isOwn(key.table()))
-                return readElsewhere(
-                        keys.stream().map(RowKey::table).distinct().toList(),
-                        there -> there.readAll(keys, fields, arrived));
+        return read(
+                keys.stream().map(RowKey::table).distinct().toList(),
+                (there, deadline) -> there.readAllOwn(keys, fields, arrived, deadline));
+    }
+
+    private CompletableFuture<MultiReadResult> readAllOwn(
+            List<RowKey> keys,
+            @Nullable List<String> fields,
+            @Nullable ObjIntConsumer<RowSet> arrived,
+            Deadline deadline) {
         List<SessionState.Need> needs = new ArrayList<>(keys.size());
         var reads = new ReadSet();
         long least = 0;
@@ -352,7 +432,7 @@ public final class ClientSession implements Session {
             reads.add(new Selection(key.table(), fetched(fields, need)), key.key());
             least = Math.max(least, need.epoch());
         }
-        return start(reads, least, read -> read.watchedBy(arrived))
+        return start(reads, least, deadline, read -> read.watchedBy(arrived))
                 .thenApply(rows -> join(IntStream.range(0, keys.size())
                         .mapToObj(i -> overlaid(
                                 keys.get(i),
@@ -391,9 +471,25 @@ public final class ClientSession implements Session {
     }
 
     private CompletableFuture<Saved> write(Update update, boolean async) {
-        if (!isOwn(update.row().table()))
-            return routing.inJobOf(
-                    List.of(update.row().table()), job -> through(job).write(update, async));
+        return call(
+                List.of(update.row().table()),
+                (there, deadline) ->
+                        update.suits(there.dispatcher.view().topology().cluster())
+                                ? there.writeOwn(update, async, deadline)
+                                : withOtherJobsKey(update, deadline)
+                                        .thenCompose(keyed -> there.writeOwn(keyed, async, deadline)));
+    }
+
+    /** The key of another cluster or of a removed job stays as it is, to be refused: a restore may have brought its update here. */
+    private CompletableFuture<Update> withOtherJobsKey(Update update, Deadline deadline) {
+        return deadline.limit(
+                        routing.jobs().anyMatch(job -> update.suits(job.map().cluster())),
+                        dispatcher,
+                        "the job that made this key was not found in time")
+                .thenApply(found -> found ? update.withKeyByTime() : update);
+    }
+
+    private CompletableFuture<Saved> writeOwn(Update update, boolean async, Deadline deadline) {
         var call = new UpdateCall(dispatcher, update) {
             CompletableFuture<Void> moved = MOVED;
 
@@ -414,7 +510,7 @@ public final class ClientSession implements Session {
                 callsUnderWay.decrementAndGet();
             }
         };
-        CompletableFuture<Saved> answer = dispatcher.submit(call, timeout, begin(async));
+        CompletableFuture<Saved> answer = dispatcher.submit(call, deadline.left(), begin(async));
         if (!options.pooled()) return answer;
         return answer.handle((saved, failure) -> call)
                 .thenCompose(ended -> ended.moved)

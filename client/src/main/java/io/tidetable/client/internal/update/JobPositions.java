@@ -2,8 +2,12 @@ package io.tidetable.client.internal.update;
 
 import io.tidetable.client.RefusedException;
 import io.tidetable.wire.jobs.JobDirectory;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -11,6 +15,8 @@ import java.util.TreeMap;
  *
  * <p>Its token is the {@link Token} of main, which names the cluster, and then a dot and a token for each named job. Those
  * have the job's number in place of the cluster's id.
+ *
+ * <p>A sync waits for one job alone, since another may be down. Each other job then has an {@link OwedSync}.
  */
 final class JobPositions {
     /** Tokens are not signed, so a caller could otherwise make a shared session grow without end. A token may name this many jobs that are newer than the client's map. */
@@ -19,26 +25,39 @@ final class JobPositions {
     private final SessionState main = new SessionState();
     private final TreeMap<Long, SessionState> named = new TreeMap<>();
 
-    /** How often the session has synced or caught up, in any job. */
-    private volatile int syncs;
+    /** Whether a sync is owed to the jobs that the session has not used yet. */
+    private boolean owesUnusedJobs;
 
     SessionState in(long job) {
         if (job == JobDirectory.MAIN_NUMBER) return main;
         synchronized (this) {
-            return named.computeIfAbsent(job, first -> new SessionState());
+            return named.computeIfAbsent(job, first -> {
+                var state = new SessionState();
+                if (owesUnusedJobs) state.owedSync().incur();
+                return state;
+            });
         }
     }
 
-    int syncs() {
-        return syncs;
+    /** Call when the session has synced or caught up in that job. */
+    synchronized void onSyncedIn(long job) {
+        oweAllBut(Set.of(job));
     }
 
-    synchronized int nextSync() {
-        return ++syncs;
+    synchronized void oweAll() {
+        oweAllBut(Set.of());
+    }
+
+    private void oweAllBut(Set<Long> jobs) {
+        owesUnusedJobs = true;
+        if (!jobs.contains(JobDirectory.MAIN_NUMBER)) main.owedSync().incur();
+        named.forEach((job, state) -> {
+            if (!jobs.contains(job)) state.owedSync().incur();
+        });
     }
 
     synchronized String token(long cluster, JobDirectory directory) {
-        String token = main.token().print(cluster);
+        String token = (owesUnusedJobs ? main.token().owingUnusedJobs() : main.token()).print(cluster);
         if (named.isEmpty()) return token;
         named.keySet().removeIf(directory::wasRemoved);
         var text = new StringBuilder(token);
@@ -48,19 +67,27 @@ final class JobPositions {
 
     /** @throws RefusedException if one is malformed or foreign; nothing is then merged */
     synchronized void merge(String tokens, long cluster, JobDirectory directory) {
-        Map<Long, Token> parsed = new HashMap<>();
-        for (String token : tokens.split(",", -1)) {
-            if (token.isBlank()) continue;
-            String[] parts = token.strip().split("\\.", -1);
-            parsed.merge(JobDirectory.MAIN_NUMBER, Token.parse(parts[0], cluster), Token::merge);
-            for (int i = 1; i < parts.length; i++) {
-                long job = Token.clusterOf(parts[i]);
-                if (job < 1 || job > directory.lastNumber() + UNHEARD_JOBS)
-                    throw RefusedException.invalid("malformed session token: it names no job of this cluster");
-                parsed.merge(job, Token.parse(parts[i], job), Token::merge);
-            }
+        List<Map<Long, Token>> parsed = new ArrayList<>();
+        for (String token : tokens.split(",", -1))
+            if (!token.isBlank()) parsed.add(parse(token.strip(), cluster, directory));
+        for (Map<Long, Token> byJob : parsed) {
+            byJob.forEach((job, token) -> in(job).merge(token));
+            if (Objects.requireNonNull(byJob.get(JobDirectory.MAIN_NUMBER)).owesUnusedJobs()) oweAllBut(byJob.keySet());
         }
-        parsed.keySet().removeIf(directory::wasRemoved);
-        parsed.forEach((job, token) -> in(job).merge(token));
+    }
+
+    private static Map<Long, Token> parse(String token, long cluster, JobDirectory directory) {
+        String[] parts = token.split("\\.", -1);
+        Map<Long, Token> byJob = new HashMap<>();
+        byJob.put(JobDirectory.MAIN_NUMBER, Token.parse(parts[0], cluster));
+        for (int i = 1; i < parts.length; i++) {
+            long job = Token.clusterOf(parts[i]);
+            if (job < 1 || job > directory.lastNumber() + UNHEARD_JOBS)
+                throw RefusedException.invalid("malformed session token: it names no job of this cluster");
+            if (byJob.put(job, Token.parse(parts[i], job)) != null)
+                throw RefusedException.invalid("malformed session token: it names a job twice");
+        }
+        byJob.keySet().removeIf(directory::wasRemoved);
+        return byJob;
     }
 }

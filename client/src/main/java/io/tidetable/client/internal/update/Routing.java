@@ -1,41 +1,37 @@
 package io.tidetable.client.internal.update;
 
-import io.tidetable.client.Futures;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.internal.jobs.JobClients;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
- * Takes a session's call to the job that has its tables, when that is not the session's own job.
+ * Finds the job that has a call's tables.
  *
  * @param client that of the session's own job
  */
-public record Routing(Tidetable client) {
-    /** The call is made again if its job turns out to have been removed, since another job may have the tables by now. */
-    <T> CompletableFuture<T> inJobOf(List<String> tables, Function<Tidetable, CompletableFuture<T>> call) {
-        return jobOf(tables)
-                .thenCompose(job -> call.apply(job)
-                        .exceptionallyCompose(failure -> Futures.cause(failure) instanceof RefusedException
-                                        && client.map()
-                                                .jobs()
-                                                .wasRemoved(job.jobId().number())
-                                ? jobOf(tables).thenCompose(call)
-                                : CompletableFuture.failedFuture(failure)));
+public record Routing(Tidetable client, JobClients jobs) {
+    /** Whether this job has been removed or has given up one of the tables, so that another job may have them by now. */
+    public boolean hasLost(List<String> tables) {
+        return jobs.directory().wasRemoved(client.jobId().number()) || !hasAll(tables);
+    }
+
+    boolean hasAll(List<String> tables) {
+        for (String table : tables) if (!client.hasTable(table)) return false;
+        return true;
     }
 
     /** Whether the directory, as last seen, gives the table to another job. */
     boolean isNamedJobs(String table) {
         return !client.hasTable(table)
-                && client.map()
-                        .jobs()
+                && jobs.directory()
                         .find(job -> job.names().tables().contains(table))
                         .isPresent();
     }
 
     /** Jobs share no epoch, so no read can span two of them. */
-    private CompletableFuture<Tidetable> jobOf(List<String> tables) {
+    CompletableFuture<Tidetable> jobOf(List<String> tables) {
         String first = tables.get(0);
         CompletableFuture<Tidetable> found = client.jobOfAsync(first);
         for (String table : tables.subList(1, tables.size()))

@@ -26,16 +26,10 @@ final class SessionState {
     private final ArrayDeque<Own> own = new ArrayDeque<>(1);
     private final Map<RowKey, Long> ownStamps = new HashMap<>();
     private Token known = Token.EMPTY;
-    private volatile int syncs;
+    private final OwedSync owedSync = new OwedSync();
 
-    /** How many of the session's {@link JobPositions#syncs} have been made in this job. */
-    int syncs() {
-        return syncs;
-    }
-
-    synchronized void onSynced(long epoch, int sync) {
-        onRead(epoch);
-        syncs = Math.max(syncs, sync);
+    OwedSync owedSync() {
+        return owedSync;
     }
 
     synchronized Need need(RowKey row, boolean overlay) {
@@ -87,7 +81,8 @@ final class SessionState {
     }
 
     synchronized void merge(Token token) {
-        known = known.merge(token);
+        known = known.merge(token.withoutMarks());
+        if (token.owesSync()) owedSync.incur();
     }
 
     synchronized Token token() {
@@ -95,7 +90,7 @@ final class SessionState {
         for (var update : ownStamps.entrySet())
             if (update.getValue() > known.read())
                 token = token.merge(Token.ofUpdate(update.getKey(), update.getValue()));
-        return token;
+        return owedSync.isOwed() ? token.owingSync() : token;
     }
 
     private Own forgetOldest() {

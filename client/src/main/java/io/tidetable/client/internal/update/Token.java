@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Base64url of:  version (1) | cluster (8) | read (8) | stamp (8) | filter (34) | CRC32C (4)
  * </pre>
  *
+ * <p>Two marks tell of syncs that are still owed. Both lie in the filter, so that every release can read the token.
+ *
  * @param read the least epoch for every read
  * @param stamp the least epoch for a read of a key in the filter
  * @param filter a Bloom filter of the keys updated since {@code read}; never changed once made
@@ -30,6 +32,12 @@ record Token(long read, long stamp, BitSet filter) {
     private static final int PROBES = 3;
     private static final int BYTES = 1 + 3 * Long.BYTES + FILTER_BYTES + Integer.BYTES;
     private static final int CHARS = BYTES / 3 * 4;
+
+    /** The filter's first bits stand for a sync as others do for a key, so a very full filter can claim one by chance. */
+    private static final int SYNCED_BITS = 6;
+
+    /** It counts only without a stamp, when the filter has no keys. */
+    private static final int OWES_BIT = SYNCED_BITS;
 
     /** A token of that cluster, and its text. */
     private record Spelled(Token token, long cluster, String text) {}
@@ -102,6 +110,33 @@ record Token(long read, long stamp, BitSet filter) {
     Token afterReading(long epoch) {
         if (epoch <= read) return this;
         return new Token(epoch, stamp, epoch >= stamp ? EMPTY.filter : filter);
+    }
+
+    /** The same position, from which the next read in this token's job must first sync. */
+    Token owingSync() {
+        BitSet mark = new BitSet();
+        mark.set(OWES_BIT);
+        return new Token(Math.max(read, stamp), 0, mark);
+    }
+
+    boolean owesSync() {
+        return stamp == 0 && filter.get(OWES_BIT);
+    }
+
+    /** Marks the token of main: its session has synced, and owes that to each job for which it has no token. */
+    Token owingUnusedJobs() {
+        BitSet marked = (BitSet) filter.clone();
+        marked.set(0, SYNCED_BITS);
+        return new Token(read, stamp, marked);
+    }
+
+    boolean owesUnusedJobs() {
+        return filter.nextClearBit(0) >= SYNCED_BITS;
+    }
+
+    /** Beside a stamp the bits stay, since they may be those of keys too. */
+    Token withoutMarks() {
+        return stamp > 0 || filter.isEmpty() ? this : new Token(read, 0, EMPTY.filter);
     }
 
     long leastEpoch(RowKey row) {
