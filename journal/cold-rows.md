@@ -18,7 +18,7 @@ Only the ciphers were built and timed side by side. The other options were weigh
 | Who owns an extent? | The node. One write of 1 MiB holds rows of any partitions. | An extent for each partition frees a closed partition at once. But a node has 1,600 partitions, and a small node would write three rows at a time. |
 | How is space reused? | An extent under half full is written anew. | Slots by size need no compaction, but make a random write for each row. |
 | Which rows go? | A sample of 768 rows gives the epoch of the oldest sixteenth, and a hand goes round for such rows. | A list by age costs every write two cache misses. |
-| Who waits for the write? | Nobody. Rows are copied, written, and compared with their copies before the swap. | Writing in the writer's turn is simpler, but puts the disk into every epoch. |
+| Who waits for the write? | Nobody. Rows are copied, written, and compared with their copies before the swap. | Writing in the writer's turn is simpler, but puts the disk into every epoch. A writer does so only when [memory is nearly full](bugs/engine-cold-delete-stops-commits.md). |
 | How does an erasure reach the file? | It need not. Each record has a random key, which only its stub holds. That costs 16 bytes a stub. | Rewriting every extent with a dead record rewrites nearly the whole file, and adds a step to the purge. |
 | Page cache? | Direct I/O, as for the other files. | A node gives its memory to rows, so the cache has no room. On a large test machine it would only have hidden the disk. |
 
@@ -80,4 +80,4 @@ On one disk, reading 8.4 GB alone takes 4 to 9 s.
 
 - A row that is often read and never written stays cold, and each read goes to the disk.
 - Outputs, dead letters and waiting records are read on the protocol thread, and so never go.
-- A partition's rows cannot go while a worker folds that partition. With very few partitions, one epoch can fetch more than the limit.
+- The old version of a row that was in memory stays there for as long as its epoch is readable.

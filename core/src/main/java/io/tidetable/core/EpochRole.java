@@ -32,7 +32,7 @@ final class EpochRole implements Role {
                 rows.programs,
                 () -> log.updates.anyPending()
                         || !log.logs.allOpen()
-                        || rows.checkpointer.awaitsSweep()
+                        || rows.checkpointer.awaitsEpochs()
                         || rows.replicas.spilling().awaitsEpochs(),
                 log.updates::outOfRoom,
                 log.updates::leavesRoomForSlowStreams);

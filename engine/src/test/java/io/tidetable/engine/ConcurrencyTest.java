@@ -41,14 +41,22 @@ class ConcurrencyTest {
 
     /** Rows without padding are saved whole, and the others as patches. */
     @ParameterizedTest
-    @CsvSource({"0, false", "200, false", "0, true", "200, true"})
-    void readersSeeWholeEpochsWhileRowsMoveTheIndexGrowsAndEpochsAbort(int paddingFloats, boolean spills)
-            throws Exception {
+    @CsvSource({
+        "0, false, false",
+        "200, false, false",
+        "0, true, false",
+        "200, true, false",
+        "0, true, true",
+        "200, true, true"
+    })
+    void readersSeeWholeEpochsWhileRowsMoveTheIndexGrowsAndEpochsAbort(
+            int paddingFloats, boolean spills, boolean writersSpill) throws Exception {
         AtomicBoolean writing = new AtomicBoolean(true);
         LongAdder checked = new LongAdder();
         try (Rig rig = new Rig(stamping(paddingFloats), 2, 1);
                 ExecutorService threads = Executors.newFixedThreadPool(6)) {
             rig.workers = new QueuedWorkers(2, threads);
+            rig.engine.coldRows().follow(_ -> writersSpill);
             committed = stamp(rig, 0).commit();
             Future<?> reads = threads.submit(() -> repeat(writing, checked, () -> read(rig, committed)));
             Future<?> pinnedReads = threads.submit(() -> {

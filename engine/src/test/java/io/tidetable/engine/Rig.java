@@ -171,7 +171,11 @@ final class Rig implements AutoCloseable {
     }
 
     Rig update(String table, String key, RowUpdate.Edit... edits) {
-        updates.add(new RowUpdate(catalog.tableIndex(table), Packing.utf8(key), edits.length == 0, List.of(edits)));
+        return update(new RowUpdate(catalog.tableIndex(table), Packing.utf8(key), edits.length == 0, List.of(edits)));
+    }
+
+    Rig update(RowUpdate update) {
+        updates.add(update);
         return this;
     }
 

@@ -48,6 +48,7 @@ class TwinTest {
         try (Rig opened = new Rig(new ScriptedJob(expiryMillis), partitions, 1 + random.nextInt(partitions))) {
             rig = opened;
             rig.spills = spills;
+            if (spills && random.nextBoolean()) rig.engine.coldRows().follow(_ -> random.nextInt(4) > 0);
             if (random.nextBoolean()) rig.memoryBytes = 1L << random.nextInt(8, 17);
             for (int step = 0; step < 50; step++) step();
         }

@@ -346,15 +346,9 @@ public final class EpochExecutor {
         replicas.preparing(epoch);
         Program program = programs.current();
         growth = new RowGrowth(context, growth);
-        return new Run(
-                context,
-                open,
-                program.rounds(),
-                groups,
-                cut,
-                program.begin(epoch, open.epoch().timeMillis(), tasks, layout.routing(), context.workers()),
-                growth,
-                replicator);
+        EpochRun work = program.begin(epoch, open.epoch().timeMillis(), tasks, layout.routing(), context.workers());
+        for (Replica replica : owned) if (replica.needsNewHead()) work.requireOutcome(replica.partition());
+        return new Run(context, open, program.rounds(), groups, cut, work, growth, replicator);
     }
 
     private void ran(Run current, List<byte[]> output) {

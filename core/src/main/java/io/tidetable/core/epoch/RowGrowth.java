@@ -4,8 +4,8 @@ import io.tidetable.core.member.Context;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stops an epoch whose new rows would take this node past its memory limit. Rows do not spill with an epoch, and small records can
- * make wide rows. An epoch that adds less than a round's memory always runs, since it may have the deletes that free the node.
+ * Stops an epoch whose new rows would take this node past its memory limit. Narrow rows cannot be spilled, and nor can any
+ * once the disk is full. An epoch that adds less than a round's memory always runs, since it may have the deletes that free the node.
  */
 final class RowGrowth {
     /** Between two looks, an epoch may bring a round's memory of records, and make rows of all of them. */

@@ -61,6 +61,7 @@ public final class Checkpointer {
     private final Survey<CheckpointQueue> queue;
     private long toldTakeover;
     private long sweptByEpoch;
+    private boolean awaitsHeads;
     private long written;
     private long writtenBytes;
 
@@ -72,8 +73,7 @@ public final class Checkpointer {
         toldTakeover = state.takeovers();
         pacer = new Pacer(context);
         pace = new CheckpointPace(context, lease, replicas);
-        queue = new Survey<>(
-                context, serving -> new CheckpointQueue(context, serving, this::isWriting, this::hasShrunk));
+        queue = new Survey<>(context, this::survey);
     }
 
     /** Call before the replicas look at a new state, since an accepted replay moves a head. */
@@ -132,6 +132,15 @@ public final class Checkpointer {
         return pace.givesWay() ? Optional.empty() : queue.of(replicas.serving()).take();
     }
 
+    private CheckpointQueue survey(List<Replica> serving) {
+        awaitsHeads = false;
+        for (Replica replica : serving) {
+            replica.needsNewHead = sparesLoad(replica) && !isWriting(replica) && !hasHeadPastBase(replica);
+            awaitsHeads |= replica.needsNewHead;
+        }
+        return new CheckpointQueue(context, serving, this::isWriting, this::hasShrunk);
+    }
+
     private boolean isWriting(Replica replica) {
         return jobs.containsKey(replica.partition());
     }
@@ -139,19 +148,25 @@ public final class Checkpointer {
     /** Whether a new base is worth writing for the memory that it would free, or spare a load. A head has only one base in a term. */
     private boolean hasShrunk(Replica replica) {
         if (!replica.inEpoch) replica.peak.countRows();
-        boolean sparesLoad = replica.peak.excessBytes() > context.tuning().chunkBytes()
+        return (sparesLoad(replica) || hasLostRows(replica)) && hasHeadPastBase(replica);
+    }
+
+    private boolean sparesLoad(Replica replica) {
+        return replica.peak.excessBytes() > context.tuning().chunkBytes()
                 && (replica.peak.hasHalved() || pace.shortOfMemory());
-        return (sparesLoad || hasLostRows(replica))
-                && replica.head > state.checkpoints(replica.partition()).base();
+    }
+
+    private boolean hasHeadPastBase(Replica replica) {
+        return replica.head > state.checkpoints(replica.partition()).base();
     }
 
     private boolean hasLostRows(Replica replica) {
         return replica.peak.hasLostOneIn(4) || (replica.peak.hasLostOneIn(32) && pace.shortOfMemory());
     }
 
-    /** Whether many deleted rows have yet to be swept out of memory. Only epochs sweep, so they must run even without input. */
-    public boolean awaitsSweep() {
-        return state.committed() < sweptByEpoch;
+    /** Whether epochs must run even without input: to sweep many deleted rows out of memory, or to move a head so that a base can follow. */
+    public boolean awaitsEpochs() {
+        return state.committed() < sweptByEpoch || awaitsHeads;
     }
 
     private boolean accepted(Replica replica) {

@@ -85,6 +85,9 @@ public final class Replica {
     /** The epoch that the next delta may start from, or 0 if only a base can follow. */
     long deltaFrom;
 
+    /** Whether it is due for a base, but has had the one that a head may have. Its next epoch then leaves lineage, even without input. */
+    boolean needsNewHead;
+
     private @Nullable Placement dutyIn;
     private Duty duty = Duty.NONE;
 
@@ -124,6 +127,10 @@ public final class Replica {
         return head;
     }
 
+    public boolean needsNewHead() {
+        return needsNewHead;
+    }
+
     public long readableFrom() {
         return readableFrom;
     }
@@ -158,6 +165,7 @@ public final class Replica {
     /** Call when an epoch that changed this partition has committed. */
     public void committed(long epoch, IdempotencyTable.Applied updates, long busyNanos, long lineageBytes, long now) {
         head = epoch;
+        needsNewHead = false;
         fileRequestIds();
         if (updates.entries().length > 0) unfiled = updates;
         debt.add(busyNanos, lineageBytes, now);

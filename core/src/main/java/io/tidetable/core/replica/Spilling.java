@@ -1,6 +1,7 @@
 package io.tidetable.core.replica;
 
 import io.tidetable.core.member.Context;
+import io.tidetable.core.spi.Host;
 import io.tidetable.core.spi.engine.ColdRows;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.wire.view.Problem;
@@ -24,6 +25,9 @@ public final class Spilling {
 
     /** From this pressure on, even the rows that have just been written go, if there are no others. */
     private static final double RECENT_FROM = 0.9;
+
+    /** From this pressure on, rows come faster than one task spills them, so each writer spills its own. */
+    private static final double WRITERS_FROM = 0.95;
 
     /** Below this pressure no decision depends on how much could be spilled, so that is not counted. */
     private static final double COUNT_FROM = 0.5;
@@ -52,6 +56,7 @@ public final class Spilling {
         this.context = context;
         this.loading = loading;
         coldRows = context.ports().engine().coldRows();
+        coldRows.follow(this::writersSpill);
         roomyNanos = context.now();
         endedNanos = context.now() - IDLE_PERIOD.toNanos();
     }
@@ -67,6 +72,14 @@ public final class Spilling {
         boolean urgent = last.failure().isEmpty() && (last.compacting() || (surplusBytes > 0 && !isStalled()));
         if (!concerned) last = new ColdRows.Outcome(0, context.ports().engine().memoryBytes(), false, "");
         else if (urgent || context.now() - endedNanos >= IDLE_PERIOD.toNanos()) start(surplusBytes);
+    }
+
+    /** On a worker. Epochs wait for a load, so its rows stay for as long as they can. */
+    private boolean writersSpill(boolean loading) {
+        Host host = context.host();
+        return host.surplusRowBytes() > 0
+                && host.memoryPressure() >= WRITERS_FROM
+                && (!loading || host.memoryLeftBytes() < LOAD_ROOM_BYTES);
     }
 
     /** Input is pushed back on only once memory has been full for two intervals, and so fills faster than the disk takes rows. */

@@ -56,6 +56,7 @@ final class RunningEpoch implements EpochRun {
     private final List<TaskState> tasks;
     private final List<Slices.Slice> slices;
     private final BitSet partitions = new BitSet();
+    private final BitSet requiredOutcomes = new BitSet();
     private final Routing routing;
     private final Workers workers;
     private final HotKeys hotKeys;
@@ -124,6 +125,11 @@ final class RunningEpoch implements EpochRun {
     @Override
     public void inform(TimeNews news) {
         timers.news = news;
+    }
+
+    @Override
+    public void requireOutcome(int partition) {
+        requiredOutcomes.set(partition);
     }
 
     @Override
@@ -313,7 +319,7 @@ final class RunningEpoch implements EpochRun {
         }
         task.partition.noteRecords(task.records);
         if (task.deadLetters > 0) deadLetters.add(task.deadLetters);
-        if (task.records == 0 && task.updates.isEmpty()) return;
+        if (task.records == 0 && task.updates.isEmpty() && !requiredOutcomes.get(partition)) return;
         var outcome = new Outcome(
                 partition, List.copyOf(task.inputs), task.digests(), task.unapplied, task.records, task.busyNanos);
         task.inputs.clear();

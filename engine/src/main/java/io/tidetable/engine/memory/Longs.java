@@ -37,6 +37,12 @@ public final class Longs {
         array[size++] = second;
     }
 
+    /** The first place of that value, or -1. */
+    public int indexOf(long value) {
+        for (int i = 0; i < size; i++) if (array[i] == value) return i;
+        return -1;
+    }
+
     public int capacity() {
         return array.length;
     }

@@ -62,7 +62,7 @@ public final class ExtentWriter {
      */
     public void write(Runnable handOut) throws IOException {
         if (bytes == 0) return;
-        long position = records.extents.allocate(bytes);
+        long position = records.allocate(bytes);
         try {
             long length = BlockBuffer.roundUp(bytes, records.file.blockBytes());
             long address = blocks.reserve(length, records.file.blockBytes());

@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * Reads the versions of some stubs together, so that their waits for the disk overlap, and neighbours in the file share a read. Each
- * thread has one. A record is overwritten only after its stub has been freed, and only by the thread that spills.
+ * thread has one. A record is overwritten only after its stub has been freed.
  */
 public final class Fetch {
     public static final int FULL_BYTES = 512 << 10;

@@ -18,7 +18,7 @@ public final class SpilledRecords {
     final LongAdder read = new LongAdder();
     private final LongAdder stubs = new LongAdder();
     private final LongAdder liveBytes = new LongAdder();
-    /** Only the thread that spills writes it. */
+
     private volatile long fileBytes;
 
     public SpilledRecords(SpillFile file, SpillSizes sizes) {
@@ -35,6 +35,15 @@ public final class SpilledRecords {
     /** Call when a stub's slot is freed, and so no reader holds it. */
     public void release(long stub) {
         count(stub, -1);
+    }
+
+    /** Keeps the record at that position from being overwritten, whatever becomes of its stub, until {@link #unpin}. */
+    public void pin(long position) {
+        extents.add(position, 1);
+    }
+
+    public void unpin(long position) {
+        extents.add(position, -1);
     }
 
     private void count(long stub, long times) {
@@ -66,15 +75,20 @@ public final class SpilledRecords {
                 : Optional.of(stub -> wasteful.get(extents.numberOf(Stub.position(stub))));
     }
 
-    /** Cuts the free end off the file, once that is an eighth of it. For the thread that spills. */
-    public void shorten() throws IOException {
+    /** Cuts the free end off the file, once that is an eighth of it. */
+    public synchronized void shorten() throws IOException {
         long end = extents.end();
         if (fileBytes - end <= fileBytes / 8) return;
         file.truncate(end);
         fileBytes = end;
     }
 
-    void wroteUpTo(long end) {
+    /** As {@link Extents#allocate}, but never in an end of the file that is being cut off. */
+    synchronized long allocate(int bytes) {
+        return extents.allocate(bytes);
+    }
+
+    synchronized void wroteUpTo(long end) {
         if (end > fileBytes) fileBytes = end;
     }
 

@@ -21,9 +21,13 @@ final class ChunkLoader {
     /** With fewer, threads that load narrow rows spend longer on taking turns than they save. */
     private static final int BATCH_ROWS = 2048;
 
+    /** A row may unpack to thousands of times its size, as a vector of zeros does. */
+    private static final int BATCH_BYTES = 1 << 20;
+
     private final Partition partition;
     private final long epoch;
     private final Scratch scratch = Scratch.emptied();
+    private final WriterSpill spill;
     private long copy;
 
     // The batch, which is of one table. A deleted row has a size of 0.
@@ -34,10 +38,12 @@ final class ChunkLoader {
     private final int[] sizes = new int[BATCH_ROWS];
     private final int[] versions = new int[BATCH_ROWS];
     private int count;
+    private long batchBytes;
 
     ChunkLoader(Partition partition, long epoch) {
         this.partition = partition;
         this.epoch = epoch;
+        spill = new WriterSpill(partition.store);
     }
 
     /** @throws MalformedException if it is of another format, or does not fit the catalog */
@@ -64,7 +70,8 @@ final class ChunkLoader {
             long head = in.varint();
             if (head / CheckpointCursor.KINDS != table) break;
             decode(in, (int) (head % CheckpointCursor.KINDS), at(fields, slots, count, filling), filling);
-            if (++count == BATCH_ROWS) store(table, fields, slots, filling);
+            batchBytes += sizes[count];
+            if (++count == BATCH_ROWS || batchBytes >= BATCH_BYTES) store(table, fields, slots, filling);
         }
         store(table, fields, slots, filling);
         return from;
@@ -99,8 +106,9 @@ final class ChunkLoader {
         for (int i = 0; i < count; i++) {
             if (versions[i] != 0) write(i, number, table.heap, at(fields, slots, i, filling), filling);
         }
-        partition.overwriteInTurn(epoch, () -> publish(table));
+        partition.overwriteInTurn(epoch, () -> publish(number, table));
         count = 0;
+        batchBytes = 0;
     }
 
     private void write(int index, int table, RowHeap heap, Slots fields, RowFilling filling) {
@@ -114,15 +122,17 @@ final class ChunkLoader {
         partition.store.largeIntegers.markRow(table, filling.layout, row + Version.fieldsOffset(form));
     }
 
-    private void publish(VersionedTable table) {
+    private void publish(int number, VersionedTable table) {
         for (int i = 0; i < count; i++) {
             int head = table.index.find(hashes[i], keys[i], Version.keyLength(forms[i]));
             if (versions[i] != 0) {
                 table.publish(hashes[i], head, versions[i], epoch, true);
                 table.sweeper.noteDeadline(deadlines[i]);
+                if (partition.store.maySpill(number)) spill.note(number, hashes[i], sizes[i], true);
             } else if (head != 0 && !Version.isTombstone(Version.form(table.heap.address(head)))) {
                 table.publishTombstone(hashes[i], head, epoch, epoch, true);
             }
         }
+        spill.leave(partition, true);
     }
 }

@@ -44,6 +44,7 @@ final class Evictor implements ColdRows {
 
     @Override
     public Outcome spill(Order order) {
+        if (order.bytes() > 0) store.partitions().forEach(Partition::freeAborted);
         long memoryBytes = store.memoryBytes();
         var ages = new RowAges(store, order.spared());
         long lastingBytes = Math.max(0, Math.min(memoryBytes, store.memoryBytes()) - ages.spillableBytes());
@@ -59,6 +60,11 @@ final class Evictor implements ColdRows {
         }
         spillableBytes = Math.max(0, ages.spillableBytes() - freedBytes);
         return new Outcome(freedBytes, lastingBytes, !compacting.done(), failure);
+    }
+
+    @Override
+    public void follow(Gauge gauge) {
+        store.gauge = gauge;
     }
 
     /** As of the last call. Any thread. */
@@ -116,7 +122,9 @@ final class Evictor implements ColdRows {
         VersionedTable table = partition.table(number);
         int timers = store.timerFields(number).length;
         keepInOrder(
-                entries, head -> table.stubs.isWorthSpilling(head, timers) && table.heap.lastUsed(head) <= upToEpoch);
+                entries,
+                head -> table.stubs.isWorthSpilling(head, timers)
+                        && Version.epoch(table.heap.address(head)) <= upToEpoch);
         for (int i = 0; i < entries.size(); i++) {
             int head = (int) entries.get(i);
             if (!batch().takes(partition.bytesToSpill(number, head))) return entries.get(i) >>> Integer.SIZE;

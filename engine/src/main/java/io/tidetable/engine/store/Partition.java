@@ -61,6 +61,9 @@ public final class Partition implements Rows {
     private final ReentrantLock writing = new ReentrantLock(true);
 
     private long preparedEpoch;
+    /** Whether the last epoch was aborted, and the memory that it took is still held. */
+    private volatile boolean holdsAborted;
+
     private boolean tidied;
     private long sweptBytes;
 
@@ -256,6 +259,8 @@ public final class Partition implements Rows {
     public void prepareFor(
             long epoch, long timeMillis, IntToLongFunction reportedAfter, IntFunction<UnfiredTimers> unfired) {
         store.pool.setRecovering(false);
+        if (holdsAborted && store.writersSpill(false)) freeAborted();
+        holdsAborted = false;
         Wish wanted = wish;
         freeUnretained();
         tidied = false;
@@ -409,12 +414,12 @@ public final class Partition implements Rows {
         resetPeak();
     }
 
-    /** Unlike {@link #reclaim}, this leaves the version log alone, so it may come at any point of an epoch. */
-    private void freeUnlinked() {
-        if (!freeSealed()) return;
+    /** Unlike {@link #reclaim}, this leaves the version log alone, so it may come at any point of an epoch. Returns false if readers are in the way. */
+    private boolean freeUnlinked() {
+        if (!freeSealed()) return false;
         for (VersionedTable table : tables) if (table != null) table.limbo.seal();
         gate.flip();
-        freeSealed();
+        return freeSealed();
     }
 
     /** From this epoch on, all are readable. */
@@ -447,7 +452,21 @@ public final class Partition implements Rows {
         write(() -> {
             sweepRules.abort(epoch);
             for (VersionedTable table : tables) if (table != null) table.abort(epoch);
+            holdsAborted = true;
+            if (store.writersSpill(false)) freeAborted();
         });
+    }
+
+    /** Gives back the memory of an aborted epoch, which the next try would otherwise use. A full node would never make that try. Any thread. */
+    void freeAborted() {
+        if (!holdsAborted) return;
+        ifWriterIdle(() -> write(() -> {
+            if (!holdsAborted || !freeUnlinked()) return;
+            for (VersionedTable table : tables) if (table != null) table.shrinkToFit();
+            holdsAborted = !freeUnlinked();
+            // No load replays an aborted epoch, so its memory is no part of the peak.
+            bytes = memoryBytes();
+        }));
     }
 
     /**

@@ -109,22 +109,16 @@ public final class ProbeBatch {
         touchRows(pages, table, end);
     }
 
-    /**
-     * After {@link #touch}: fetches the cold rows together, which the draft would otherwise do one by one. Returns the nanoseconds
-     * that this took.
-     */
-    public long fetchCold(RowDraft draft, int table, int count) {
+    /** After {@link #touch}: has the draft fetch the cold rows together, and not one by one. */
+    public void expectCold(RowDraft draft, int table, int count) {
         Stubs stubs = draft.table().stubs;
-        if (!stubs.any()) return 0;
+        if (!stubs.any()) return;
         Longs hashes = new Longs();
         for (long probe = first; probe != probe(count); probe += PROBE_BYTES) {
             if (table(probe) == table && head(probe) != 0 && Version.isStub(Version.form(row(probe))))
                 hashes.add(KeyIndex.entry((int) hash(probe), 0));
         }
-        if (hashes.isEmpty()) return 0;
-        long start = System.nanoTime();
-        stubs.warmAll(hashes, draft.epoch());
-        return System.nanoTime() - start;
+        if (!hashes.isEmpty()) stubs.expect(hashes);
     }
 
     /** Loads all of a small index if that many probes would miss a good part of it, and returns whether it is in the cache. */

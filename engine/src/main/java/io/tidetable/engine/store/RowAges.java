@@ -4,12 +4,13 @@ import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.engine.memory.Gate;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.store.row.KeyIndex;
+import io.tidetable.engine.store.row.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
-/** A survey of the rows that could be spilled. Each version bears the epoch that wrote it, so a sample shows which are the oldest, and no write keeps a list. */
+/** A survey of the rows that could be spilled. Each version bears the epoch that wrote or fetched it, so a sample shows which are the oldest, and no write keeps a list. */
 final class RowAges {
     private static final int PLACES = 48;
     private static final int ROWS_PER_PLACE = 16;
@@ -68,7 +69,8 @@ final class RowAges {
             int timers = holder.partition.store.timerFields(holder.number).length;
             for (int i = 0, end = epochs.size() + ROWS_PER_PLACE; i < entries.size() && epochs.size() < end; i++) {
                 int head = (int) entries.get(i);
-                if (holder.table.stubs.isWorthSpilling(head, timers)) epochs.add(holder.table.heap.lastUsed(head));
+                if (holder.table.stubs.isWorthSpilling(head, timers))
+                    epochs.add(Version.epoch(holder.table.heap.address(head)));
             }
         } finally {
             holder.partition.gate.leave(ticket);

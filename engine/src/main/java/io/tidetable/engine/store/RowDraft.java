@@ -48,6 +48,11 @@ public class RowDraft {
     @SuppressWarnings("NullAway.Init")
     private VersionLog log;
 
+    @SuppressWarnings("NullAway.Init")
+    private Partition partition;
+
+    private int number;
+    private boolean maySpill;
     private UnfiredTimers unfired = UnfiredTimers.NONE;
     private long epoch;
     private long timeMillis;
@@ -83,7 +88,16 @@ public class RowDraft {
 
     private final Undo undo = new Undo(MAX_BACKUP_BYTES);
 
+    private final WriterSpill spill;
+
+    RowDraft(WriterSpill spill) {
+        this.spill = spill;
+        spill.serve(this);
+    }
+
     void bind(Partition partition, int number, long epoch, long timeMillis, boolean overwrites) {
+        this.partition = partition;
+        this.number = number;
         this.table = partition.table(number);
         this.heap = table.heap;
         this.log = table.log;
@@ -91,6 +105,7 @@ public class RowDraft {
         this.epoch = epoch;
         this.timeMillis = timeMillis;
         this.overwrites = overwrites;
+        maySpill = partition.store.maySpill(number);
         mayBeRanked = true;
         moved = -1;
         if (!overwrites) table.startEpoch(epoch);
@@ -144,6 +159,10 @@ public class RowDraft {
     /** The probes of a batch say where its rows are, but for those that move. */
     void trustProbes() {
         moved = 0;
+    }
+
+    void distrustProbes() {
+        moved = -1;
     }
 
     /** Moves to the row of a {@link ProbeBatch}'s probe. The key must stay where it is until {@link #commit} or {@link #rollBack}. */
@@ -300,9 +319,10 @@ public class RowDraft {
     }
 
     private void find(long probe) {
+        if (maySpill && spill.isDue()) spill.relieve(partition, overwrites);
         head = table.index.find((int) keyHash, key, keyLength);
         if (head != 0 && Version.isStub(Version.form(heap.address(head))))
-            head = table.stubs.warm((int) keyHash, head, epoch);
+            head = spill.warm(table, number, (int) keyHash, head, epoch, overwrites);
         long newest = ProbeBatch.found(probe, head, heap.place(head));
         if (head != 0 && unfired.isLive(newest, Version.form(newest), timeMillis)) {
             show(newest, ProbeBatch.capacity(probe), Version.form(newest));
@@ -350,6 +370,7 @@ public class RowDraft {
         if (overwrites) {
             Version.setEpoch(row, epoch);
         } else if (Version.epoch(row) != epoch) {
+            noteGrowth((int) (limit - row));
             saved = Patch.start(log, row);
             takeOver(row);
         }
@@ -397,12 +418,19 @@ public class RowDraft {
 
     private void startBlank(int tailRoom) {
         int form = newForm | keyLength;
-        copy = heap.allocate(layout.slotBytes(form, tailRoom));
+        int bytes = layout.slotBytes(form, tailRoom);
+        if (table.stubs.usualGain(bytes) > 0) noteGrowth(bytes);
+        copy = heap.allocate(bytes);
         enter(WRITING, Integer.MAX_VALUE);
         show(heap.address(copy), heap.capacity(copy), form);
         Version.setForm(row, form);
         Memory.copy(key, row + Version.HEADER_BYTES, keyLength);
         if (deadline != Long.MAX_VALUE) setDeadline(0);
+    }
+
+    /** Rows can be spilled only between two records. So if that is due, the next record is sent through {@link #find}. */
+    private void noteGrowth(int bytes) {
+        if (maySpill && spill.note(number, (int) keyHash, bytes, overwrites)) distrustProbes();
     }
 
     private void show(long version, int capacity, int form) {

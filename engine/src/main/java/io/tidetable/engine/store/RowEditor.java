@@ -58,7 +58,8 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     private long committedDigest;
 
     /** @param shape the table's fields as the job knows them */
-    public RowEditor(Store store, int table, Shape shape, long expiryMillis, Sums sums) {
+    public RowEditor(Store store, int table, Shape shape, long expiryMillis, Sums sums, WriterSpill spill) {
+        super(spill);
         this.sums = sums;
         largeIntegers = store.largeIntegers;
         this.table = table;

@@ -16,7 +16,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Versions on their way to one extent of the spill file, from any partitions. No writer waits for the disk meanwhile: a version is copied,
+ * Versions on their way to one extent of the spill file, from any partitions. No other writer waits for the disk: a version is copied,
  * the copies are written, and the version gives way to its stub only if it still equals its copy.
  */
 final class SpillBatch {
@@ -39,6 +39,9 @@ final class SpillBatch {
     private final Map<Partition, List<Item>> items = new LinkedHashMap<>();
     /** What to do with each version of the fetch. */
     private final List<LongConsumer> unread = new ArrayList<>();
+
+    /** Where the cold versions lie. Another batch could otherwise write there, once a writer has freed their stubs. */
+    private final Longs pinnedRecords = new Longs();
 
     private Fetch fetch;
     private boolean full;
@@ -81,6 +84,8 @@ final class SpillBatch {
         fetch.add(stub);
         VersionedTable rows = partition.table(table);
         long position = Stub.position(stub);
+        store.records.pin(position);
+        pinnedRecords.add(position);
         int length = Stub.length(stub);
         unread.add(version -> add(partition, new Item(rows, copy(table, version, length), position, null, 0)));
     }
@@ -123,6 +128,7 @@ final class SpillBatch {
             })));
             return freedBytes;
         } finally {
+            while (!pinnedRecords.isEmpty()) store.records.unpin(pinnedRecords.removeLast());
             items.clear();
             full = false;
         }

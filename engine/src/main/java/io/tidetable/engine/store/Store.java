@@ -14,7 +14,10 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 
@@ -26,6 +29,9 @@ public final class Store {
     final BlockPool pool = new BlockPool();
 
     final SpilledRecords records;
+    volatile ColdRows.Gauge gauge = _ -> false;
+
+    private final Queue<SpillBatch> writersBatches = new ConcurrentLinkedQueue<>();
     private final Evictor evictor = new Evictor(this);
     private final Set<Partition> open = new LinkedHashSet<>();
     /** The job's own tables. The protocol thread reads the built-in ones, so those stay in memory. */
@@ -105,6 +111,19 @@ public final class Store {
 
     synchronized List<Partition> partitions() {
         return List.copyOf(open);
+    }
+
+    boolean writersSpill(boolean loading) {
+        return gauge.writersSpill(loading);
+    }
+
+    /** For a {@link WriterSpill}. It may hold rows that an earlier writer has added. */
+    SpillBatch takeSpillBatch() {
+        return Objects.requireNonNullElseGet(writersBatches.poll(), () -> new SpillBatch(this));
+    }
+
+    void giveBack(SpillBatch batch) {
+        writersBatches.add(batch);
     }
 
     boolean maySpill(int table) {

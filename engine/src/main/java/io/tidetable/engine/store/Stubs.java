@@ -9,10 +9,12 @@ import io.tidetable.engine.spill.Stub;
 import io.tidetable.engine.store.row.Chains;
 import io.tidetable.engine.store.row.KeyIndex;
 import io.tidetable.engine.store.row.Version;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The cold versions of one table in one partition. A stub takes a version's place in its chain, and gives it back, just as a copy does when
- * the version moves: unknown to any epoch. A stub's record lasts as long as the stub's slot, so the partition's gate guards both.
+ * The cold versions of one table in one partition. A stub takes a version's place in its chain, just as a copy does when the version
+ * moves: unknown to any epoch. A stub's record lasts as long as the stub's slot, so the partition's gate guards both.
  */
 final class Stubs {
     /** Gets a whole version by its address, and the index entry of its stub. */
@@ -26,6 +28,9 @@ final class Stubs {
     private long coldBytes;
     /** The sum of the {@link #usualGain} of the stubs' own slots, which spilling cannot free. */
     private long gainOfSlots;
+
+    /** The hashes of the cold rows that the writer is about to open, as index entries, the next one last. */
+    private @Nullable Longs expected;
 
     Stubs(VersionedTable table, SpilledRecords records) {
         this.table = table;
@@ -71,14 +76,8 @@ final class Stubs {
         return slot;
     }
 
-    /** Call when any version has been copied to another slot. */
-    void moved(int from, int to) {
-        added(to);
-        long used = table.heap.lastUsed(from);
-        if (used > table.heap.lastUsed(to)) table.heap.noteFetched(to, used);
-    }
-
-    private void added(int slot) {
+    /** Call when any version has been copied to that slot. */
+    void added(int slot) {
         long row = table.heap.address(slot);
         if (!Version.isStub(Version.form(row))) return;
         records.retain(row);
@@ -117,29 +116,61 @@ final class Stubs {
         return row;
     }
 
-    /** Brings a key's newest version back into memory, and returns its new reference. For the writer. */
-    int warm(int hash, int head, long epoch) {
-        return install(KeyIndex.entry(hash, head), records.fetch(table.heap.address(head)), epoch);
-    }
-
-    /** The same for all keys that have the hashes of these index entries, whose references do not count. */
-    void warmAll(Longs hashes, long epoch) {
-        Longs found = new Longs();
-        for (int i = 0; i < hashes.size(); i++) table.index.entriesOf(KeyIndex.hash(hashes.get(i)), found);
+    /** Notes the keys that the writer will open next, in order, as index entries whose references do not count. */
+    void expect(Longs hashes) {
         Longs cold = new Longs();
-        for (int i = 0; i < found.size(); i++)
-            if (Version.isStub(Version.form(table.heap.address((int) found.get(i))))) cold.add(found.get(i));
-        cold.sort();
-        fetchAll(cold, (entry, version) -> install(entry, version, epoch));
+        for (int i = hashes.size() - 1; i >= 0; i--) addCold(KeyIndex.hash(hashes.get(i)), cold);
+        expected = cold;
     }
 
-    /** Reads the versions of the stubs that some index entries refer to, in batches. An entry that follows its equal is left out. */
+    void expectNone() {
+        expected = null;
+    }
+
+    /**
+     * Brings a key's newest version back into memory, and returns its new reference. The next expected rows come with it, as many as one fetch
+     * takes. For the writer.
+     *
+     * @param warmed gets the new index entry of each row
+     */
+    int warm(int hash, int head, long epoch, boolean overwrites, LongConsumer warmed) {
+        Longs cold = new Longs();
+        cold.add(KeyIndex.entry(hash, head));
+        Fetch fetch = Fetch.begin(records);
+        fetch.add(table.heap.address(head));
+        while (!fetch.isFull()) {
+            if (fetch.size() < cold.size()) fetch.add(table.heap.address((int) cold.get(fetch.size())));
+            else if (expected != null && !expected.isEmpty()) addCold(KeyIndex.hash(expected.removeLast()), cold);
+            else break;
+        }
+        fetch.run();
+        for (int i = 0; i < fetch.size(); i++) {
+            cold.set(i, install(cold.get(i), fetch.version(i), epoch, overwrites));
+            warmed.accept(cold.get(i));
+        }
+        return (int) cold.get(0);
+    }
+
+    /** Adds the entries of the cold rows with that hash, unless the list has them. */
+    private void addCold(int hash, Longs cold) {
+        int known = cold.size();
+        table.index.entriesOf(hash, cold);
+        int kept = known;
+        for (int i = known; i < cold.size(); i++) {
+            long entry = cold.get(i);
+            if (Version.isStub(Version.form(table.heap.address((int) entry))) && cold.indexOf(entry) == i)
+                cold.set(kept++, entry);
+        }
+        cold.truncate(kept);
+    }
+
+    /** Reads the versions of the stubs that some index entries refer to, in batches. */
     void fetchAll(Longs entries, Fetched then) {
         Longs batch = new Longs();
         for (int next = 0; next < entries.size(); batch.truncate(0)) {
             Fetch fetch = Fetch.begin(records);
             for (; next < entries.size() && !fetch.isFull(); next++) {
-                if (next > 0 && entries.get(next) == entries.get(next - 1)) continue;
+
                 batch.add(entries.get(next));
                 fetch.add(table.heap.address((int) entries.get(next)));
             }
@@ -148,13 +179,15 @@ final class Stubs {
         }
     }
 
-    private int install(long entry, long version, long epoch) {
-        long stub = table.heap.address((int) entry);
-        int whole = table.heap.allocate(Stub.length(stub));
-        Memory.copy(version, table.heap.address(whole), Stub.length(stub));
-        Version.setPrevious(table.heap.address(whole), Version.previous(stub));
-        table.heap.noteFetched(whole, epoch);
-        table.swap(KeyIndex.hash(entry), (int) entry, whole);
-        return whole;
+    /**
+     * The row comes back as a version of the running epoch, and its stub stays behind it for the readers of earlier ones. So whatever the epoch
+     * does to the row, its old version takes no memory. Returns the new index entry.
+     */
+    private long install(long entry, long version, long epoch, boolean overwrites) {
+        int length = Stub.length(table.heap.address((int) entry));
+        int whole = table.heap.allocate(length);
+        Memory.copy(version, table.heap.address(whole), length);
+        table.publish(KeyIndex.hash(entry), (int) entry, whole, epoch, overwrites);
+        return KeyIndex.entry(KeyIndex.hash(entry), whole);
     }
 }

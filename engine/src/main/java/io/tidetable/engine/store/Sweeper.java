@@ -201,7 +201,7 @@ final class Sweeper {
         int bytes = table.heap.capacity(head);
         int copy = table.heap.allocate(bytes);
         Memory.copy(table.heap.address(head), table.heap.address(copy), bytes);
-        table.stubs.moved(head, copy);
+        table.stubs.added(copy);
         table.swap(hash, head, copy);
     }
 }

@@ -155,11 +155,20 @@ final class VersionedTable {
         if (current.epoch != epoch) return;
         putBack(current.inSlots, epoch);
         putBack(takeSaved(current), epoch);
+        while (!current.logPages.isEmpty()) limbo.addPage(current.logPages.removeLast());
         sweeper.lookAgain();
+    }
+
+    /** Between epochs: gives up the free slots, the spare pages and the room in the index. */
+    void shrinkToFit() {
+        log.shrink();
+        index.tidyAll();
+        sweeper.shed();
     }
 
     /** Moves to limbo every version that no retained epoch shows, and seals what is there for {@link #freeSealed}. */
     void collect(Retention retention) {
+        if (stubs.any()) stubs.expectNone();
         if (!Arrays.equals(pinsSeen, retention.pins())) {
             pinsSeen = retention.pins();
             pinned.removeIf(replaced -> retire(replaced, retention));
@@ -277,9 +286,9 @@ final class VersionedTable {
         warmer.load();
     }
 
-    /** The same for the whole rows of all the entries, of which only the hashes count. */
+    /** The same for the whole rows of all the entries, of which only the hashes count. The cold ones are fetched together once one is opened. */
     void warmRows(Longs entries) {
-        if (stubs.any()) stubs.warmAll(entries, current.epoch);
+        if (stubs.any()) stubs.expect(entries);
         for (int from = 0; from < entries.size(); from += ProbeBatch.SIZE) warmChains(entries, from, Integer.MAX_VALUE);
     }
 

@@ -5,6 +5,7 @@ import io.tidetable.engine.store.ProbeBatch;
 import io.tidetable.engine.store.RowEditor;
 import io.tidetable.engine.store.Store;
 import io.tidetable.engine.store.UnfiredTimers;
+import io.tidetable.engine.store.WriterSpill;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.engine.tuple.Sums;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ public final class Editors {
     private final Store store;
     private final IntFunction<UnfiredTimers> unfired;
     private final Sums sums;
+    private final WriterSpill spill;
     private final List<RowEditor> editors = new ArrayList<>();
     private final BitSet bound = new BitSet();
     private final BitSet touched = new BitSet();
@@ -27,6 +29,7 @@ public final class Editors {
         this.store = store;
         this.unfired = unfired;
         this.sums = sums;
+        spill = new WriterSpill(store);
         for (Plan.Target table : plan.tables()) add(table);
     }
 
@@ -42,8 +45,7 @@ public final class Editors {
             int table = ProbeBatch.table(probes.probe(i));
             if (touched.get(table)) continue;
             probes.touch(of(task, table), table, count);
-            // A replay finds its rows in memory, so the wait is no part of the replay debt.
-            task.busyNanos -= probes.fetchCold(of(task, table), table, count);
+            probes.expectCold(of(task, table), table, count);
             touched.set(table);
         }
     }
@@ -62,6 +64,8 @@ public final class Editors {
         for (int table = 0; table < task.digests.length; table++)
             if (bound.get(table)) task.digests[table] = editors.get(table).digest();
         bound.clear();
+        // A replay mostly finds its rows in memory, so the wait is no part of the replay debt.
+        task.busyNanos -= spill.leave(task.partition, task.overwrites);
     }
 
     private void bind(TaskState task, int table) {
@@ -75,6 +79,6 @@ public final class Editors {
     }
 
     private void add(Plan.Target table) {
-        editors.add(new RowEditor(store, editors.size(), table.shape(), table.expiryMillis(), sums));
+        editors.add(new RowEditor(store, editors.size(), table.shape(), table.expiryMillis(), sums, spill));
     }
 }

@@ -68,6 +68,8 @@ public final class Incarnation {
                         NameRegistry.NONE,
                         server.stopwatch,
                         ReadTimes.NONE));
+        if (server.handicaps.spillsAll && server.index % 2 == 0)
+            engine.coldRows().follow(_ -> true);
         protocol.execute(node::start);
     }
 

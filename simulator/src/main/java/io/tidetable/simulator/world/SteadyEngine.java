@@ -254,6 +254,11 @@ final class SteadyEngine implements Engine {
         }
 
         @Override
+        public void requireOutcome(int partition) {
+            real.requireOutcome(partition);
+        }
+
+        @Override
         public void succeed(long parentMillis) {
             real.succeed(parentMillis);
         }

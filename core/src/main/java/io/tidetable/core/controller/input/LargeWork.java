@@ -74,8 +74,13 @@ final class LargeWork {
         return !lack.isEmpty() && nowNanos - pausedAtNanos < pauseNanos;
     }
 
+    /** Says what the work, or that part of it, has found no room in. */
+    String waitOf(String part) {
+        return part + " must wait for " + lack;
+    }
+
     Optional<String> problem() {
-        if (!lack.isEmpty()) return Optional.of(name + " must wait for " + lack);
+        if (!lack.isEmpty()) return Optional.of(waitOf(name));
         if (!needsCensus && !search.origins().trial()) return Optional.empty();
         return Optional.of(
                 "%s made over %d MiB in one round; trial epochs are looking for an event, update or timer that makes so much by itself"

@@ -10,6 +10,7 @@ import io.tidetable.core.metadata.decision.StoredBatch;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.core.spi.engine.ShuffleBudget.Work;
+import io.tidetable.wire.Catalog;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * ALL -> SAVED, after an overflow -> (SAVED for each round that has due work, if that overflows too) -> ALL, with less input if the input was at fault
+ * SAVED -> ALL without due work, if a node has no room -> SAVED, after a pause
  * ALL -> LARGE_BATCH, if one is offered -> ALL, whether that commits or not
  * </pre>
  */
@@ -39,6 +41,9 @@ final class ShuffleBudgets {
     private record BatchName(StreamId stream, Span span) {}
 
     private record Offered(LargeWork work, long lastNanos) {}
+
+    /** @param committed the newest committed epoch when the work was postponed */
+    private record Postponed(LargeWork work, int lastDueRound, long committed) {}
 
     /** A batch that nobody has offered for so long has lost its sender, or has been refused. */
     private static final long FORGET_NANOS = TimeUnit.SECONDS.toNanos(15);
@@ -54,6 +59,9 @@ final class ShuffleBudgets {
     /** Due work of one round feeds that of the next, so each round's is tried once the earlier rounds' has committed. */
     private int lastDueRound;
 
+    /** Saved work that has found no room. What has fallen due may be at fault, and can wait, so other epochs run without it meanwhile. */
+    private @Nullable Postponed postponed;
+
     private int job;
 
     /** That of the epoch which opened last, unless that is an ordinary one. */
@@ -64,8 +72,8 @@ final class ShuffleBudgets {
 
     /** Whether live input was not routed in time for the epoch after a large one. The next large batch may have filled its node's room. */
     private boolean missedTurn;
-    /** Whether the last epoch to open left all due work until a feed is whole. That feed's input must not wait for the due work. */
-    private boolean awaitsFeed;
+    /** Whether the last epoch to open left all due work, until a feed is whole or there is room. Input must then not wait for the due work. */
+    private boolean leftDueWork;
 
     ShuffleBudgets(ClusterState state, long memoryBytes) {
         this.state = state;
@@ -89,16 +97,26 @@ final class ShuffleBudgets {
         if (job != state.job().number()) {
             job = state.job().number();
             first = null;
+            postponed = null;
             batches.clear();
         }
+        if (first == null) resumeDueWork(nowNanos);
         return first != null && first.isPausing(nowNanos);
+    }
+
+    /** Another epoch commits between two tries, however long each takes. */
+    private void resumeDueWork(long nowNanos) {
+        if (postponed == null || postponed.committed == state.committed() || postponed.work.isPausing(nowNanos)) return;
+        first = postponed.work;
+        lastDueRound = postponed.lastDueRound;
+        postponed = null;
     }
 
     /** @param takes the offered ranges that the cluster has room for */
     Plan open(Reports reports, Predicate<ToController.Range> takes, long nowNanos) {
         Plan plan = choose(reports, takes, nowNanos);
-        awaitsFeed = FeedGate.of(state).isClosed();
-        return awaitsFeed ? new Plan(plan.shuffleBudget.withoutDueWork(), plan.admissible) : plan;
+        leftDueWork = postponed != null || FeedGate.of(state).isClosed();
+        return leftDueWork ? new Plan(plan.shuffleBudget.withoutDueWork(), plan.admissible) : plan;
     }
 
     private Plan choose(Reports reports, Predicate<ToController.Range> takes, long nowNanos) {
@@ -161,11 +179,19 @@ final class ShuffleBudgets {
             return;
         }
         if (opened.kind == Work.SAVED) input.wasNotAtFault();
-        if (!lack.isEmpty()) opened.foundNoRoom(lack, nowNanos);
+        if (!lack.isEmpty()) foundNoRoom(opened, lack, nowNanos);
         else if (opened.kind == Work.SAVED
                 && lastDueRound == ShuffleBudget.ALL_ROUNDS
                 && state.job().catalog().hasTimers()) trySavedWork(0);
         else opened.overflowed();
+    }
+
+    private void foundNoRoom(LargeWork work, String lack, long nowNanos) {
+        work.foundNoRoom(lack, nowNanos);
+        Catalog catalog = state.job().catalog();
+        if (work.kind != Work.SAVED || leftDueWork || !(catalog.hasTimers() || catalog.rowsMayExpire())) return;
+        postponed = new Postponed(work, lastDueRound, state.committed());
+        first = null;
     }
 
     private void trySavedWork(int throughRound) {
@@ -197,7 +223,7 @@ final class ShuffleBudgets {
         switch (kind) {
             case ALL -> input.committed((double) peak / (double) memoryBytes);
             case SAVED -> {
-                if (!awaitsFeed
+                if (!leftDueWork
                         && reports.stream().anyMatch(report -> report.shuffled().dueLeft()))
                     trySavedWork(lastDueRound + 1);
             }
@@ -224,6 +250,7 @@ final class ShuffleBudgets {
     Optional<String> problem() {
         return Stream.concat(Stream.ofNullable(first), batches.values().stream().map(Offered::work))
                 .flatMap(work -> work.problem().stream())
-                .findFirst();
+                .findFirst()
+                .or(() -> Optional.ofNullable(postponed).map(due -> due.work.waitOf("expiries and due timers")));
     }
 }

@@ -33,6 +33,16 @@ public interface ColdRows {
      */
     record Outcome(long freedBytes, long lastingBytes, boolean compacting, String failure) {}
 
+    /** Tells how full memory is. Any thread. */
+    @FunctionalInterface
+    interface Gauge {
+        /** Whether an epoch, or else a load, must spill the rows that it touches, and wait for the disk. */
+        boolean writersSpill(boolean loading);
+    }
+
+    /** Until this is called, only {@link #spill} spills. */
+    void follow(Gauge gauge);
+
     /** Spills the least recently written rows, and compacts the file a little. It waits for the disk. One thread at a time, beside writers too. */
     Outcome spill(Order order);
 

@@ -119,6 +119,9 @@ public interface EpochRun {
     /** Before the first round. */
     void inform(TimeNews news);
 
+    /** Before the first round: has that partition give an {@link Outcome}, even if it gets no input. */
+    void requireOutcome(int partition);
+
     /**
      * Before the first round: the batch time of the last epoch that committed. Updates meet the rows that were live then, which
      * are those that their senders could read. So a row cannot expire under a saved update, however late this epoch is.

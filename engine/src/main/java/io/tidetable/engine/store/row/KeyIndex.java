@@ -160,6 +160,10 @@ public final class KeyIndex {
             rebuild(hash);
     }
 
+    public void tidyAll() {
+        for (long hash = 0; hash < HASH_LIMIT; hash += HASH_LIMIT >>> depth(placeOf((int) hash))) tidy((int) hash);
+    }
+
     public void close() {
         Arrays.stream(segments).distinct().forEach(this::free);
     }

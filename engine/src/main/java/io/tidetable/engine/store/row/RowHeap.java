@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The memory of one table in one partition: pages, each cut into slots of one size. Pages grow with the table, so a
@@ -40,8 +39,6 @@ public final class RowHeap {
         final int number;
         final int bytes;
         final SizeClass size;
-        /** By slot, the epoch that fetched its row from the spill file. Null until one has. */
-        long @Nullable [] fetchedAt;
 
         Page(int number, int bytes, SizeClass size) {
             this.number = number;
@@ -207,20 +204,6 @@ public final class RowHeap {
             if (page == null || used[page.number] >= 0) continue;
             for (int slot = 0; slot < page.slots(); slot++) drainingSlots.add(page.number << SLOT_BITS | slot);
         }
-    }
-
-    /** Notes that an epoch has needed the slot's row. A later row in the slot may inherit that, which only keeps the row in memory for longer. */
-    public void noteFetched(int reference, long epoch) {
-        Page page = pages[reference >>> SLOT_BITS];
-        if (page.fetchedAt == null) page.fetchedAt = new long[page.slots()];
-        page.fetchedAt[reference & (MAX_SLOTS - 1)] = epoch;
-    }
-
-    /** The last epoch that wrote the slot's row, or fetched it. A look-up does only the latter. Any thread inside the gate. */
-    public long lastUsed(int reference) {
-        long[] fetchedAt = pages[reference >>> SLOT_BITS].fetchedAt;
-        long written = Version.epoch(address(reference));
-        return fetchedAt == null ? written : Math.max(written, fetchedAt[reference & (MAX_SLOTS - 1)]);
     }
 
     /** Adds up a function of the size of each slot in use, outside the draining pages. Any thread; beside the writer it is only roughly right. */
