@@ -64,7 +64,9 @@ final class Deletions {
         // A delete is a change, from which the job may make another of the rows again, or a dead letter. So may a
         // timer or a waiting record. Changes cannot lead in a circle, so each pass settles one more table.
         int passesLeft = client.map().catalog().tables().size();
-        int letters = 0;
+        Set<String> fed = named.stream().map(RowKey::table).distinct().filter(table -> FedRows.isFed(table, client)).collect(Collectors.toSet());
+ List<RowKey> own = rows.stream().filter(row -> !fed.contains(row.table())).toList();
+int letters = 0;
         Traces traces = Traces.NONE;
         List<KeyHolder> records;
         ResendStream whenLettersWent = null;
@@ -72,7 +74,7 @@ final class Deletions {
             boolean deletesLetters = !traces.ownLetters().isEmpty();
             delete(traces.ownLetters());
             letters += traces.ownLetters().size();
-            forEach(List.copyOf(rows), row -> dispatcher.submit(new ErasingDelete(dispatcher, row)));
+            forEach(own, row -> dispatcher.submit(new ErasingDelete(dispatcher, row)));
             session.sync();
             Found found = client.withSnapshot(
                     snapshot -> new Found(Traces.find(snapshot, rows, keyFields), search.apply(snapshot)));
@@ -83,7 +85,7 @@ final class Deletions {
             if (traces.resends().isOpenSince(whenLettersWent)) traces.resends().toggle(client);
             else if (passesLeft-- == 0
                     || (traces.ownLetters().isEmpty()
-                            && existing(List.copyOf(rows)).isEmpty())) break;
+                            && existing(own).isEmpty())) break;
         }
 
         List<KeyHolder> holders =

@@ -1,5 +1,8 @@
 package io.tidetable.client.internal.admin;
 
+import io.tidetable.client.UnknownNameException;
+import io.tidetable.wire.jobs.FeedPosition;
+import java.util.Optional;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.RefusedException;
@@ -64,6 +67,26 @@ final class FedRows {
                         "'%s' is a copy of '%s'. Erase the key in that table, which erases the copy too"
                                 .formatted(row.table(), feed.upstream()));
         }
+    }
+
+    /**
+     * Whether the table is a copy that gets all changes of its original. The feed then deletes an erased row, and a row that is
+     * there afterwards has been written anew. Deleting that one would make the copy differ for good.
+     */
+    static boolean isFed(String table, Tidetable follower) {
+        Feed feed = follower.map().catalog().feeds().filling(table).orElse(null);
+        if (feed == null) return false;
+        Tidetable upstream;
+        try {
+            Futures.await(follower.job(JobDirectory.MAIN).refresh());
+            upstream = follower.jobOf(Outputs.PREFIX + feed.output());
+        } catch (UnknownNameException removed) {
+            return false;
+        }
+        Futures.await(upstream.refresh());
+        Optional<FeedPosition.Origin> current = upstream.map().catalog().feeds().publication(feed.upstream())
+                .map(published -> new FeedPosition.Origin(upstream.map().cluster(), published.since(), feed.since()));
+        return current.isPresent() && current.equals(follower.withSnapshot(snapshot -> snapshot.positionOf(feed)).map(FeedPosition::origin));
     }
 
     /**
