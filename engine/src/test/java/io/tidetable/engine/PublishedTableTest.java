@@ -131,6 +131,24 @@ class PublishedTableTest {
         assertThat(isUnfinished()).isFalse();
     }
 
+    @Test
+    void theJobAndTheCopiesEachGetOnlyTheChangesOfTheirOwnFields() {
+        rig.deploy(job -> {
+            var viewers = job.table("viewers");
+            viewers.changes().after(viewers.choice("state", New.class));
+            viewers.publish(Duration.ofHours(1), viewers.integer("views"));
+            var notes = job.table("notes");
+            var count = notes.integer("count");
+            viewers.changes().keyBy(viewers.changes().key()).fold("note", notes, (_, row, _) -> row.add(count, 1));
+        });
+        var view = new RowUpdate.Edit(1, true, new byte[] {2});
+        for (RowUpdate.Edit edit : List.of(view, BAN, view, view)) rig.update("viewers", "ann", edit);
+        rig.commit();
+
+        assertThat(rig.read("notes", "ann")).containsExactly(2L);
+        assertThat(records()).hasSize(3);
+    }
+
     private boolean isUnfinished() {
         return recordsFrom(rig.committed).stream()
                 .anyMatch(record -> record.getFirst().equals(""));

@@ -8,7 +8,9 @@ import io.tidetable.api.StringField;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
+import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.time.Timeline;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.Test;
 
 /** What a follower may do while one of its feeds has sent only a part. The script plays the feeds. */
 class FeedGateTest extends Script {
+    private static final int WITH_CENTS = 7;
     private static final String MEMBERS = "feed:members";
     private static final String BANS = "feed:bans";
     private static final String PLAYS = "plays";
@@ -64,6 +67,7 @@ class FeedGateTest extends Script {
         var plays = job.follow(PLAYS);
         var viewer = plays.key("key");
         var at = plays.integer("at");
+        if (job.intParameter("version", 1) == WITH_CENTS) plays.integer("cents");
         check.accept(plays, viewer);
         var seen = job.table("seen");
         var count = seen.integer("count");
@@ -125,6 +129,19 @@ class FeedGateTest extends Script {
         assertThat(update("scores", "ann")).isInstanceOf(Reply.Saved.class);
         load();
         assertThat(update("notes", "ann")).isInstanceOf(Reply.Saved.class);
+    }
+
+    @Test
+    void aBatchThatWasPackedForFewerFieldsIsRefusedAfterTheDeploy() {
+        load();
+        long epoch = state.committed();
+        within(10, () -> state.committed() > epoch);
+        List<Reply> waiting = ask(follower(), batch(PLAYS, true, "ann", 2));
+        answer(leader(), new AdminRequest.Deploy(0, LedgerJob.deployment(LedgerJob.version(WITH_CENTS))));
+        within(10, () -> !waiting.isEmpty());
+
+        assertThat(waiting.getFirst()).isInstanceOf(Reply.Refused.class);
+        assertThat(answer(follower(), batch(PLAYS, true, "ann", 2))).isInstanceOf(Reply.Refused.class);
     }
 
     @Test

@@ -265,6 +265,8 @@ public final class IngestService {
                     OutdatedBatches.refusal(request, state.job().catalog());
             if (outdated.isPresent()) return outdated;
         }
+        if (FeedGate.isOutdated(position.stream(), request.state(), state))
+            return Optional.of(outdatedFeed(request.id()));
         // Held here, the batch could still commit after its sender had given up, so the sender would learn no outcome.
         if (isKeptOut(position.stream()) && needsAdmission(request, position)) {
             lag.pushedBack(position.stream(), queuedNanos);
@@ -337,6 +339,7 @@ public final class IngestService {
         if (tick.version() == version && !state.arrears().any()) {
             streams.forEach(this::refuseIfDropped);
             if (paused || gate.isClosed() || !full.isEmpty()) streams.forEach(this::refuseHeld);
+            streams.forEach(this::refuseOutdated);
         }
         if (paused || gate.isClosed() || !only.isEmpty() || !full.isEmpty()) answer();
         reporter.tick(tick);
@@ -347,6 +350,18 @@ public final class IngestService {
                 || !OutdatedBatches.isDropped(id.source(), state.job().catalog())) return;
         long next = state.stream(id).next();
         stream.drop(batch -> batch.from() >= next && batch.to() > batch.from(), OutdatedBatches::ofDropped);
+    }
+
+    private void refuseOutdated(StreamId id, Backlog stream) {
+        if (id.isFeed())
+            stream.drop(
+                    batch -> batch.from() >= state.stream(id).next()
+                            && FeedGate.isOutdated(id, batch.request().state(), state),
+                    IngestService::outdatedFeed);
+    }
+
+    private static Reply.Refused outdatedFeed(long id) {
+        return new Reply.Refused(id, Refusal.INVALID, "a deploy has changed the feed since these records were packed");
     }
 
     private void refuseHeld(StreamId id, Backlog stream) {

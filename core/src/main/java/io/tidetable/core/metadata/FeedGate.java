@@ -2,6 +2,7 @@ package io.tidetable.core.metadata;
 
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.FeedPosition;
@@ -39,6 +40,16 @@ public record FeedGate(List<StreamId> awaited, List<StreamId> silent, boolean la
                 streamsOf(partial, isAwaited, catalog),
                 streamsOf(feeds, isSilent, catalog),
                 partial.getFirst().fillsCopy());
+    }
+
+    /** Whether a batch with that position was packed before a deploy changed its feed's fields. It would give defaults for the new ones. */
+    public static boolean isOutdated(StreamId stream, StreamState position, ClusterState state) {
+        if (!stream.isFeed() || state.job().spec().restoring().isPresent()) return false;
+        Catalog catalog = state.job().catalog();
+        return FeedPosition.of(position.bytes()).stream()
+                .anyMatch(at -> catalog.feeds().followed().stream()
+                        .anyMatch(feed -> streamOf(feed, catalog).equals(stream)
+                                && feed.since() != at.origin().followedSince()));
     }
 
     public boolean isClosed() {

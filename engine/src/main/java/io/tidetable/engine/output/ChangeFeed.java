@@ -21,6 +21,8 @@ import io.tidetable.wire.catalog.UnnamedChanges;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Notes one watched table's changes on one thread, and sends them on after the last round that writes the table. Sent at once,
@@ -29,6 +31,8 @@ import java.util.List;
 public final class ChangeFeed {
     /** The slot of a change's key. */
     private static final int KEY = 0;
+    /** The flags of a noted change: its origin is given up, the job's own steps get it, and the table's copies get it. */
+    private static final int GIVEN_UP = 1, FOR_JOB = 2, FOR_COPIES = 4;
 
     public final Watch watch;
     private final Shuffle shuffle;
@@ -41,8 +45,10 @@ public final class ChangeFeed {
     private final RowImage before;
     private final RowImage after;
     private final RowImage expired;
+    private final int[] named;
+    private final int[] published;
 
-    /** The packed changes of this round, each behind a header: | the size of both: 32 | 1 if its origin is given up: 32 |. */
+    /** The packed changes of this round, each behind a header: | the size of both: 32 | its flags: 32 |. */
     private final Buffer noted = new Buffer();
 
     /** The changes of this round that came before those. */
@@ -68,6 +74,14 @@ public final class ChangeFeed {
         before = new RowImage(positions);
         after = new RowImage(positions);
         expired = new RowImage(positions);
+        named = indexesOf(watch.copies(), Watch.Copy::named);
+        published = indexesOf(watch.copies(), Watch.Copy::published);
+    }
+
+    private static int[] indexesOf(List<Watch.Copy> copies, Predicate<Watch.Copy> which) {
+        return IntStream.range(0, copies.size())
+                .filter(i -> which.test(copies.get(i)))
+                .toArray();
     }
 
     /** Opens a row for a fold or an update. The key must stay where it is until {@link #written}. */
@@ -147,7 +161,10 @@ public final class ChangeFeed {
         noted.addSmall(to.exists() ? 1 : 0);
         for (int i = 0; i < watch.copies().size(); i++) (watch.copies().get(i).after() ? to : from).addTo(noted, i);
         Memory.putInt(noted.start() + start, noted.size() - start);
-        if (shuffle.treatment == Origins.Treatment.GIVE_UP) Memory.putInt(noted.start() + start + Integer.BYTES, 1);
+        int flags = (shuffle.treatment == Origins.Treatment.GIVE_UP ? GIVEN_UP : 0)
+                | (to.sameAs(from, named) ? 0 : FOR_JOB)
+                | (to.sameAs(from, published) ? 0 : FOR_COPIES);
+        Memory.putInt(noted.start() + start + Integer.BYTES, flags);
         shuffle.noted(noted.size() - start);
         if (noted.size() >= shuffle.budget().partBytes && shuffle.budget().spills()) setAside();
     }
@@ -163,8 +180,9 @@ public final class ChangeFeed {
         long startNanos = System.nanoTime();
         int sent = 0;
         for (long at = changes.start(); at < changes.end() && !shuffle.overflowed(); at += Memory.getInt(at)) {
-            if (Memory.getInt(at + Integer.BYTES) != 0) shuffle.treatment = Origins.Treatment.GIVE_UP;
-            send(task, at + Long.BYTES, at + Memory.getInt(at));
+            int flags = Memory.getInt(at + Integer.BYTES);
+            if ((flags & GIVEN_UP) != 0) shuffle.treatment = Origins.Treatment.GIVE_UP;
+            send(task, flags, at + Long.BYTES, at + Memory.getInt(at));
             shuffle.treatment = Origins.Treatment.RUN;
             if (activity.progressAt(sent++)) shuffle.combine();
         }
@@ -173,13 +191,13 @@ public final class ChangeFeed {
     }
 
     /** R5: if a function throws on a change, the change becomes a dead letter, and the row keeps what was written. */
-    private void send(TaskState task, long from, long end) {
+    private void send(TaskState task, int flags, long from, long end) {
         shuffle.mark();
         try {
             change.decodeChecked(from, end);
             activity.at(watch.expiryStage(), change, KEY);
-            publish(change);
-            next.accept(change);
+            if ((flags & FOR_COPIES) != 0) publish(change);
+            if ((flags & FOR_JOB) != 0) next.accept(change);
         } catch (Throwable e) {
             shuffle.rollBack();
             counter.failed();

@@ -15,10 +15,12 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.WatchDates;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** A table's changes as the job declared them. A change has only those fields of the row that the job has asked for. */
 final class DeclaredChanges extends DeclaredFlow implements Changes {
@@ -71,6 +73,8 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
     private final BooleanField existed;
     private final BooleanField exists;
     private final int expiryStage;
+    private final Set<Copy> named = new HashSet<>();
+    private final Set<Copy> published = new HashSet<>();
     /** The place, among the steps, of the one that publishes the table; -1 if there is none. */
     private int publishing = -1;
 
@@ -117,12 +121,17 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
 
     @Override
     public <F extends Field> F before(F field) {
-        return copy(field, false);
+        return copy(field, false, named);
     }
 
     @Override
     public <F extends Field> F after(F field) {
-        return copy(field, true);
+        return copy(field, true, named);
+    }
+
+    /** As {@link #after}, but a write that alters only such fields is no change for the job's own steps. */
+    Field publishedValue(Field field) {
+        return copy(field, true, published);
     }
 
     void publishTo(DeclaredOutput output, Mapper mapper) {
@@ -141,7 +150,8 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
                 WatchDates.since(catalog, change.table.name),
                 planner.shape(change),
                 change.copies.keySet().stream()
-                        .map(copy -> new Watch.Copy(copy.positionIn(row), copy.after))
+                        .map(copy -> new Watch.Copy(
+                                copy.positionIn(row), copy.after, named.contains(copy), published.contains(copy)))
                         .toList(),
                 own,
                 publishes,
@@ -151,11 +161,12 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
     }
 
     @SuppressWarnings("unchecked") // A copy's handle is of its original's class.
-    private <F extends Field> F copy(F field, boolean after) {
+    private <F extends Field> F copy(F field, boolean after, Set<Copy> takers) {
         Definition.require(
                 change.table.declares(field), "field '" + field.name() + "' was not declared by " + change.table);
         Definition.require(
                 !change.job.isDefined(), "before and after give new fields, so call them outside the job's functions");
+        takers.add(new Copy(field.name(), after));
         return (F) change.copies.computeIfAbsent(new Copy(field.name(), after), copy -> {
             Catalog.Field declared = copy.of(change.table.fields.get(copy.positionIn(change.table.fields)));
             return change.add(declared, handle(field, declared.name(), change.nextId));

@@ -2,7 +2,6 @@ package io.tidetable.engine.plan;
 
 import io.tidetable.api.BinaryField;
 import io.tidetable.api.BooleanField;
-import io.tidetable.api.Changes;
 import io.tidetable.api.ChoiceField;
 import io.tidetable.api.DoubleField;
 import io.tidetable.api.Field;
@@ -70,13 +69,13 @@ public final class DeclaredFeeds {
 
     void publish(DeclaredTable table, Duration keepFor, List<Field> fields) {
         Definition.require(!fields.isEmpty(), table + " must publish at least one field");
-        Changes changes = table.changes();
+        var changes = (DeclaredChanges) table.changes();
         var output = job.own(job.output(Feeds.outputOf(table.name), keepFor), DeclaredOutput.class);
         BooleanField exists = output.bool(Feeds.EXISTS);
         Flow.Mapper[] values = fields.stream()
-                .map(field -> copier(changes.after(field), output.addLike(table, field)))
+                .map(field -> copier(changes.publishedValue(field), output.addLike(table, field)))
                 .toArray(Flow.Mapper[]::new);
-        ((DeclaredChanges) changes).publishTo(output, (change, record) -> {
+        changes.publishTo(output, (change, record) -> {
             record.set(output.key(), change, changes.key());
             record.set(exists, change.get(changes.exists()));
             for (Flow.Mapper value : values) value.map(change, record);

@@ -39,6 +39,17 @@ public final class RowImage {
                 && (values.size() == 0 || Memory.equal(values.start(), other.values.start(), values.size()));
     }
 
+    /** @param indexes into the positions */
+    public boolean sameAs(RowImage other, int[] indexes) {
+        for (int index : indexes) {
+            int length = ends[index + 1] - ends[index];
+            if (length != other.ends[index + 1] - other.ends[index]
+                    || !Memory.equal(values.start() + ends[index], other.values.start() + other.ends[index], length))
+                return false;
+        }
+        return exists == other.exists;
+    }
+
     /** @param index into the positions */
     public void addTo(Buffer out, int index) {
         out.add(values.start() + ends[index], ends[index + 1] - ends[index]);

@@ -95,7 +95,8 @@ final class FeedPump implements AutoCloseable {
         var stream = new FeedStream(follower, feed);
         FeedPosition.Origin origin = originOf(upstream.map());
         Optional<FeedPosition> start = stream.start()
-                .filter(at -> at.origin().equals(origin) && !at.cursor().isEmpty());
+                .filter(at ->
+                        origin.continues(at.origin(), feed) && !at.cursor().isEmpty());
         Optional<OutputCursor> resumed = start.map(at -> OutputCursor.parse(at.cursor()))
                 .filter(cursor -> read(upstream, cursor, 1).missed().isEmpty());
         OutputCursor cursor = resumed.orElseGet(
@@ -120,10 +121,20 @@ final class FeedPump implements AutoCloseable {
         boolean isOtherUpstream = stream.start()
                 .filter(at -> at.origin().cluster() != origin.cluster())
                 .isPresent();
-        // The follower may have had a backup's records from the upstream that was backed up.
-        return isOtherUpstream && hasRestoredRecords(upstream)
-                ? read(upstream, OutputCursor.afterRestored(), 1).first(0).next()
-                : OutputCursor.oldest();
+        if (!isOtherUpstream || hasOwnFirstEpoch(upstream)) return OutputCursor.oldest();
+        // The follower may have had a backup's records from the upstream that was backed up. Their restore may be yet
+        // to come.
+        OutputCursor cursor =
+                read(upstream, OutputCursor.afterRestored(), 1).first(0).next();
+        stream.send(new FeedPosition(origin, cursor.toString(), true));
+        return cursor;
+    }
+
+    /** Whether the upstream's job has itself made records in the epoch that a restore gives to those of a backup. */
+    private boolean hasOwnFirstEpoch(Tidetable upstream) {
+        return read(upstream, OutputCursor.oldest(), 1).records().stream()
+                        .anyMatch(first -> first.epoch() == Outputs.RESTORED_EPOCH)
+                && !hasRestoredRecords(upstream);
     }
 
     private boolean hasRestoredRecords(Tidetable upstream) {
@@ -227,7 +238,7 @@ final class FeedPump implements AutoCloseable {
                                 .orElseThrow()
                                 .since(),
                         feed.since())
-                : FeedPosition.Origin.ofOutput(upstream.cluster());
+                : FeedPosition.Origin.ofOutput(upstream.cluster(), feed);
     }
 
     private Tidetable connect(ClientOptions options) {

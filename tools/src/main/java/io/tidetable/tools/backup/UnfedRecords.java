@@ -94,7 +94,7 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
         return areSaved()
                 && saved.isPresent()
                 && positionInOldUpstream()
-                        .filter(at -> at.origin().equals(saved.get().origin()))
+                        .filter(at -> at.origin().continues(saved.get().origin(), feed))
                         .filter(at -> at.cursor().isEmpty()
                                 || at.cursor().equals(saved.get().cursor()))
                         .isPresent();
@@ -155,17 +155,18 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
     private void restore() throws IOException {
         var stream = new FeedStream(follower, feed);
         FeedPosition start = stream.start().orElseThrow();
-        stream.closeGate(new FeedPosition(start.origin(), "", false, start.restored()));
+        var old = FeedPosition.Origin.ofOutput(start.origin().cluster(), feed);
+        stream.closeGate(new FeedPosition(old, "", false, start.restored()));
         try (var in = new DataInputStream(new BufferedInputStream(new GZIPInputStream(folder.open(file()))))) {
             long count = 0;
             for (int length; (length = in.readInt()) != END; ) {
                 byte[] event = in.readNBytes(length);
                 if (++count > start.restored()) stream.add(event);
-                if (stream.isFull()) stream.send(new FeedPosition(start.origin(), "", false, count));
+                if (stream.isFull()) stream.send(new FeedPosition(old, "", false, count));
             }
         }
         stream.send(new FeedPosition(
-                FeedPosition.Origin.ofOutput(upstream().map().cluster()),
+                FeedPosition.Origin.ofOutput(upstream().map().cluster(), feed),
                 OutputCursor.afterRestored().toString(),
                 true));
         stream.awaitCommits();

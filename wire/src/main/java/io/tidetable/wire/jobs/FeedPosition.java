@@ -19,11 +19,16 @@ public record FeedPosition(Origin origin, String cursor, boolean whole, long res
     /**
      * @param cluster the upstream job's id. A restore gives the job a new one.
      * @param publishedSince for a copy, {@link Feeds.Published#since}
-     * @param followedSince for a copy, {@link Feed#since}
+     * @param followedSince the {@link Feed#since} of the feed that packed the last batch. Release 0.7.0 gave an output's feed 0.
      */
     public record Origin(long cluster, int publishedSince, int followedSince) {
-        public static Origin ofOutput(long cluster) {
-            return new Origin(cluster, 0, 0);
+        public static Origin ofOutput(long cluster, Feed feed) {
+            return new Origin(cluster, 0, feed.since());
+        }
+
+        /** Whether the feed can go on from a position with that origin. An output's records are packed anew for other fields, but a copy must be loaded again. */
+        public boolean continues(Origin earlier, Feed feed) {
+            return feed.fillsCopy() ? equals(earlier) : cluster == earlier.cluster;
         }
     }
 
@@ -36,7 +41,7 @@ public record FeedPosition(Origin origin, String cursor, boolean whole, long res
         try {
             return state.length == 0 ? Optional.empty() : Optional.of(CODEC.decode(state));
         } catch (MalformedException e) {
-            return Optional.of(new FeedPosition(Origin.ofOutput(0), "", false));
+            return Optional.of(new FeedPosition(new Origin(0, 0, 0), "", false));
         }
     }
 

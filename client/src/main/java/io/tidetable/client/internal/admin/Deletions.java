@@ -64,9 +64,14 @@ final class Deletions {
         // A delete is a change, from which the job may make another of the rows again, or a dead letter. So may a
         // timer or a waiting record. Changes cannot lead in a circle, so each pass settles one more table.
         int passesLeft = client.map().catalog().tables().size();
-        Set<String> fed = named.stream().map(RowKey::table).distinct().filter(table -> FedRows.isFed(table, client)).collect(Collectors.toSet());
- List<RowKey> own = rows.stream().filter(row -> !fed.contains(row.table())).toList();
-int letters = 0;
+        Set<String> fed = named.stream()
+                .map(RowKey::table)
+                .distinct()
+                .filter(table -> FedRows.isFed(table, client))
+                .collect(Collectors.toSet());
+        List<RowKey> own =
+                rows.stream().filter(row -> !fed.contains(row.table())).toList();
+        int letters = 0;
         Traces traces = Traces.NONE;
         List<KeyHolder> records;
         ResendStream whenLettersWent = null;
@@ -84,8 +89,7 @@ int letters = 0;
             // A resend that has read a letter before it went would still apply it.
             if (traces.resends().isOpenSince(whenLettersWent)) traces.resends().toggle(client);
             else if (passesLeft-- == 0
-                    || (traces.ownLetters().isEmpty()
-                            && existing(own).isEmpty())) break;
+                    || (traces.ownLetters().isEmpty() && existing(own).isEmpty())) break;
         }
 
         List<KeyHolder> holders =

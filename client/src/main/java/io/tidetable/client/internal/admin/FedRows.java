@@ -1,19 +1,18 @@
 package io.tidetable.client.internal.admin;
 
-import io.tidetable.client.UnknownNameException;
-import io.tidetable.wire.jobs.FeedPosition;
-import java.util.Optional;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.UnknownNameException;
 import io.tidetable.client.internal.jobs.JobClients;
 import io.tidetable.client.internal.net.Call;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.erasure.KeyHolder;
 import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.FeedPosition;
 import io.tidetable.wire.jobs.Feeds;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.NamedJob;
@@ -25,6 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 
@@ -84,9 +84,14 @@ final class FedRows {
             return false;
         }
         Futures.await(upstream.refresh());
-        Optional<FeedPosition.Origin> current = upstream.map().catalog().feeds().publication(feed.upstream())
+        Optional<FeedPosition.Origin> current = upstream.map()
+                .catalog()
+                .feeds()
+                .publication(feed.upstream())
                 .map(published -> new FeedPosition.Origin(upstream.map().cluster(), published.since(), feed.since()));
-        return current.isPresent() && current.equals(follower.withSnapshot(snapshot -> snapshot.positionOf(feed)).map(FeedPosition::origin));
+        return current.isPresent()
+                && current.equals(follower.withSnapshot(snapshot -> snapshot.positionOf(feed))
+                        .map(FeedPosition::origin));
     }
 
     /**

@@ -93,8 +93,9 @@ public final class InputAdmission {
         Catalog catalog = state.job().catalog();
         boolean needsTime = catalog.hasTimers() || catalog.rowsMayExpire();
         FeedGate gate = FeedGate.of(state);
-        Predicate<ToController.Range> takes = range -> gate.passes(range.stream())
-                || (range.events() == 0 && !range.stream().isFeed());
+        Predicate<ToController.Range> takes = range -> !FeedGate.isOutdated(range.stream(), range.state(), state)
+                && (gate.passes(range.stream())
+                        || (range.events() == 0 && !range.stream().isFeed()));
         ShuffleBudgets.Plan plan =
                 shuffleBudgets.open(reports, hasRoom ? takes : takes.and(pastTheLimit(reports)), nowNanos);
         admitsInput = hasRoom && plan.shuffleBudget().work() == ShuffleBudget.Work.ALL;

@@ -39,6 +39,10 @@ public record Watch(
         return Stream.concat(publishes.stream(), then.stream()).toList();
     }
 
-    /** @param position of a field of the table */
-    public record Copy(int position, boolean after) {}
+    /**
+     * @param position of a field of the table
+     * @param named whether the job has asked for it
+     * @param published whether the table's copies need it
+     */
+    public record Copy(int position, boolean after, boolean named, boolean published) {}
 }
