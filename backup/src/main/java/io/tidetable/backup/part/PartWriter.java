@@ -36,7 +36,7 @@ public final class PartWriter {
     private int dataFiles;
     private long bytes;
 
-    /** @param reusable the part's partitions, and the layers that may be reused */
+    /** @param reusable the part's partitions, and the layers that may be reused. Each is read first, to prove it whole. */
     public PartWriter(BackupStore store, String folder, long epoch, BackupPart reusable) {
         this.store = store;
         // A task that has been given up may still be writing, so no two tries share a name.
@@ -47,6 +47,7 @@ public final class PartWriter {
         var all = new ByteArrayOutputStream();
         for (BackupPart.Layer layer : reusable.layers()) {
             try {
+                for (int file = 0; file < layer.dataFiles(); file++) DataFiles.checked(store, layer.dataFile(file));
                 all.writeBytes(DataFiles.read(store, layer.hashFile()));
                 earlier.add(layer);
             } catch (IOException _) {

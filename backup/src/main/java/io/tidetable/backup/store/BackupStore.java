@@ -41,9 +41,10 @@ public sealed interface BackupStore permits FolderStore, S3Store {
         }
     }
 
+    /** @throws IOException if the store cannot tell */
     boolean has(String name) throws IOException;
 
-    /** The names of what lies directly in this folder. A folder's name ends in a slash. */
+    /** The names of what lies directly in this folder. A folder's name ends in a slash, and a link's does not. */
     NavigableSet<String> list() throws IOException;
 
     /** Deletes a file if it is there, and the folders that this leaves empty. */

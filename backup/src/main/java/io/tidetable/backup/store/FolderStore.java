@@ -1,19 +1,20 @@
 package io.tidetable.backup.store;
 
 import io.tidetable.storage.io.Durably;
+import io.tidetable.storage.io.Presence;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Only their owner can read its files, since they hold rows and a job's parameters. */
 record FolderStore(Path path) implements BackupStore {
@@ -24,7 +25,7 @@ record FolderStore(Path path) implements BackupStore {
 
     @Override
     public void requireReachable() throws IOException {
-        if (Files.exists(path) && !Files.isDirectory(path))
+        if (Presence.attributes(path).filter(found -> !found.isDirectory()).isPresent())
             throw new IOException(path
                     + " is a file, and a backup is a folder. Unpack an archive first, or load an export with import.");
     }
@@ -49,25 +50,35 @@ record FolderStore(Path path) implements BackupStore {
     }
 
     @Override
-    public boolean has(String name) {
-        return Files.isRegularFile(resolve(name));
+    public boolean has(String name) throws IOException {
+        return Presence.exists(path) && Presence.exists(resolve(name));
     }
 
     @Override
     public NavigableSet<String> list() throws IOException {
-        try (Stream<Path> entries = Files.list(path)) {
-            return entries.map(entry ->
-                            entry.getFileName() + (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS) ? "/" : ""))
-                    .collect(Collectors.toCollection(TreeSet::new));
-        } catch (NoSuchFileException _) {
-            return new TreeSet<>();
+        NavigableSet<String> names = new TreeSet<>();
+        if (!Presence.exists(path)) return names;
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(path)) {
+            for (Path entry : entries) names.add(entry.getFileName() + (isRealFolder(entry) ? "/" : ""));
+        } catch (DirectoryIteratorException e) {
+            throw Objects.requireNonNull(e.getCause());
         }
+        return names;
+    }
+
+    private static boolean isRealFolder(Path entry) throws IOException {
+        return Presence.attributes(entry, LinkOption.NOFOLLOW_LINKS)
+                .filter(BasicFileAttributes::isDirectory)
+                .isPresent();
     }
 
     @Override
     public void delete(String name) throws IOException {
         try {
-            for (Path at = Path.of(name); at != null; at = at.getParent()) Files.deleteIfExists(resolve(at.toString()));
+            Files.deleteIfExists(resolve(name));
+            for (Path above = Path.of(name).getParent();
+                    above != null && isRealFolder(path.resolve(above));
+                    above = above.getParent()) Files.deleteIfExists(path.resolve(above));
         } catch (DirectoryNotEmptyException _) {
             // That folder and those above it stay.
         }

@@ -5,7 +5,6 @@ import io.tidetable.tools.backup.Extractor;
 import io.tidetable.tools.backup.JobBackup;
 import io.tidetable.tools.text.JsonObjects;
 import io.tidetable.tools.text.Printable;
-import io.tidetable.wire.jobs.JobDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -48,18 +47,22 @@ public final class ExtractCommand implements Callable<Integer> {
             description = "A table, or output:NAME. It may be repeated. Default: all.")
     private List<String> tables = new ArrayList<>();
 
-    @Option(names = "--job", paramLabel = "NAME", description = "The job. Default: main.")
-    private String job = JobDirectory.MAIN;
+    @Option(names = "--job", paramLabel = "NAME", description = "The job. Default: main, or the backup's only job.")
+    private @Nullable String job;
 
     @Option(names = "--json", description = "Print only JSON on standard output.")
     private boolean json;
 
     @Override
     public Integer call() throws IOException {
-        JobBackup backup = JobBackup.named(job, address.read());
+        address = address.resolved();
+        List<JobBackup> all = address.read();
+        JobBackup backup = job == null ? all.getFirst() : JobBackup.named(job, all);
         var extractor = new Extractor(address.store(), backup);
         ObjectNode result = JsonObjects.object().put("epoch", backup.manifest().epoch());
         PrintWriter out = Objects.requireNonNull(spec).commandLine().getOut();
+        address.backup().ifPresent(name -> result.put("backup", name));
+        if (!json) out.println("reading " + all.getFirst().folder());
         for (String table : tables.isEmpty() ? extractor.names() : tables) {
             long lines = extractor.extract(table, folder);
             result.withObjectProperty("lines").put(table, lines);

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
         name = "restore",
@@ -65,8 +66,10 @@ public final class RestoreCommand extends DataCommand {
 
     @Override
     public void run(Tidetable client) throws IOException {
+        address = address.resolved();
         List<JobBackup> all = address.read();
-        List<JobBackup> backups = onlyJob == null ? all : List.of(JobBackup.named(onlyJob, all));
+        JobBackup top = JobBackup.named(onlyJob == null ? JobDirectory.MAIN : onlyJob, all);
+        List<JobBackup> backups = onlyJob == null ? all : List.of(top);
         List<JobBackup> left =
                 backups.stream().filter(backup -> !hasFinished(client, backup)).toList();
         // Jobs that an interrupted run has let go may have changed since, and that must not keep the others from
@@ -77,7 +80,9 @@ public final class RestoreCommand extends DataCommand {
         Map<String, BackupManifest> others = new TreeMap<>();
         backups.stream().skip(1).forEach(backup -> others.put(backup.name(), backup.manifest()));
         var summary = new BackupSummary(backups.getFirst().manifest(), others);
-        report("restored " + summary.text(), summary.json());
+        ObjectNode json = summary.json();
+        address.backup().ifPresent(name -> json.put("backup", name));
+        report("restored " + summary.text() + "\nfrom " + all.getFirst().folder(), json);
     }
 
     private void restore(Tidetable cluster, List<JobBackup> backups) throws IOException {

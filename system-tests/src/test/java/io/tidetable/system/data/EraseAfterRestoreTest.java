@@ -111,6 +111,7 @@ class EraseAfterRestoreTest {
             });
         job.folder().delete("backup.json");
         new BackupParts(
+                        "main",
                         parts.cluster(),
                         parts.partitions(),
                         now,

@@ -58,13 +58,41 @@ public record BackupAddress(BackupPlace place, Optional<String> backup) {
         return BackupStore.of(place);
     }
 
-    /** The jobs of the backup that the address names, or else of the place's newest. */
-    public List<JobBackup> read() throws IOException {
+    /** The address of the one backup that this address means: the one that it names, by any name, or else the place's newest. */
+    public BackupAddress resolved() throws IOException {
+        if (backup.isPresent()) return this;
         BackupStore store = store();
         store.requireReachable();
-        Optional<String> name = backup.isPresent() ? backup : new BackupSeries(store).newest();
-        // The backup of an earlier release lies in the place itself.
-        return JobBackup.allIn(name.map(store::folder).orElse(store));
+        Optional<String> newest = new BackupSeries(store).newest();
+        if (newest.isPresent()) return new BackupAddress(place, newest);
+        // A backup without parts lies in the place itself. One with parts has been renamed, and its data lies beside
+        // it.
+        return BackupManifest.read(store).hasParts() ? inPlaceAbove() : this;
+    }
+
+    private BackupAddress inPlaceAbove() throws IOException {
+        switch (place) {
+            case BackupPlace.Folder folder -> {
+                Path path = Path.of(folder.path()).toRealPath();
+                return new BackupAddress(
+                        new BackupPlace.Folder(String.valueOf(path.getParent())),
+                        Optional.of(String.valueOf(path.getFileName())));
+            }
+            case BackupPlace.Bucket(String name, String prefix, BackupPlace.S3Access access) -> {
+                int last = prefix.lastIndexOf('/', prefix.length() - 2) + 1;
+                return new BackupAddress(
+                        new BackupPlace.Bucket(name, prefix.substring(0, last), access),
+                        Optional.of(prefix.substring(last).replace("/", "")));
+            }
+        }
+    }
+
+    /** The jobs of the backup that the address means. */
+    public List<JobBackup> read() throws IOException {
+        BackupAddress one = resolved();
+        BackupStore store = one.store();
+        store.requireReachable();
+        return JobBackup.allIn(one.backup.map(store::folder).orElse(store));
     }
 
     private static BackupPlace.S3Access access(Map<String, String> environment) {

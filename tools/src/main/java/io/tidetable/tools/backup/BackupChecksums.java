@@ -37,7 +37,7 @@ public final class BackupChecksums {
             String name = entry.getKey();
             boolean needed = !name.startsWith(BackupManifest.RELEASED_OUTPUT_PREFIX);
             if (!dir.has(name)) {
-                if (needed) throw new IOException(dir.describe(name) + " is missing from the backup");
+                if (needed) throw new DamagedBackupException(dir.describe(name) + " is missing from the backup");
             } else if (of(dir, name) != entry.getValue().intValue()) {
                 throw damaged(
                         dir.describe(name), needed ? "" : ". A restore does not need it, so move it away to go on");
@@ -63,6 +63,6 @@ public final class BackupChecksums {
     }
 
     private static IOException damaged(String file, String advice) {
-        return new IOException(file + " is damaged: its checksum is wrong" + advice);
+        return new DamagedBackupException(file + " is damaged: its checksum is wrong" + advice);
     }
 }

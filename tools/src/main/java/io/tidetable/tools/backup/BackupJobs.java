@@ -19,7 +19,7 @@ public record BackupJobs(List<Entry> jobs) {
         public BackupManifest manifest(BackupStore clusterBackup) throws IOException {
             BackupStore folder = folderOf(clusterBackup, name);
             BackupManifest manifest = BackupManifest.read(folder);
-            if (!manifest.id().equals(backup)) throw new IOException(folder + " belongs to another backup");
+            if (!manifest.id().equals(backup)) throw new DamagedBackupException(folder + " belongs to another backup");
             return manifest;
         }
     }

@@ -33,8 +33,9 @@ public record BackupManifest(
      * Format 1 has neither rows' deadlines, idempotency keys nor a catalog. Format 2 lacks {@link BackupChecksums}, batch time, expiries
      * that were yet to be reported, and the bytes of strings that are not UTF-8. Format 3 does not mark the lines
      * of rows that had expired. Format 4 lacks the streams' states. Up to format 5, rows are JSON Lines and there are no {@link BackupParts}.
+     * Those of format 6 do not name their job.
      */
-    public static final int FORMAT = 6;
+    public static final int FORMAT = 7;
 
     public static final String JAR = "job.jar";
 
@@ -58,19 +59,21 @@ public record BackupManifest(
 
     public static BackupManifest read(BackupStore dir) throws IOException {
         String file = dir.describe(FILE);
-        if (!dir.has(FILE)) throw new IOException(dir + " is not a finished backup: it has no " + FILE);
+        if (!dir.has(FILE)) throw new DamagedBackupException(dir + " is not a finished backup: it has no " + FILE);
         try {
             var json = MAPPER.readTree(dir.read(FILE));
             int format = json.path("format").asInt(0);
-            if (format < 1 || format > FORMAT)
-                throw new IOException(file + " has format " + format + ", and this version reads up to " + FORMAT);
+            if (format < 1 || format > FORMAT) {
+                String problem = file + " has format " + format + ", and this version reads up to " + FORMAT;
+                throw format < 1 ? new DamagedBackupException(problem) : new IOException(problem);
+            }
             if (format >= 3 || BackupChecksums.areIn(json)) BackupChecksums.verify(json.asObject(), dir);
             json.asObject().putIfAbsent("clock", MAPPER.valueToTree(Clock.UNKNOWN));
             return MAPPER.readerFor(BackupManifest.class)
                     .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
                     .readValue(json);
         } catch (JacksonException e) {
-            throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
+            throw new DamagedBackupException(file + " is damaged: " + e.getOriginalMessage());
         }
     }
 

@@ -7,17 +7,20 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Where a backup has one job's rows and idempotency keys.
  *
+ * @param job the job's name, or null in format 6
  * @param cluster the job's id in the cluster that was backed up
  * @param keysMillis when the keys were saved, by the calendar
  * @param outputs their logs are among the tables, but not in the {@link BackupCatalog}
  * @param tables by name
  */
 public record BackupParts(
+        @Nullable String job,
         long cluster,
         int partitions,
         long keysMillis,

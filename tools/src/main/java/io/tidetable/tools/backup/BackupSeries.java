@@ -18,7 +18,6 @@ import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The backups in one place. A backup's name is its number, its time and some random letters.
@@ -30,7 +29,19 @@ import java.util.stream.Stream;
  */
 record BackupSeries(BackupStore store) {
     private static final String DATA = "data/";
-    private static final int DELETES_AT_ONCE = 16;
+    private static final String DATA_LINK = "data";
+
+    /** Only root may look into the second. */
+    private static final Set<String> NEVER_BACKUPS = Set.of(DATA_LINK, "lost+found");
+
+    /** The files that a backup writes under its name. No others are ever deleted there. */
+    private static final Pattern OWN_FILE = Pattern.compile(
+            "[^/]+/(jobs/[^/]+/)?((backup|catalog|checksums|jobs|parts)\\.json|job\\.jar|unfed-[^/]+\\.gz|\\.draft\\d+)");
+
+    /** The same for its data folder. */
+    private static final Pattern DATA_FILE = Pattern.compile(
+            "data/[^/]+/(" + BackupTask.Save.MARKER + "|[0-9a-f]{16}\\.(\\d+|hashes|live)|\\.draft\\d+)");
+
     private static final int NUMBER_DIGITS = 6;
     private static final Pattern NAME = Pattern.compile("\\d{6}-\\d{8}T\\d{6}Z-[0-9a-f]{4}");
     private static final DateTimeFormatter TIME =
@@ -46,17 +57,29 @@ record BackupSeries(BackupStore store) {
 
     /** The newest backup that is finished. */
     Optional<String> newest() throws IOException {
-        for (String name : namesIn(store).reversed()) if (isFinished(name)) return Optional.of(name);
+        for (String name : names().reversed()) if (isFinished(name)) return Optional.of(name);
         return Optional.empty();
+    }
+
+    /** For a place without finished backups. It may be another place's data folder, or its own data folder may be another place. */
+    void requireOnlyLeftovers() throws IOException {
+        NavigableSet<String> begun = begun();
+        if (begun.isEmpty()
+                && !(Set.of(DATA_LINK).containsAll(entriesIn(store))
+                        && store.folder(DATA).list().isEmpty())) throw notEmpty();
+        for (String name : begun)
+            if (!filesUnder(name + "/").stream().allMatch(OWN_FILE.asMatchPredicate())
+                    || !filesUnder(dataFolder(name) + "/").stream().allMatch(DATA_FILE.asMatchPredicate()))
+                throw notEmpty();
+    }
+
+    private IOException notEmpty() {
+        return new IOException(store + " is not an empty folder, and holds no backups that this release can add to");
     }
 
     /** Returns the new backup's name. */
     String begin() throws IOException {
         NavigableSet<String> begun = begun();
-        if (begun.isEmpty()
-                && !(Set.of(DATA).containsAll(store.list())
-                        && store.folder(DATA).list().isEmpty()))
-            throw new IOException(store + " is not an empty folder, and holds no backups that this release can add to");
         int number = begun.isEmpty() ? 1 : Integer.parseInt(begun.getLast().substring(0, NUMBER_DIGITS)) + 1;
         String name = String.format(
                 Locale.ROOT,
@@ -64,61 +87,98 @@ record BackupSeries(BackupStore store) {
                 number,
                 TIME.format(Instant.now()),
                 ThreadLocalRandom.current().nextInt(1 << 16));
-        store.write(dataFolder(name) + "/" + BackupTask.Save.MARKER, new byte[] {'\n'});
+        store.write(marker(name), new byte[] {'\n'});
         return name;
     }
 
-    /** The files that the store has in the folders of those parts. */
-    Set<String> filesBeside(Stream<BackupPart> parts) throws IOException {
-        Set<String> files = new HashSet<>();
-        for (String folder : parts.flatMap(BackupPart::files)
-                .map(file -> file.substring(0, file.lastIndexOf('/') + 1))
-                .collect(Collectors.toSet())) files.addAll(filesUnder(folder));
-        return files;
+    /** Writes the manifest and then looks for the marker. {@link #stopUnlessFinished} does the reverse, so one of them sees the other. */
+    void finish(String name, BackupManifest manifest) throws IOException {
+        requireRunning(name);
+        manifest.write(store.folder(name));
+        try {
+            requireRunning(name);
+        } catch (IOException e) {
+            store.delete(name + "/" + BackupManifest.FILE);
+            throw e;
+        }
     }
 
-    /**
-     * Deletes unfinished backups, all but the newest finished ones, and the data that no backup needs any more. It does nothing once a later
-     * backup than the given one has begun, since that one may be reusing any file.
-     */
-    void prune(String own, int keep) throws IOException {
-        NavigableSet<String> begun = begun();
-        if (begun.higher(own) != null) return;
-        Set<String> kept = new HashSet<>();
-        Set<String> needed = new HashSet<>();
-        for (String name : begun.reversed()) {
-            if (kept.size() == keep || !isFinished(name)) continue;
-            kept.add(name);
-            for (JobBackup job : JobBackup.allIn(store.folder(name)))
-                BackupParts.read(job.folder()).all().flatMap(BackupPart::files).forEach(needed::add);
-        }
-        // Manifests go first, so that no backup looks finished without its data.
-        List<String> dropped =
-                begun.stream().filter(name -> !kept.contains(name)).toList();
-        for (String name : dropped) store.delete(name + "/" + BackupManifest.FILE);
-        List<String> files = new ArrayList<>();
-        for (String name : dropped) files.addAll(filesUnder(name + "/"));
-        for (String name : begun) files.addAll(filesUnder(dataFolder(name) + "/"));
-        files.removeIf(needed::contains);
-        Parallel.forEach(files, DELETES_AT_ONCE, store::delete);
+    private void requireRunning(String name) throws IOException {
+        if (!store.has(marker(name))) throw filesHaveGone();
+    }
+
+    /** Whether the backup is unfinished. If it is still running, it will then fail. */
+    boolean stopUnlessFinished(String name) throws IOException {
+        if (isFinished(name)) return false;
+        store.delete(marker(name));
+        return !isFinished(name);
+    }
+
+    private static String marker(String name) {
+        return dataFolder(name) + "/" + BackupTask.Save.MARKER;
+    }
+
+    void requireFilesOf(List<BackupPart> parts) throws IOException {
+        Set<String> files = new HashSet<>();
+        for (String folder : parts.stream()
+                .flatMap(BackupPart::files)
+                .map(file -> file.substring(0, file.lastIndexOf('/') + 1))
+                .collect(Collectors.toSet())) files.addAll(filesUnder(folder));
+        if (!parts.stream().flatMap(BackupPart::files).allMatch(files::contains)) throw filesHaveGone();
+    }
+
+    private IOException filesHaveGone() {
+        return new IOException(
+                "files of this backup have gone from " + store + ". Run only one backup at a time there");
+    }
+
+    List<String> ownFiles(String name) throws IOException {
+        return filesUnder(name + "/").stream()
+                .filter(OWN_FILE.asMatchPredicate())
+                .toList();
+    }
+
+    List<String> dataFiles(String name) throws IOException {
+        return filesUnder(dataFolder(name) + "/").stream()
+                .filter(DATA_FILE.asMatchPredicate())
+                .toList();
+    }
+
+    boolean hasLinkedData() throws IOException {
+        return store.list().contains(DATA_LINK);
+    }
+
+    /** The finished backups that someone has given other names. They still need their data. */
+    List<String> renamed() throws IOException {
+        List<String> renamed = new ArrayList<>();
+        for (String entry : entriesIn(store))
+            if (!isName(entry) && !NEVER_BACKUPS.contains(entry) && isFinished(entry)) renamed.add(entry);
+        return renamed;
     }
 
     boolean isFinished(String name) throws IOException {
         return store.folder(name).has(BackupManifest.FILE);
     }
 
+    /** The backups that have a folder of their own. */
+    NavigableSet<String> names() throws IOException {
+        return namesIn(store);
+    }
+
+    /** Those, and the backups that have only data. */
     NavigableSet<String> begun() throws IOException {
-        NavigableSet<String> names = namesIn(store);
+        NavigableSet<String> names = names();
         names.addAll(namesIn(store.folder(DATA)));
         return names;
     }
 
     private static NavigableSet<String> namesIn(BackupStore folder) throws IOException {
-        return folder.list().stream()
-                .filter(entry -> entry.endsWith("/"))
-                .map(entry -> entry.substring(0, entry.length() - 1))
-                .filter(BackupSeries::isName)
-                .collect(Collectors.toCollection(TreeSet::new));
+        return entriesIn(folder).stream().filter(BackupSeries::isName).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Without slashes, so that a link to a folder counts as that folder. */
+    private static List<String> entriesIn(BackupStore folder) throws IOException {
+        return folder.list().stream().map(entry -> entry.replaceFirst("/$", "")).toList();
     }
 
     /** @param folder ends in a slash */

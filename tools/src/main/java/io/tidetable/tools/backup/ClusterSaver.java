@@ -1,5 +1,6 @@
 package io.tidetable.tools.backup;
 
+import io.tidetable.backup.TaskRunner;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Tidetable;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -28,7 +28,12 @@ public record ClusterSaver(ClientOptions options, Crew crew) {
      * @param reusedBytes the size of those that it shares with earlier backups
      */
     public record Result(
-            String name, BackupManifest top, Map<String, BackupManifest> named, long writtenBytes, long reusedBytes) {}
+            String name,
+            long cluster,
+            BackupManifest top,
+            Map<String, BackupManifest> named,
+            long writtenBytes,
+            long reusedBytes) {}
 
     /**
      * @param top the job main, or the only one that is saved
@@ -38,8 +43,9 @@ public record ClusterSaver(ClientOptions options, Crew crew) {
         BackupStore store = crew.store();
         store.requireReachable();
         var series = new BackupSeries(store);
-        SequencedMap<String, BackupParts> last = lastParts(series);
-        if (!last.isEmpty()) requireSameJobs(last, top, named);
+        Optional<FinishedBackup> earlier = lastBackup(series);
+        if (earlier.isPresent()) requireSameJobs(earlier.get(), top, named);
+        Map<String, BackupParts> last = earlier.isPresent() ? earlier.get().jobs() : Map.of();
         String name = series.begin();
         BackupStore folder = store.folder(name);
         Map<Tidetable, BackupStore> folders = new LinkedHashMap<>(Map.of(top, folder));
@@ -63,10 +69,7 @@ public record ClusterSaver(ClientOptions options, Crew crew) {
             saved.parts().all().forEach(parts::add);
         }
         remarkOnLostRecords(feeds.keySet());
-        Set<String> present = series.filesBeside(parts.stream());
-        if (!parts.stream().flatMap(BackupPart::files).allMatch(present::contains))
-            throw new IOException(
-                    "files of this backup have gone from " + store + ". Run only one backup at a time there");
+        series.requireFilesOf(parts);
 
         BackupManifest manifest =
                 Objects.requireNonNull(manifests.remove(top.jobId().name()));
@@ -77,47 +80,59 @@ public record ClusterSaver(ClientOptions options, Crew crew) {
             entries.add(new BackupJobs.Entry(job.name(), job.resources(), own.id()));
         }
         new BackupJobs(entries).write(folder);
-        manifest.write(folder);
+        series.finish(name, manifest);
         Predicate<BackupPart.Layer> isOwn = layer -> layer.name().startsWith(BackupSeries.dataFolder(name));
-        return new Result(name, manifest, manifests, bytes(parts, isOwn), bytes(parts, isOwn.negate()));
+        return new Result(
+                name, top.map().cluster(), manifest, manifests, bytes(parts, isOwn), bytes(parts, isOwn.negate()));
     }
 
     /** Keeps that many of the place's newest backups. The given one is whole whatever happens here, so a failure is only remarked on. */
     public void prune(Result newest, int keep) {
         try {
-            new BackupSeries(crew.store()).prune(newest.name, keep);
+            new Pruner(new BackupSeries(crew.store()), newest.cluster, keep).pruneAfter(newest.name);
         } catch (IOException e) {
-            crew.remark().accept("the files that no backup needs have not been deleted: " + e.getMessage());
+            crew.remark()
+                    .accept("old backups and the files that no backup needs have not been deleted: "
+                            + TaskRunner.failure(e).message());
         }
     }
 
     /** Otherwise a restore would get whichever jobs were saved last, and pruning would delete the backups of the others. */
-    private void requireSameJobs(SequencedMap<String, BackupParts> last, Tidetable top, List<NamedJob> named)
-            throws IOException {
-        if (last.firstEntry().getValue().cluster() != top.map().cluster())
+    private void requireSameJobs(FinishedBackup last, Tidetable top, List<NamedJob> named) throws IOException {
+        if (!last.isOf(top.map().cluster()))
             throw new IOException(
                     crew.store() + " holds the backups of another cluster or job. Name a new or empty place");
         Set<String> saved = named.stream().map(NamedJob::name).collect(Collectors.toSet());
         for (NamedJob job : top.map().jobs().jobs())
-            if (last.containsKey(job.name()) && !job.isStarting() && !saved.contains(job.name()))
+            if (last.jobs().containsKey(job.name()) && !job.isStarting() && !saved.contains(job.name()))
                 throw new IOException(crew.store() + " holds backups of all jobs, and this one would lack '"
                         + job.name() + "'. Name a new or empty place for one job's backups");
     }
 
-    /** Those of each job of the newest backup that can be read, by name. Damage to one backup must not stop the next. */
-    private SequencedMap<String, BackupParts> lastParts(BackupSeries series) throws IOException {
-        for (String name : series.begun().reversed()) {
-            if (!series.isFinished(name)) continue;
+    /**
+     * The newest backup that can be read. Damage to one backup must not stop the next.
+     *
+     * @throws IOException if the place may be in other use
+     */
+    private Optional<FinishedBackup> lastBackup(BackupSeries series) throws IOException {
+        boolean anyDamaged = false;
+        boolean anyUnread = false;
+        for (String name : series.names().reversed()) {
             try {
-                SequencedMap<String, BackupParts> parts = new LinkedHashMap<>();
-                for (JobBackup job : JobBackup.allIn(series.store().folder(name)))
-                    parts.put(job.name(), BackupParts.read(job.folder()));
-                return parts;
+                if (series.isFinished(name))
+                    return Optional.of(FinishedBackup.read(series.store().folder(name)));
             } catch (IOException e) {
-                crew.remark().accept("the backup " + name + " cannot be read: " + e.getMessage());
+                crew.remark()
+                        .accept("the backup " + name + " cannot be read: "
+                                + TaskRunner.failure(e).message());
+                if (e instanceof DamagedBackupException) anyDamaged = true;
+                else anyUnread = true;
             }
         }
-        return new LinkedHashMap<>();
+        if (anyUnread)
+            throw new IOException("cannot tell whose backups " + series.store() + " holds, since none can be read");
+        if (!anyDamaged) series.requireOnlyLeftovers();
+        return Optional.empty();
     }
 
     private void remarkOnLostRecords(Set<UnfedRecords> feeds) throws IOException {

@@ -29,10 +29,16 @@ public record JobBackup(String name, JobResources resources, BackupStore folder,
         return jobs;
     }
 
-    /** The job of that name. The only job of a backup goes by any name. */
+    /** The job of that name. If a backup has one job and does not name it, that job goes by any name. */
     public static JobBackup named(String name, List<JobBackup> all) throws IOException {
         JobBackup first = all.getFirst();
-        if (all.size() == 1) return new JobBackup(name, first.resources, first.folder, first.manifest);
+        if (all.size() == 1) {
+            String saved =
+                    first.manifest.hasParts() ? BackupParts.read(first.folder).job() : null;
+            if (saved != null && !saved.equals(name))
+                throw new IOException("the backup has no job '" + name + "'. For its only job, give --job " + saved);
+            return new JobBackup(name, first.resources, first.folder, first.manifest);
+        }
         return all.stream()
                 .filter(job -> job.name.equals(name))
                 .findFirst()

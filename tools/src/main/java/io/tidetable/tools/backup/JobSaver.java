@@ -26,7 +26,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -85,13 +84,10 @@ public final class JobSaver {
     Saved save(Optional<BackupParts> last) throws IOException {
         ExpiredRows.requireKnown(job.map().catalog());
         int versionBefore = job.admin().job().version();
-        Set<String> present =
-                new BackupSeries(crew.store()).filesBeside(last.stream().flatMap(BackupParts::all));
-        return job.withSnapshot(snapshot -> save(snapshot, versionBefore, last, present));
+        return job.withSnapshot(snapshot -> save(snapshot, versionBefore, last));
     }
 
-    private Saved save(Snapshot snapshot, int versionBefore, Optional<BackupParts> last, Set<String> present)
-            throws IOException {
+    private Saved save(Snapshot snapshot, int versionBefore, Optional<BackupParts> last) throws IOException {
         Reply.CurrentJob current = job.admin().job();
         if (current.version() != versionBefore) throw new IOException("a job was being deployed; run this again");
         JobSpec spec = current.job();
@@ -102,10 +98,7 @@ public final class JobSaver {
         List<BackupManifest.Offset> streams = BackupStreams.write(snapshot, folder);
         saveFeeds(snapshot);
         long erased = job.admin().lastErasureEpoch();
-        BackupParts parts = saveParts(
-                snapshot,
-                last,
-                layer -> layer.epoch() >= erased && layer.files().allMatch(present::contains));
+        BackupParts parts = saveParts(snapshot, last, layer -> layer.epoch() >= erased);
         parts.write(folder);
         Catalog catalog = BackupCatalog.of(snapshot.catalog());
         BackupCatalog.write(catalog, folder);
@@ -181,6 +174,13 @@ public final class JobSaver {
                     .add(saved.get(ofKeys + i));
         List<Catalog.Table> logs =
                 all.stream().filter(table -> Outputs.isLog(table.name())).toList();
-        return new BackupParts(job.map().cluster(), owners.size(), keysMillis, saved.subList(0, ofKeys), logs, tables);
+        return new BackupParts(
+                job.jobId().name(),
+                job.map().cluster(),
+                owners.size(),
+                keysMillis,
+                saved.subList(0, ofKeys),
+                logs,
+                tables);
     }
 }

@@ -1,0 +1,164 @@
+package io.tidetable.system.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.tidetable.system.support.Backups;
+import io.tidetable.system.support.LedgerCluster;
+import io.tidetable.system.support.Run;
+import io.tidetable.tools.backup.BackupParts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** What a backup may delete and reuse in its place, and which backup a restore takes from there. */
+@Tag(LedgerCluster.SHORT_EPOCHS)
+class BackupSeriesTest extends LedgerCluster {
+    @BeforeAll
+    static void fill() throws IOException {
+        run(
+                        "ingest",
+                        file(IntStream.range(0, 200)
+                                .mapToObj(i -> payment("user" + i, i))
+                                .collect(Collectors.joining())))
+                .json();
+    }
+
+    @Test
+    void aPlaceAndItsDataFolderCannotBothTakeBackups() {
+        Path inner = backUp(folder.resolve("above/data"));
+        assertThat(run("backup", folder.resolve("above")).error()).contains("is not an empty folder");
+        assertWhole(inner);
+
+        Path outer = backUp(folder.resolve("outer"));
+        assertThat(run("backup", folder.resolve("outer/data")).error()).contains("is not an empty folder");
+        assertWhole(outer);
+    }
+
+    @Test
+    void filesThatNoBackupWroteStay() throws IOException {
+        Path place = folder.resolve("annotated");
+        Path first = backUp(place);
+        Path notes = Files.writeString(first.resolve("notes.txt"), "mine");
+        backUp(place, "--keep=1", "--full");
+        assertThat(first.toFile().list()).containsExactly(String.valueOf(notes.getFileName()));
+        assertThat(dataOf(first)).doesNotExist();
+    }
+
+    @Test
+    void aFileWithOneFlippedBitIsNotReused() throws IOException {
+        Path place = folder.resolve("flipped");
+        Path file =
+                place.resolve(BackupParts.read(Backups.mainJob(backUp(place)).folder())
+                        .of("totals")
+                        .getFirst()
+                        .layers()
+                        .getFirst()
+                        .dataFile(0));
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(file, bytes);
+        assertWhole(backUp(place, "--keep=1"));
+    }
+
+    @Test
+    void aBackupThatCannotBeLookedAtIsNeitherDeletedNorPassedOver() throws IOException {
+        Path place = folder.resolve("unreadable");
+        backUp(place);
+        Path second = backUp(place, "--full");
+        Path manifest = second.resolve("backup.json");
+        byte[] content = makeUnreadable(manifest);
+
+        assertThatIOException().isThrownBy(() -> Backups.mainJob(place)).withMessageContaining(second.toString());
+        Run third = run("backup", place, "--full");
+        third.json();
+        assertThat(third.err()).contains("have not been deleted", second.toString());
+
+        Files.delete(manifest);
+        Files.write(manifest, content);
+        assertWhole(second);
+    }
+
+    @Test
+    void aPlaceIsRefusedWhileItsOwnerCannotBeRead() throws IOException {
+        Path place = folder.resolve("unknown-owner");
+        Path only = backUp(place);
+        makeUnreadable(only.resolve("parts.json"));
+        assertThat(run("backup", place, "--keep=1").error()).contains("cannot tell whose");
+        assertThat(only.resolve("backup.json")).exists();
+    }
+
+    @Test
+    void aDamagedBackupNeitherStopsTheNextNorStaysForGood() throws IOException {
+        Path place = folder.resolve("damaged");
+        Path first = backUp(place);
+        Files.writeString(first.resolve("backup.json"), "");
+        assertWhole(backUp(place, "--keep=1"));
+        assertThat(first).doesNotExist();
+    }
+
+    @Test
+    void aRenamedBackupKeepsItsRowsAndCanBeRead() throws IOException {
+        Path place = folder.resolve("renamed");
+        Path renamed = Files.move(backUp(place), place.resolve("before-upgrade"));
+        backUp(place, "--keep=1", "--full");
+        assertWhole(renamed);
+    }
+
+    @Test
+    void aLinkedDataFolderStaysAndMayBeShared() throws IOException {
+        Path daily = folder.resolve("daily");
+        Path first = backUp(daily);
+        Path disk = Files.move(daily.resolve("data"), folder.resolve("larger-disk"));
+        Files.createSymbolicLink(daily.resolve("data"), disk);
+        Path second = backUp(daily, "--keep=1", "--full");
+        assertWhole(second);
+        assertThat(dataOf(first)).doesNotExist();
+
+        Path weekly = Files.createDirectory(folder.resolve("weekly"));
+        Files.createSymbolicLink(weekly.resolve("data"), disk);
+        assertWhole(backUp(weekly, "--keep=1"));
+        assertWhole(second);
+    }
+
+    @Test
+    void aLinkedBackupCountsEvenWhileItsDiskIsAway() throws IOException {
+        Path place = folder.resolve("linked");
+        backUp(place);
+        Path second = backUp(place, "--full");
+        Path away = Files.move(second, folder.resolve("away"));
+        Files.createSymbolicLink(second, folder.resolve("mounted"));
+        assertThatIOException().isThrownBy(() -> Backups.mainJob(place)).withMessageContaining(second.toString());
+        backUp(place, "--full");
+        Files.move(away, folder.resolve("mounted"));
+        assertWhole(second);
+    }
+
+    /** Every call fails on a link to itself, for root too. Returns what the file held. */
+    private static byte[] makeUnreadable(Path file) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        Files.delete(file);
+        Files.createSymbolicLink(file, file);
+        return content;
+    }
+
+    private static Path backUp(Path place, String... options) {
+        Object[] words =
+                Stream.concat(Stream.of("backup", place), Stream.of(options)).toArray();
+        return place.resolve(run(words).json().get("backup").asString());
+    }
+
+    private static Path dataOf(Path backup) {
+        return backup.resolveSibling("data").resolve(backup.getFileName());
+    }
+
+    private static void assertWhole(Path backup) {
+        assertThat(Backups.extracted(backup, "totals")).isNotEmptyFile();
+    }
+}

@@ -1,0 +1,82 @@
+package io.tidetable.tools.backup;
+
+import io.tidetable.backup.store.BackupStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Deletes a place's unfinished backups, all but the newest finished ones of one cluster, and the data that no backup needs any more.
+ * It looks at every backup first, and deletes none if it cannot tell what one of them needs. For one use.
+ */
+final class Pruner {
+    private static final int DELETES_AT_ONCE = 16;
+
+    private final BackupSeries series;
+    private final BackupStore store;
+    private final long cluster;
+    private final Set<String> dropped = new HashSet<>();
+    private final Set<String> dataOfDropped = new HashSet<>();
+    private final Set<String> needed = new HashSet<>();
+    private int leftToKeep;
+
+    Pruner(BackupSeries series, long cluster, int keep) {
+        this.series = series;
+        this.cluster = cluster;
+        store = series.store();
+        leftToKeep = keep;
+    }
+
+    /** Does nothing once a later backup than the given one has begun, since that one may be reusing any file. */
+    void pruneAfter(String newest) throws IOException {
+        NavigableSet<String> begun = series.begun();
+        if (begun.higher(newest) != null) return;
+        // Other places may have links to the same folder, so data there that has no backup here is not known to be left
+        // over.
+        NavigableSet<String> own = series.hasLinkedData() ? series.names().headSet(newest, true) : begun;
+        for (String name : own.reversed()) {
+            if (series.stopUnlessFinished(name)) dropped.add(name);
+            else keepOrDrop(name);
+        }
+        for (String name : series.renamed())
+            needed.addAll(FinishedBackup.read(store.folder(name)).dataFiles());
+
+        List<String> data = new ArrayList<>();
+        for (String name : begun)
+            for (String file : series.dataFiles(name))
+                if (!needed.contains(file) && (own.contains(name) || dataOfDropped.contains(file))) data.add(file);
+        // Manifests go first, so that no backup looks finished without its data.
+        for (String name : dropped) store.delete(name + "/" + BackupManifest.FILE);
+        Parallel.forEach(data, DELETES_AT_ONCE, store::delete);
+        for (String name : dropped) Parallel.forEach(series.ownFiles(name), DELETES_AT_ONCE, store::delete);
+    }
+
+    private void keepOrDrop(String name) throws IOException {
+        FinishedBackup backup;
+        try {
+            backup = FinishedBackup.read(store.folder(name));
+        } catch (DamagedBackupException e) {
+            if (leftToKeep > 0 || !namesThisCluster(name))
+                throw new IOException(e.getMessage() + ". Mend or delete " + store.describe(name), e);
+            dropped.add(name);
+            return;
+        }
+        if (backup.isOf(cluster) && leftToKeep-- <= 0) {
+            dropped.add(name);
+            dataOfDropped.addAll(backup.dataFiles());
+        } else needed.addAll(backup.dataFiles());
+    }
+
+    /** Damage does not make up a cluster's id, so an unchecked file is proof enough. */
+    private boolean namesThisCluster(String damaged) throws IOException {
+        try {
+            return BackupParts.read(store.folder(damaged)).cluster() == cluster;
+        } catch (JacksonException _) {
+            return false;
+        }
+    }
+}
