@@ -32,6 +32,12 @@
       <artifactId>protobuf-java</artifactId>
       <version>4.36.2</version>
     </dependency>
+    <!-- Has the texts of google/type/*.proto, which a schema registry does not serve. -->
+    <dependency>
+      <groupId>com.google.api.grpc</groupId>
+      <artifactId>proto-google-common-protos</artifactId>
+      <version>2.63.1</version>
+    </dependency>
     <!-- Parses .proto text, which protobuf-java cannot. Its code generators are not needed. -->
     <dependency>
       <groupId>com.squareup.wire</groupId>

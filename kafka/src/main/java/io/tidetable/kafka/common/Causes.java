@@ -1,5 +1,6 @@
 package io.tidetable.kafka.common;
 
+import org.apache.kafka.common.KafkaException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -29,7 +30,7 @@ final class Causes {
         Map<String, ConfigDef.ConfigKey> known =
                 new HashMap<>(ConsumerConfig.configDef().configKeys());
         known.putAll(ProducerConfig.configDef().configKeys());
-        for (var setting : passedOn.entrySet()) {
+        for (var setting : asProvided(passedOn).entrySet()) {
             ConfigDef.ConfigKey key = known.get(setting.getKey());
             if (key != null && key.type != ConfigDef.Type.PASSWORD) continue;
             for (Matcher word = WORD.matcher(setting.getValue()); word.find(); ) {
@@ -37,5 +38,14 @@ final class Causes {
             }
         }
         return text;
+    }
+
+    private static Map<String, String> asProvided(Map<String, String> passedOn) {
+        try {
+            return ConfigProviders.resolve(passedOn);
+        } catch (KafkaException e) {
+            // Then no client has had the secrets either.
+            return passedOn;
+        }
     }
 }

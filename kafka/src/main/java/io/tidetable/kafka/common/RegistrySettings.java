@@ -1,5 +1,7 @@
 package io.tidetable.kafka.common;
 
+import java.util.HashMap;
+import org.apache.kafka.common.config.AbstractConfig;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
@@ -12,9 +14,9 @@ import java.util.stream.Stream;
  * The schema registry of a source whose values are Avro or Protobuf.
  *
  * @param urls of the registry's servers, with no slash at the end
- * @param userInfo USER:PASSWORD, or empty
+ * @param login the setting that has the credentials, and those of the providers that may fill it in
  */
-public record RegistrySettings(SchemaType type, List<String> urls, String userInfo) {
+public record RegistrySettings(SchemaType type, List<String> urls, Map<String, String> login) {
     public static final String FORMAT = "format";
     public static final String PREFIX = "schema.registry.";
     public static final String URL = PREFIX + "url";
@@ -50,8 +52,15 @@ public record RegistrySettings(SchemaType type, List<String> urls, String userIn
         SourceSettings.require(
                 urls.stream().allMatch(RegistrySettings::isServer),
                 URL + " is one or more addresses such as https://registry:8081. Credentials go in " + USER_INFO);
+        Map<String, String> login = new HashMap<>(settings);
+        login.keySet().removeIf(name -> !name.equals(USER_INFO) && !name.startsWith(AbstractConfig.CONFIG_PROVIDERS_CONFIG));
         return Optional.of(new RegistrySettings(
-                SchemaType.valueOf(format.toUpperCase(Locale.ROOT)), urls, settings.getOrDefault(USER_INFO, "")));
+                SchemaType.valueOf(format.toUpperCase(Locale.ROOT)), urls, login));
+    }
+
+    /** USER:PASSWORD, or empty. See {@link ConfigProviders#resolve}. */
+    public String userInfo() {
+        return login.containsKey(USER_INFO) ? ConfigProviders.resolve(login).getOrDefault(USER_INFO, "") : "";
     }
 
     private static boolean isServer(String url) {

@@ -280,8 +280,13 @@ public record SourceSettings(
     }
 
     public IsolationLevel isolation() {
-        boolean uncommitted = "read_uncommitted".equals(passedOn.get(ConsumerConfig.ISOLATION_LEVEL_CONFIG));
+        boolean uncommitted = "read_uncommitted".equals(provided(ConsumerConfig.ISOLATION_LEVEL_CONFIG));
         return uncommitted ? IsolationLevel.READ_UNCOMMITTED : IsolationLevel.READ_COMMITTED;
+    }
+
+    /** One of Kafka's settings as its clients read it, or empty. */
+    public String provided(String setting) {
+        return ConfigProviders.resolve(passedOn).getOrDefault(setting, "").strip();
     }
 
     public String explain(Throwable failure) {

@@ -1,5 +1,10 @@
 package io.tidetable.kafka.registry;
 
+import io.tidetable.wire.FieldType;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+import java.util.Map;
+import java.util.LinkedHashMap;
 import java.io.EOFException;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -23,7 +28,7 @@ final class AvroReader implements RegistryValues.ValueReader {
     }
 
     private interface Slice {
-        void accept(byte[] bytes, int from, int length);
+        void accept(byte[] bytes, int from, int length) throws IOException;
     }
 
     private final Event event;
@@ -34,10 +39,13 @@ final class AvroReader implements RegistryValues.ValueReader {
     private BinaryDecoder in = DecoderFactory.get().binaryDecoder(bytes, null);
 
     /** @param texts as {@link SchemaRegistry#texts} gives them */
-    AvroReader(List<String> texts, Event event) {
+    AvroReader(List<SchemaText> texts, Event event) {
         this.event = event;
         var parser = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
-        whole = step(texts.stream().map(parser::parse).toList().getLast(), "");
+        // A name has one definition. Of several versions, Confluent's serializers take the first.
+        Map<String, String> byName = new LinkedHashMap<>();
+        for (SchemaText text : texts) byName.putIfAbsent(text.name(), text.text());
+        whole = step(byName.values().stream().map(parser::parse).toList().getLast(), "");
     }
 
     @Override
@@ -101,12 +109,7 @@ final class AvroReader implements RegistryValues.ValueReader {
             case FLOAT -> () -> target.setReal(in.readFloat());
             case DOUBLE -> () -> target.setReal(in.readDouble());
             case STRING -> slice(schema, target::setText);
-            case BYTES, FIXED ->
-                slice(
-                        schema,
-                        schema.getLogicalType() instanceof LogicalTypes.Decimal type
-                                ? decimal(type, target)
-                                : target::setBytes);
+            case BYTES, FIXED -> slice(schema, meaningOfBytes(schema, target));
             case ENUM -> {
                 List<Runnable> constants = schema.getEnumSymbols().stream()
                         .map(symbol -> target.constant(schema.getName(), symbol))
@@ -125,11 +128,37 @@ final class AvroReader implements RegistryValues.ValueReader {
         return type.endsWith("timestamp-micros") ? 1000 : type.endsWith("timestamp-nanos") ? 1_000_000 : 1;
     }
 
-    private static Slice decimal(LogicalTypes.Decimal type, Target target) {
-        return (digits, from, length) -> {
-            if (Math.max(length, type.getScale()) > MAX_DECIMAL_SIZE) throw target.wrongType("so long a decimal");
-            target.setDecimal(new BigDecimal(new BigInteger(digits, from, length), type.getScale()));
+    private static Slice meaningOfBytes(Schema schema, Target target) {
+        return switch (schema.getLogicalType()) {
+            case LogicalTypes.Decimal type ->
+                (digits, from, length) -> setDecimal(new BigDecimal(new BigInteger(digits, from, length), type.getScale()), target);
+            case LogicalTypes.BigDecimal _ -> (bytes, from, length) -> setDecimal(bigDecimal(bytes, from, length), target);
+            case LogicalTypes.Uuid _ when target.field().type() == FieldType.STRING ->
+                (bytes, from, length) -> {
+                    ByteBuffer bits = ByteBuffer.wrap(bytes, from, length);
+                    target.parse(new UUID(bits.getLong(), bits.getLong()).toString());
+                };
+            case LogicalTypes.Duration _ when target.field().type() != FieldType.BYTES ->
+                (_, _, _) -> {
+                    throw target.wrongType("a duration in months and days");
+                };
+            case null, default -> target::setBytes;
         };
+    }
+
+    /** It holds its digits as bytes, and then its scale. Avro's own conversion would allocate whatever length the digits claim. */
+    private static BigDecimal bigDecimal(byte[] bytes, int from, int length) throws IOException {
+        BinaryDecoder parts = DecoderFactory.get().binaryDecoder(bytes, from, length, null);
+        int size = parts.readInt();
+        int start = from + length - parts.inputStream().available();
+        parts.skipFixed(size);
+        return new BigDecimal(new BigInteger(bytes, start, size), parts.readInt());
+    }
+
+    private static void setDecimal(BigDecimal value, Target target) {
+        if (Math.max(value.unscaledValue().bitLength() / Byte.SIZE, Math.abs((long) value.scale())) > MAX_DECIMAL_SIZE)
+            throw target.wrongType("so long a decimal");
+        target.setDecimal(value);
     }
 
     private Step slice(Schema schema, Slice taker) {

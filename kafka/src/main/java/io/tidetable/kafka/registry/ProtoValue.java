@@ -4,7 +4,9 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.SortedMap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 
 /** Holds one field of a Protobuf message until the whole message has been read, since a field may come twice or not at all. */
 abstract sealed class ProtoValue {
@@ -22,39 +24,41 @@ abstract sealed class ProtoValue {
 
     /** A number, a boolean or an enum. */
     static final class Bits extends ProtoValue {
-        private final int wireType;
+        private final ProtoNumber type;
+        private final long whenAbsent;
         long bits;
 
-        Bits(int wireType) {
-            this.wireType = wireType;
+        Bits(ProtoNumber type, long whenAbsent) {
+            this.type = type;
+            this.whenAbsent = whenAbsent;
         }
 
         @Override
         void clear() {
             super.clear();
-            bits = 0;
+            bits = whenAbsent;
         }
 
         @Override
-        void read(CodedInputStream in, int found) throws IOException {
-            require(wireType, found);
-            bits = switch (wireType) {
-                case WireFormat.WIRETYPE_FIXED32 -> in.readFixed32();
-                case WireFormat.WIRETYPE_FIXED64 -> in.readFixed64();
-                default -> in.readRawVarint64();
-            };
+        void read(CodedInputStream in, int wireType) throws IOException {
+            require(type.wireType, wireType);
+            bits = type.read(in);
         }
     }
 
     static final class Bytes extends ProtoValue {
-        private static final byte[] EMPTY = {};
+        private final byte[] whenAbsent;
+        byte[] bytes;
 
-        byte[] bytes = EMPTY;
+        Bytes(byte[] whenAbsent) {
+            this.whenAbsent = whenAbsent;
+            bytes = whenAbsent;
+        }
 
         @Override
         void clear() {
             super.clear();
-            bytes = EMPTY;
+            bytes = whenAbsent;
         }
 
         @Override
@@ -94,7 +98,7 @@ abstract sealed class ProtoValue {
         }
     }
 
-    /** A value that the source cannot take, of which only its presence matters. */
+    /** A value that the source does not take, of which only its presence matters. */
     static final class Unusable extends ProtoValue {
         @Override
         void read(CodedInputStream in, int wireType) throws IOException {
@@ -103,13 +107,22 @@ abstract sealed class ProtoValue {
     }
 
     static final class Message extends ProtoValue {
+        private final boolean isGroup;
         private final int[] numbers;
         private final ProtoValue[] fields;
 
-        /** @param needed by their numbers. Other fields are skipped. */
-        Message(SortedMap<Integer, ProtoValue> needed) {
-            numbers = needed.keySet().stream().mapToInt(Integer::intValue).toArray();
-            fields = needed.values().toArray(ProtoValue[]::new);
+        /** For each field, the other members of its oneof. */
+        private final ProtoValue[][] rivals;
+
+        /** @param needed other fields are skipped */
+        Message(Map<ProtoField, ProtoValue> needed, boolean isGroup) {
+            this.isGroup = isGroup;
+            List<ProtoField> sorted = needed.keySet().stream().sorted(Comparator.comparingInt(ProtoField::number)).toList();
+            numbers = sorted.stream().mapToInt(ProtoField::number).toArray();
+            fields = sorted.stream().map(needed::get).toArray(ProtoValue[]::new);
+            rivals = sorted.stream()
+                    .map(field -> sorted.stream().filter(field::sharesOneOfWith).map(needed::get).toArray(ProtoValue[]::new))
+                    .toArray(ProtoValue[][]::new);
         }
 
         @Override
@@ -120,19 +133,26 @@ abstract sealed class ProtoValue {
 
         @Override
         void read(CodedInputStream in, int wireType) throws IOException {
-            require(WireFormat.WIRETYPE_LENGTH_DELIMITED, wireType);
-            int outer = in.pushLimit(in.readRawVarint32());
-            readFields(in);
-            in.popLimit(outer);
+            if (isGroup) {
+                require(WireFormat.WIRETYPE_START_GROUP, wireType);
+                readFields(in, in.getLastTag() - WireFormat.WIRETYPE_START_GROUP + WireFormat.WIRETYPE_END_GROUP);
+            } else {
+                require(WireFormat.WIRETYPE_LENGTH_DELIMITED, wireType);
+                int outer = in.pushLimit(in.readRawVarint32());
+                readFields(in, 0);
+                in.popLimit(outer);
+            }
         }
 
-        void readFields(CodedInputStream in) throws IOException {
-            for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+        /** @param endTag a group's, or 0 for the end of the input */
+        void readFields(CodedInputStream in, int endTag) throws IOException {
+            for (int tag = in.readTag(); tag != endTag; tag = in.readTag()) {
                 int place = Arrays.binarySearch(numbers, WireFormat.getTagFieldNumber(tag));
                 if (place >= 0) {
+                    for (ProtoValue rival : rivals[place]) if (rival.present) rival.clear();
                     fields[place].read(in, WireFormat.getTagWireType(tag));
                     fields[place].present = true;
-                } else if (!in.skipField(tag)) throw new IOException("a group ends that never began");
+                } else if (tag == 0 || !in.skipField(tag)) throw new IOException("a group lacks its start or its end");
             }
         }
     }

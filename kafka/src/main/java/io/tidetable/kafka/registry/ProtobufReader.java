@@ -1,14 +1,10 @@
 package io.tidetable.kafka.registry;
 
-import static com.google.protobuf.WireFormat.WIRETYPE_FIXED32;
-import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
-import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.CodedInputStream;
-import com.squareup.wire.schema.Field;
-import com.squareup.wire.schema.internal.parser.EnumElement;
-import com.squareup.wire.schema.internal.parser.FieldElement;
-import com.squareup.wire.schema.internal.parser.MessageElement;
+import com.squareup.wire.schema.Field.Label;
+import com.squareup.wire.schema.internal.parser.EnumConstantElement;
 import io.tidetable.client.RefusedException;
 import io.tidetable.wire.FieldType;
 import java.io.IOException;
@@ -16,9 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.LongConsumer;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /** Reads the values of one Protobuf schema into the event, and skips what the source does not declare. */
@@ -28,9 +22,9 @@ final class ProtobufReader implements RegistryValues.ValueReader {
 
     /**
      * @param set gives the event what the value holds
-     * @param setZero does so for a value that proto3 has left out for being zero
+     * @param whenAbsent does so for a value that the message lacks
      */
-    private record Binding<V extends ProtoValue>(V value, Runnable set, Runnable setZero) {}
+    private record Binding<V extends ProtoValue>(V value, Runnable set, Runnable whenAbsent) {}
 
     private final ProtoTypes types;
     private final Event event;
@@ -44,9 +38,9 @@ final class ProtobufReader implements RegistryValues.ValueReader {
     @Override
     public void read(byte[] bytes, int from, int to) throws IOException {
         CodedInputStream in = CodedInputStream.newInstance(bytes, from, to - from);
-        var message = messages.computeIfAbsent(messageIndexes(in), indexes -> message(types.message(indexes), ""));
+        var message = messages.computeIfAbsent(messageIndexes(in), indexes -> message(types.message(indexes), "", false));
         message.value.clear();
-        message.value.readFields(in);
+        message.value.readFields(in, 0);
         message.set.run();
     }
 
@@ -60,135 +54,120 @@ final class ProtobufReader implements RegistryValues.ValueReader {
         return indexes;
     }
 
-    private Binding<ProtoValue.Message> message(ProtoTypes.Type type, String path) {
-        var element = (MessageElement) type.element();
-        List<FieldElement> fields = new ArrayList<>(element.getFields());
-        element.getOneOfs().forEach(oneOf -> fields.addAll(oneOf.getFields()));
-        SortedMap<Integer, ProtoValue> needed = new TreeMap<>();
+    private Binding<ProtoValue.Message> message(ProtoTypes.Message type, String path, boolean isGroup) {
+        Map<ProtoField, ProtoValue> needed = new HashMap<>();
         List<Runnable> steps = new ArrayList<>(List.of(event.onRecord(path)));
-        for (FieldElement field : fields) {
-            String child = Event.child(path, field.getName());
+        for (ProtoField field : type.fields()) {
+            String child = Event.child(path, field.name());
             if (!event.needs(child)) {
                 event.reportUnread(child);
+                if (!field.oneOf().isEmpty()) needed.put(field, new ProtoValue.Unusable());
                 continue;
             }
-            Binding<?> binding = bind(field, type.name(), child);
-            boolean omitsZero = type.proto3()
-                    && field.getLabel() == null
-                    && element.getFields().contains(field);
-            Runnable absent = omitsZero && event.field(child).isPresent() ? binding.setZero : whenAbsent(field, child);
-            needed.put(field.getTag(), binding.value);
+            Binding<?> binding = bind(field, child);
+            Runnable absent = field.label() == Label.REQUIRED
+                    ? fail(() -> RefusedException.invalid("the value lacks '" + child + "', which its schema requires"))
+                    : binding.whenAbsent;
+            needed.put(field, binding.value);
             steps.add(() -> (binding.value.present ? binding.set : absent).run());
         }
-        return new Binding<>(
-                new ProtoValue.Message(needed), () -> steps.forEach(Runnable::run), ProtobufReader::leaveOut);
+        return new Binding<>(new ProtoValue.Message(needed, isGroup), () -> steps.forEach(Runnable::run), event.onNull(path));
     }
 
-    /** A field of proto2 may declare its own default. */
-    private Runnable whenAbsent(FieldElement field, String path) {
-        String declared = field.getDefaultValue();
+    private Binding<?> bind(ProtoField field, String path) {
         Target target = event.field(path).orElse(null);
-        if (declared == null || target == null) return event.onNull(path);
-        return target.constant(field.getType().substring(field.getType().lastIndexOf('.') + 1), declared);
-    }
-
-    private Binding<?> bind(FieldElement field, String scope, String path) {
-        Target target = event.field(path).orElse(null);
-        ProtoTypes.Type type = types.resolve(field.getType(), scope).orElse(null);
-        boolean repeated = field.getLabel() == Field.Label.REPEATED;
+        ProtoTypes.Type type = types.resolve(field.type(), field.scope()).orElse(null);
         if (target == null) {
-            if (!repeated && type != null && type.element() instanceof MessageElement) return message(type, path);
-            return refusal(() -> Event.notARecord(path, (repeated ? "repeated " : "") + field.getType()));
+            if (!field.isRepeated() && type instanceof ProtoTypes.Message inner) return message(inner, path, field.isGroup());
+            Runnable refuse = fail(() -> Event.notARecord(path, (field.isRepeated() ? "repeated " : "") + field.type()));
+            return new Binding<>(new ProtoValue.Unusable(), refuse, event.onNull(path));
         }
-        if (repeated) return vector(field.getType(), target);
-        if (type == null) return scalar(field.getType(), target);
-        return type.element() instanceof EnumElement constants ? constant(constants, target) : wellKnown(type, target);
-    }
-
-    private static Binding<?> scalar(String type, Target target) {
+        if (field.isRepeated()) return vector(field.type(), target);
         return switch (type) {
-            case "bool" -> number(WIRETYPE_VARINT, bits -> target.setBoolean(bits != 0));
-            case "int32" -> number(WIRETYPE_VARINT, bits -> target.setInteger(int32(bits)));
-            case "int64" -> number(WIRETYPE_VARINT, target::setInteger);
-            case "uint32" -> number(WIRETYPE_VARINT, bits -> target.setInteger(Integer.toUnsignedLong((int) bits)));
-            case "uint64" -> number(WIRETYPE_VARINT, target::setUnsigned);
-            case "sint32", "sint64" ->
-                number(WIRETYPE_VARINT, bits -> target.setInteger(CodedInputStream.decodeZigZag64(bits)));
-            case "fixed32" -> number(WIRETYPE_FIXED32, bits -> target.setInteger(Integer.toUnsignedLong((int) bits)));
-            case "fixed64" -> number(WIRETYPE_FIXED64, target::setUnsigned);
-            case "sfixed32" -> number(WIRETYPE_FIXED32, target::setInteger);
-            case "sfixed64" -> number(WIRETYPE_FIXED64, target::setInteger);
-            case "float" -> number(WIRETYPE_FIXED32, bits -> target.setReal(Float.intBitsToFloat((int) bits)));
-            case "double" -> number(WIRETYPE_FIXED64, bits -> target.setReal(Double.longBitsToDouble(bits)));
-            case "string", "bytes" -> bytes(type.equals("string"), target);
-            default -> refusal(() -> target.wrongType("a " + type));
+            case null -> scalar(field, target);
+            case ProtoTypes.Enumeration constants -> constant(field, constants, target);
+            case ProtoTypes.Message message -> wellKnown(message, target);
         };
     }
 
-    private static void leaveOut() {}
-
-    private static long int32(long bits) {
-        return (int) bits;
+    private static Binding<?> scalar(ProtoField field, Target target) {
+        if (field.type().matches("string|bytes")) return bytes(field, target);
+        if (field.type().startsWith("map<")) return refusal(target, "a map");
+        ProtoNumber type = ProtoNumber.named(field.type()).orElse(null);
+        if (type == null) {
+            // It may be an enum, which has a value even when it is absent.
+            Runnable refuse = fail(() -> target.wrongType("a " + field.type() + ", which the schema does not define"));
+            return new Binding<>(new ProtoValue.Unusable(), refuse, refuse);
+        }
+        String declared = field.declaredDefault();
+        var value = new ProtoValue.Bits(type, declared == null ? 0 : type.parse(declared));
+        return binding(value, () -> type.set(target, value.bits), declared != null || field.omitsZero());
     }
 
-    private static Binding<?> number(int wireType, LongConsumer taker) {
-        var value = new ProtoValue.Bits(wireType);
-        Runnable set = () -> taker.accept(value.bits);
-        return new Binding<>(value, set, set);
+    /** @param hasDefault whether the schema gives the field a value when the message lacks it */
+    private static Binding<?> binding(ProtoValue value, Runnable set, boolean hasDefault) {
+        return new Binding<>(value, set, hasDefault ? set : () -> {});
     }
 
-    private static Binding<?> bytes(boolean isText, Target target) {
-        var value = new ProtoValue.Bytes();
-        Runnable set = isText
+    private static Binding<?> bytes(ProtoField field, Target target) {
+        String declared = Objects.requireNonNullElse(field.declaredDefault(), "");
+        var value = new ProtoValue.Bytes(declared.getBytes(ISO_8859_1));
+        Runnable set = field.type().equals("string")
                 ? () -> target.setText(value.bytes, 0, value.bytes.length)
                 : () -> target.setBytes(value.bytes, 0, value.bytes.length);
-        FieldType type = target.field().type();
-        return new Binding<>(
-                value, set, type == FieldType.STRING || type == FieldType.BYTES ? set : ProtobufReader::leaveOut);
+        boolean takesEmpty = target.field().type() == FieldType.STRING || target.field().type() == FieldType.BYTES;
+        boolean hasDefault = field.declaredDefault() != null || field.omitsZero();
+        return binding(value, set, hasDefault && (takesEmpty || !declared.isEmpty()));
     }
 
-    private static Binding<?> constant(EnumElement type, Target target) {
+    /** Without a declared default, an enum's default is its first constant. */
+    private static Binding<?> constant(ProtoField field, ProtoTypes.Enumeration type, Target target) {
         Map<Integer, Runnable> byNumber = new HashMap<>();
-        type.getConstants()
-                .forEach(each -> byNumber.putIfAbsent(each.getTag(), target.constant(type.getName(), each.getName())));
-        return number(WIRETYPE_VARINT, bits -> {
-            Runnable constant = byNumber.get((int) bits);
-            if (constant == null || target.field().type() == FieldType.INTEGER) target.setInteger(int32(bits));
+        for (EnumConstantElement each : type.constants())
+            byNumber.putIfAbsent(each.getTag(), target.constant(type.simpleName(), each.getName()));
+        String declared = field.declaredDefault();
+        EnumConstantElement usual = type.constants().stream()
+                .filter(each -> declared == null || each.getName().equals(declared))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("the default of '" + field.name() + "' is no constant"));
+        var value = new ProtoValue.Bits(ProtoNumber.INT32, usual.getTag());
+        Runnable set = () -> {
+            Runnable constant = byNumber.get((int) value.bits);
+            if (constant == null && type.closed()) throw target.wrongType(value.bits + ", which is no " + type.simpleName());
+            if (constant == null || target.field().type() == FieldType.INTEGER) target.setInteger(value.bits);
             else constant.run();
-        });
+        };
+        return binding(value, set, declared != null || field.omitsZero() || (!field.proto3() && field.oneOf().isEmpty()));
     }
 
     private static Binding<?> vector(String element, Target target) {
-        if (!element.matches("float|double")) return refusal(() -> target.wrongType("a list of type " + element));
+        if (!element.matches("float|double")) return refusal(target, "a list of type " + element);
         var vector = target.new Vector();
-        return new Binding<>(
-                new ProtoValue.Reals(vector, element.equals("double")), vector::set, ProtobufReader::leaveOut);
+        return binding(new ProtoValue.Reals(vector, element.equals("double")), vector::set, false);
     }
 
     /** A wrapper gives its value, and a timestamp or a duration gives milliseconds. */
-    private static Binding<?> wellKnown(ProtoTypes.Type type, Target target) {
+    private static Binding<?> wellKnown(ProtoTypes.Message type, Target target) {
+        List<ProtoField> fields = type.fields();
         if (type.name().matches("google\\.protobuf\\.(Double|Float|U?Int(32|64)|Bool|String|Bytes)Value")) {
-            Binding<?> inner = scalar(
-                    ((MessageElement) type.element()).getFields().getFirst().getType(), target);
-            return new Binding<>(
-                    new ProtoValue.Message(new TreeMap<>(Map.of(1, inner.value))), inner.set, ProtobufReader::leaveOut);
+            Binding<?> inner = scalar(fields.getFirst(), target);
+            return binding(new ProtoValue.Message(Map.of(fields.getFirst(), inner.value), false), inner.set, false);
         }
-        if (!type.name().matches("google\\.protobuf\\.(Timestamp|Duration)"))
-            return refusal(() -> target.wrongType("a message"));
-        var seconds = new ProtoValue.Bits(WIRETYPE_VARINT);
-        var nanos = new ProtoValue.Bits(WIRETYPE_VARINT);
+        if (!type.name().matches("google\\.protobuf\\.(Timestamp|Duration)")) return refusal(target, "a message");
+        var seconds = new ProtoValue.Bits(ProtoNumber.INT64, 0);
+        var nanos = new ProtoValue.Bits(ProtoNumber.INT32, 0);
         Runnable set =
                 () -> target.setInteger(Math.addExact(Math.multiplyExact(seconds.bits, 1000), nanos.bits / 1_000_000));
-        return new Binding<>(
-                new ProtoValue.Message(new TreeMap<>(Map.of(1, seconds, 2, nanos))), set, ProtobufReader::leaveOut);
+        return binding(new ProtoValue.Message(Map.of(fields.getFirst(), seconds, fields.getLast(), nanos), false), set, false);
     }
 
-    private static Binding<?> refusal(Supplier<RefusedException> why) {
-        return new Binding<>(
-                new ProtoValue.Unusable(),
-                () -> {
-                    throw why.get();
-                },
-                ProtobufReader::leaveOut);
+    private static Binding<?> refusal(Target target, String found) {
+        return binding(new ProtoValue.Unusable(), fail(() -> target.wrongType(found)), false);
+    }
+
+    private static Runnable fail(Supplier<RefusedException> why) {
+        return () -> {
+            throw why.get();
+        };
     }
 }

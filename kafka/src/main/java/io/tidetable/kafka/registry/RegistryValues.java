@@ -58,7 +58,7 @@ public final class RegistryValues {
 
     private ValueReader fetch(int id) {
         try {
-            List<String> texts = registry.texts(id);
+            List<SchemaText> texts = registry.texts(id);
             return switch (registry.settings().type()) {
                 case AVRO -> new AvroReader(texts, event);
                 case PROTOBUF -> new ProtobufReader(new ProtoTypes(texts), event);

@@ -1,5 +1,9 @@
 package io.tidetable.kafka.registry;
 
+import java.time.Duration;
+import java.util.Optional;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.InterruptException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidetable.client.RefusedException;
@@ -19,8 +23,12 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A client of Confluent's schema registry API, which other registries offer too. Its calls block. */
-record SchemaRegistry(RegistrySettings settings) {
+/** A client of Confluent's schema registry API, which other registries offer too. Its calls block. One thread. */
+public final class SchemaRegistry {
+    /** The registry has answered, and does not accept the credentials. */
+    @SuppressWarnings("serial")
+    private static final class LoginRefused extends IOException {}
+
     private static final int TIMEOUT_MILLIS = 3000;
     private static final int MAX_ANSWER_BYTES = 8 << 20;
     private static final int MAX_REFERENCES = 500;
@@ -28,25 +36,52 @@ record SchemaRegistry(RegistrySettings settings) {
     /** The one answer that speaks against the record. Any other failure may pass, as may a proxy's own 404. */
     private static final int SCHEMA_NOT_FOUND = 40403;
 
+    /** A server hears of a new schema a moment after the producer has been given its id. */
+    private static final Duration NEWS_DELAY = Duration.ofSeconds(1);
+
+    /** After a wait in vain, there is none for this long. A run of records with false ids would stop the reading otherwise. */
+    private static final Duration BETWEEN_WAITS = Duration.ofSeconds(10);
+
+    private final RegistrySettings settings;
+    private long mayWaitNanos = System.nanoTime();
+
+    public SchemaRegistry(RegistrySettings settings) {
+        this.settings = settings;
+    }
+
+    RegistrySettings settings() {
+        return settings;
+    }
+
+    /**
+     * Returns if the registry answers a question about some schema, be that known or not.
+     *
+     * @throws AuthenticationException if it refuses the credentials
+     * @throws KafkaException if it does not say
+     */
+    public void requireLogin() {
+        var _ = askEach("/schemas/ids/1");
+    }
+
     /**
      * The texts of the schema and of all that it refers to. Each comes after those that it needs, so the schema's own is last.
+     * A name comes once for each of its versions that is referred to.
      *
      * @throws RefusedException if the registry says that it has no such schema
      * @throws IllegalArgumentException if the schema is of no use to the source
      * @throws KafkaException if the registry does not say
      */
-    List<String> texts(int id) {
-        JsonNode schema = get("/schemas/ids/" + id);
-        if (!schema.has("schema")) throw RefusedException.invalid(settings + " has no schema " + id);
-        String type = schema.path("schemaType").asString(RegistrySettings.SchemaType.AVRO.name());
+    List<SchemaText> texts(int id) {
+        JsonNode schema = get("/schemas/ids/" + id, "schema " + id);
+String type = schema.path("schemaType").asString(RegistrySettings.SchemaType.AVRO.name());
         if (!type.equals(settings.type().name()))
             throw new IllegalArgumentException("it is " + type + ", and the source's format is " + settings.type());
-        List<String> texts = new ArrayList<>();
-        collect(schema, new HashSet<>(), texts);
+        List<SchemaText> texts = new ArrayList<>();
+collect("", schema, new HashSet<>(), texts);
         return texts;
     }
 
-    private void collect(JsonNode schema, Set<String> seen, List<String> texts) {
+    private void collect(String name, JsonNode schema, Set<String> seen, List<SchemaText> texts) {
         for (JsonNode reference : schema.path("references")) {
             String subject = URLEncoder.encode(reference.path("subject").asString(""), UTF_8)
                     .replace("+", "%20");
@@ -54,36 +89,62 @@ record SchemaRegistry(RegistrySettings settings) {
                     + reference.path("version").asInt(0) + "?deleted=true";
             if (seen.size() > MAX_REFERENCES)
                 throw new IllegalArgumentException("it refers to over " + MAX_REFERENCES + " others");
-            if (seen.add(path)) collect(get(path), seen, texts);
+            String referred = reference.path("name").asString(path);
+            if (seen.add(referred + path)) collect(referred, get(path, "schema at " + path), seen, texts);
         }
-        texts.add(schema.path("schema").asString(""));
+        texts.add(new SchemaText(name, schema.path("schema").asString("")));
     }
 
-    private JsonNode get(String path) {
+    private JsonNode get(String path, String what) {
+        Optional<JsonNode> found = askEach(path);
+        if (found.isEmpty() && System.nanoTime() - mayWaitNanos >= 0) {
+            try {
+                Thread.sleep(NEWS_DELAY);
+            } catch (InterruptedException e) {
+                throw new InterruptException(e);
+            }
+            found = askEach(path);
+            if (found.isEmpty()) mayWaitNanos = System.nanoTime() + BETWEEN_WAITS.toNanos();
+        }
+        return found.orElseThrow(() -> RefusedException.invalid(settings + " has no " + what));
+    }
+
+    /** Empty if every server that answers says that it has no such schema. */
+    private Optional<JsonNode> askEach(String path) {
+        String userInfo = settings.userInfo();
+        boolean lacked = false;
+        boolean refused = false;
         String why = "";
         for (String url : settings.urls()) {
             try {
-                return get(URI.create(url + path));
+                JsonNode answer = ask(URI.create(url + path), userInfo);
+                if (answer.has("schema")) return Optional.of(answer);
+                lacked = true;
+            } catch (LoginRefused e) {
+                refused = true;
             } catch (IOException | IllegalArgumentException e) {
                 why = e.toString();
             }
         }
+        if (lacked) return Optional.empty();
+        if (refused) throw new AuthenticationException(settings + " refuses the credentials, with status 401");
         throw new KafkaException(settings + " does not answer GET " + path + ": " + why);
     }
 
-    private JsonNode get(URI uri) throws IOException {
+    private static JsonNode ask(URI uri, String userInfo) throws IOException {
         var http = (HttpURLConnection) uri.toURL().openConnection();
         http.setConnectTimeout(TIMEOUT_MILLIS);
         http.setReadTimeout(TIMEOUT_MILLIS);
         http.setInstanceFollowRedirects(false);
         http.setRequestProperty("Accept", "application/vnd.schemaregistry.v1+json, application/json");
-        if (!settings.userInfo().isEmpty())
+        if (!userInfo.isEmpty())
             http.setRequestProperty(
                     "Authorization",
                     "Basic "
                             + Base64.getEncoder()
-                                    .encodeToString(settings.userInfo().getBytes(UTF_8)));
+                                    .encodeToString(userInfo.getBytes(UTF_8)));
         int status = http.getResponseCode();
+if (status == HttpURLConnection.HTTP_UNAUTHORIZED) throw new LoginRefused();
         try (InputStream body = status == HttpURLConnection.HTTP_OK ? http.getInputStream() : http.getErrorStream()) {
             JsonNode answer =
                     JsonMapper.shared().readTree(body == null ? new byte[0] : body.readNBytes(MAX_ANSWER_BYTES));

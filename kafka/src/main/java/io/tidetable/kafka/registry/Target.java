@@ -11,8 +11,12 @@ import java.util.List;
 
 /** One field of the open event. As in JSON, it takes any value that converts to its type without loss. */
 record Target(EventBatch batch, int number, Catalog.Field field) {
+    /** A real holds every integer up to this, and only some beyond. */
+    private static final long EXACT_REALS = 1L << 53;
+
     void setInteger(long value) {
         if (field.type() == FieldType.STRING || field.type() == FieldType.BOOLEAN) parse(Long.toString(value));
+        else if (field.type() == FieldType.DOUBLE && (value > EXACT_REALS || value < -EXACT_REALS)) setDecimal(BigDecimal.valueOf(value));
         else batch.setLong(number, value);
     }
 
@@ -23,6 +27,8 @@ record Target(EventBatch batch, int number, Catalog.Field field) {
 
     void setDecimal(BigDecimal value) {
         if (field.type() == FieldType.BYTES) throw wrongType("a number");
+        if (field.type() == FieldType.DOUBLE && value.stripTrailingZeros().scale() <= 0 && new BigDecimal(value.doubleValue()).compareTo(value) != 0)
+            throw wrongType("the integer " + value.toPlainString() + ", which it would round");
         parse((field.type() == FieldType.STRING ? value : value.stripTrailingZeros()).toPlainString());
     }
 
@@ -55,14 +61,14 @@ record Target(EventBatch batch, int number, Catalog.Field field) {
             int start = constant.length() - choice.length();
             if (start < 0 || !constant.substring(start).equalsIgnoreCase(choice)) continue;
             int index = choices.indexOf(choice);
-            if (start == 0 || constant.substring(0, start).replace("_", "").equalsIgnoreCase(enumName))
+            if (start == 0 || constant.substring(0, start).replace("_", "").equalsIgnoreCase(enumName.replace("_", "")))
                 return () -> batch.setChoice(number, index);
         }
         byte[] text = constant.getBytes(StandardCharsets.UTF_8);
         return () -> setText(text, 0, text.length);
     }
 
-    private void parse(String text) {
+    void parse(String text) {
         batch.set(number, Values.parse(field, text));
     }
 

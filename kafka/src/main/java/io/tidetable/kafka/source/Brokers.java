@@ -29,11 +29,13 @@ public final class Brokers implements AutoCloseable {
 
     private final SourceSettings settings;
 
-    private final Admin admin;
+    private final IsolationLevel readIsolation;
+private final Admin admin;
 
     public Brokers(SourceSettings settings) {
 
         this.settings = settings;
+readIsolation = settings.isolation();
         this.admin = Admin.create(settings.adminConfig());
     }
 
@@ -79,7 +81,7 @@ public final class Brokers implements AutoCloseable {
     /** Leaves out a partition that has no such offset. */
     Map<TopicPartition, Position> offsets(Collection<TopicPartition> partitions, OffsetSpec which)
             throws ExecutionException, InterruptedException {
-        return offsets(partitions, which, settings.isolation());
+        return offsets(partitions, which, readIsolation);
     }
 
     /** The ends with the records of open transactions. */

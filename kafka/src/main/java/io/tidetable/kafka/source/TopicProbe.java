@@ -120,8 +120,7 @@ public final class TopicProbe {
     }
 
     private static boolean namesKnownHost(SourceSettings source) {
-        return Stream.of(source.passedOn()
-                        .getOrDefault(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, "")
+        return Stream.of(source.provided(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG)
                         .split(","))
                 .map(address -> address.strip().replaceAll("^\\w+://|:[^:\\]]*$", ""))
                 .anyMatch(host -> !new InetSocketAddress(host, 0).isUnresolved());

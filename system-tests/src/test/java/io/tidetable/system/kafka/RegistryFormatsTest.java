@@ -1,5 +1,10 @@
 package io.tidetable.system.kafka;
 
+import com.google.protobuf.WireFormat;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import org.junit.jupiter.api.io.TempDir;
+import org.apache.kafka.common.config.provider.FileConfigProvider;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -139,6 +144,102 @@ class RegistryFormatsTest {
                 "message M { optional int32 n = 1 [default = 7]; optional string s = 2 [default = \"x\"]; }");
         use("n:INTEGER s:STRING", "format", "protobuf");
         assertThat(decode(protobuf(id, List.of(), _ -> {}))).isEqualTo("[7, x]");
+    }
+
+    @Test
+    void proto2DefaultsFollowTheRulesForLiterals() throws IOException {
+        int id = registry.register("PROTOBUF", """
+                enum click_type { CLICK_TYPE_LIKE = 5; CLICK_TYPE_VIEW = 6; }
+                message M {
+                  optional int32 octal = 1 [default = 0644];
+                  optional sint64 hex = 2 [default = -0x10];
+                  optional string s = 3 [default = "\\342\\202\\254é\\u20ac"];
+                  optional click_type named = 4 [default = CLICK_TYPE_VIEW];
+                  optional click_type first = 5;
+                  optional click_type type = 6;
+                  optional double low = 7 [default = -inf];
+                }""");
+        use("octal:INTEGER hex:INTEGER s:STRING named:INTEGER first:INTEGER type:CHOICE low:DOUBLE", "format", "protobuf");
+        assertThat(decode(protobuf(id, List.of(), _ -> {}))).isEqualTo("[420, -16, €é€, 6, 5, like, -Infinity]");
+    }
+
+    @Test
+    void groupsExtensionsAndBuiltInImportsAreReadAndAOneOfKeepsItsLastMember() throws IOException {
+        int id = registry.register("PROTOBUF", """
+                import "google/type/money.proto";
+                message M {
+                  optional group Price = 1 { optional int64 units = 2; }
+                  optional google.type.Money cost = 3;
+                  oneof v { int64 a = 4; int64 b = 5; int64 other = 6; }
+                  extensions 100 to 199;
+                }
+                extend M { optional int64 more = 100; }""");
+        use("price.units:INTEGER cost.currency_code:STRING a:INTEGER b:INTEGER more:INTEGER", "format", "protobuf");
+        Writing fields = out -> {
+            out.writeTag(1, WireFormat.WIRETYPE_START_GROUP);
+            out.writeInt64(2, 9);
+            out.writeTag(1, WireFormat.WIRETYPE_END_GROUP);
+            out.writeMessage(3, StringValue.of("EUR"));
+            out.writeInt64(4, 5);
+            out.writeInt64(5, 6);
+            out.writeInt64(100, 7);
+        };
+        assertThat(decode(protobuf(id, List.of(), fields))).isEqualTo("[9, EUR, 0, 6, 7]");
+        assertThat(decode(protobuf(id, List.of(), out -> {
+                    fields.to(out);
+                    out.writeInt64(6, 1);
+                }))).isEqualTo("[9, EUR, 0, 0, 7]");
+        damage(protobuf(id, List.of(), fields));
+    }
+
+    @Test
+    void aProtobufFieldIsReadThoughAnotherImportNamesAnOlderVersionOfItsFile() throws IOException {
+        int older = registry.registerAs("money.proto", "PROTOBUF", "message Money { optional string currency = 2; }");
+        int newer = registry.registerAs("money.proto", "PROTOBUF", "message Money { optional int64 cents = 1; optional string currency = 2; }");
+        int coupon = registry.register("PROTOBUF", "message Coupon { optional Money worth = 1; }", older);
+        use("price.cents:INTEGER", "format", "protobuf");
+        for (int[] imports : new int[][] {{newer, coupon}, {coupon, newer}}) {
+            int id = registry.register("PROTOBUF", "message Order { optional Money price = 1; }", imports);
+            assertThat(decode(protobuf(id, List.of(), out -> out.writeMessage(1, Int64Value.of(1250))))).isEqualTo("[1250]");
+        }
+    }
+
+    @Test
+    void ofTwoVersionsOfAnAvroTypeTheFirstCounts() {
+        int older = registry.registerAs("Place", "AVRO", PLACE.replace("zip", "code"));
+        int newer = registry.registerAs("Place", "AVRO", PLACE);
+        String holder = "{\"type\": \"record\", \"name\": \"%s\", \"fields\": [{\"name\": \"place\", \"type\": \"Place\"}]}";
+        int id = registry.register("AVRO", holder.formatted("Order"), newer, registry.register("AVRO", holder.formatted("Shop"), older));
+        use("place.zip:INTEGER", "format", "avro");
+        assertThat(decode(StubRegistry.framed(id, new byte[] {2, 'a', 10}))).isEqualTo("[5]");
+    }
+
+    @Test
+    void anIntegerThatARealFieldWouldRoundIsADeadLetter() throws IOException {
+        int id = registry.register("PROTOBUF", "message M { optional int64 x = 1; }");
+        use("x:DOUBLE", "format", "protobuf");
+        assertThat(decode(protobuf(id, List.of(), out -> out.writeInt64(1, (1L << 53) + 1)))).contains("would round");
+        assertThat(decode(protobuf(id, List.of(), out -> out.writeInt64(1, (1L << 53) + 2)))).isEqualTo("[9.007199254740994E15]");
+    }
+
+    @Test
+    void aServerThatLagsIsNotBelievedAndAMissingReferenceIsAskedForAgain() throws IOException {
+        int id = registry.register("PROTOBUF", "message Order { optional Money price = 1; }", 2);
+        byte[] value = protobuf(id, List.of(), out -> out.writeMessage(1, Int64Value.of(3)));
+        try (var lagging = new StubRegistry()) {
+            use("price.cents:INTEGER", "format", "protobuf", "schema.registry.url", lagging.url() + "," + registry.url());
+            assertThat(decode(value)).contains("has no schema at /subjects");
+            registry.register("PROTOBUF", "message Money { optional int64 cents = 1; }");
+            assertThat(decode(value)).isEqualTo("[3]");
+        }
+    }
+
+    @Test
+    void aConfigProviderFillsInTheRegistrysCredentials(@TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("provided"), "login=" + StubRegistry.USER_INFO);
+        use("city:STRING", "format", "avro", "config.providers", "file", "config.providers.file.class", FileConfigProvider.class.getName(),
+                "schema.registry.basic.auth.user.info", "${file:" + file + ":login}");
+        assertThat(decode(StubRegistry.framed(registry.register("AVRO", PLACE), new byte[] {2, 'a', 0}))).isEqualTo("[a]");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tidetable.system.kafka;
 
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -28,7 +29,8 @@ final class StubRegistry implements AutoCloseable {
     volatile boolean down;
 
     private final List<Map<String, Object>> schemas = new CopyOnWriteArrayList<>();
-    private final HttpServer server;
+    private final Map<Integer, String> names = new HashMap<>();
+private final HttpServer server;
 
     StubRegistry() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::serve);
@@ -39,9 +41,16 @@ final class StubRegistry implements AutoCloseable {
         return "http://127.0.0.1:" + server.getAddress().getPort();
     }
 
+    /** Others refer to it by that name, which other versions of it may have too. */
+    int registerAs(String name, String type, String text, int... references) {
+        int id = register(type, text, references);
+        names.put(id, name);
+        return id;
+    }
+
     int register(String type, String text, int... references) {
         var referred = IntStream.of(references)
-                .mapToObj(id -> Map.of("name", "n" + id, "subject", "a/b", "version", id))
+                .mapToObj(id -> Map.of("name", names.getOrDefault(id, "n" + id), "subject", "a/b", "version", id))
                 .toList();
         schemas.add(
                 type.equals("AVRO")
