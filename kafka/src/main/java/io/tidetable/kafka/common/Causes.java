@@ -1,6 +1,5 @@
 package io.tidetable.kafka.common;
 
-import org.apache.kafka.common.KafkaException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -9,6 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.errors.TimeoutException;
 

@@ -1,14 +1,14 @@
 package io.tidetable.kafka.common;
 
-import java.util.HashMap;
-import org.apache.kafka.common.config.AbstractConfig;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.kafka.common.config.AbstractConfig;
 
 /**
  * The schema registry of a source whose values are Avro or Protobuf.
@@ -53,9 +53,9 @@ public record RegistrySettings(SchemaType type, List<String> urls, Map<String, S
                 urls.stream().allMatch(RegistrySettings::isServer),
                 URL + " is one or more addresses such as https://registry:8081. Credentials go in " + USER_INFO);
         Map<String, String> login = new HashMap<>(settings);
-        login.keySet().removeIf(name -> !name.equals(USER_INFO) && !name.startsWith(AbstractConfig.CONFIG_PROVIDERS_CONFIG));
-        return Optional.of(new RegistrySettings(
-                SchemaType.valueOf(format.toUpperCase(Locale.ROOT)), urls, login));
+        login.keySet()
+                .removeIf(name -> !name.equals(USER_INFO) && !name.startsWith(AbstractConfig.CONFIG_PROVIDERS_CONFIG));
+        return Optional.of(new RegistrySettings(SchemaType.valueOf(format.toUpperCase(Locale.ROOT)), urls, login));
     }
 
     /** USER:PASSWORD, or empty. See {@link ConfigProviders#resolve}. */

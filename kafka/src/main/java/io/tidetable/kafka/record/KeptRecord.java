@@ -55,7 +55,7 @@ public record KeptRecord(
                         Data.of(header.value() == null ? null : ByteBuffer.wrap(header.value()), MAX_BYTES))));
         KeptRecord all =
                 of(record, Data.of(record.key(), MAX_BYTES), headers, Data.of(record.value(), MAX_BYTES), true);
-        return CODEC.size(all) <= MAX_BYTES
+        return CODEC.size(all) <= MAX_BYTES && !InflatedRecords.isCutShort(record)
                 ? all
                 : of(
                         record,

@@ -100,6 +100,7 @@ public final class RecordDecoder {
     }
 
     private void decode(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+        if (InflatedRecords.isCutShort(record)) throw RefusedException.invalid(InflatedRecords.CUT_SHORT);
         ByteBuffer value = record.value();
         boolean deleted = value == null;
         if (deleted) requireTombstones("the record has no value");

@@ -1,15 +1,15 @@
 package io.tidetable.kafka.registry;
 
 import io.tidetable.wire.FieldType;
-import java.nio.ByteBuffer;
-import java.util.UUID;
-import java.util.Map;
-import java.util.LinkedHashMap;
 import java.io.EOFException;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.NameValidator;
@@ -131,14 +131,18 @@ final class AvroReader implements RegistryValues.ValueReader {
     private static Slice meaningOfBytes(Schema schema, Target target) {
         return switch (schema.getLogicalType()) {
             case LogicalTypes.Decimal type ->
-                (digits, from, length) -> setDecimal(new BigDecimal(new BigInteger(digits, from, length), type.getScale()), target);
-            case LogicalTypes.BigDecimal _ -> (bytes, from, length) -> setDecimal(bigDecimal(bytes, from, length), target);
-            case LogicalTypes.Uuid _ when target.field().type() == FieldType.STRING ->
+                (digits, from, length) ->
+                        setDecimal(new BigDecimal(new BigInteger(digits, from, length), type.getScale()), target);
+            case LogicalTypes.BigDecimal _ ->
+                (bytes, from, length) -> setDecimal(bigDecimal(bytes, from, length), target);
+            case LogicalTypes.Uuid _
+            when target.field().type() == FieldType.STRING ->
                 (bytes, from, length) -> {
                     ByteBuffer bits = ByteBuffer.wrap(bytes, from, length);
                     target.parse(new UUID(bits.getLong(), bits.getLong()).toString());
                 };
-            case LogicalTypes.Duration _ when target.field().type() != FieldType.BYTES ->
+            case LogicalTypes.Duration _
+            when target.field().type() != FieldType.BYTES ->
                 (_, _, _) -> {
                     throw target.wrongType("a duration in months and days");
                 };

@@ -34,7 +34,9 @@ enum ProtoNumber {
     }
 
     static Optional<ProtoNumber> named(String type) {
-        return Stream.of(values()).filter(each -> each.name().toLowerCase(Locale.ROOT).equals(type)).findFirst();
+        return Stream.of(values())
+                .filter(each -> each.name().toLowerCase(Locale.ROOT).equals(type))
+                .findFirst();
     }
 
     long read(CodedInputStream in) throws IOException {

@@ -43,8 +43,9 @@ final class ProtoTypes {
     /** @param name with its package and its outer messages */
     record Message(String name, List<ProtoField> fields) implements Type {
         private void add(ProtoField field) {
-            if (fields.stream().noneMatch(known -> known.number() == field.number() || known.name().equals(field.name())))
-                fields.add(field);
+            if (fields.stream()
+                    .noneMatch(known ->
+                            known.number() == field.number() || known.name().equals(field.name()))) fields.add(field);
         }
     }
 
@@ -63,7 +64,8 @@ final class ProtoTypes {
     private static final Pattern BUILT_IN = Pattern.compile("google/(protobuf|type)/\\w+\\.proto");
 
     /** A Unicode escape, or else an escaped backslash, which starts none. */
-    private static final Pattern ESCAPE = Pattern.compile("\\\\(?:\\\\|(u\\p{XDigit}{4}|U00(?:0\\p{XDigit}|10)\\p{XDigit}{4}))");
+    private static final Pattern ESCAPE =
+            Pattern.compile("\\\\(?:\\\\|(u\\p{XDigit}{4}|U00(?:0\\p{XDigit}|10)\\p{XDigit}{4}))");
 
     private final Map<String, Message> messages = new HashMap<>();
     private final Map<String, Enumeration> enums = new HashMap<>();
@@ -98,8 +100,8 @@ final class ProtoTypes {
         String plain = ESCAPE.matcher(text).replaceAll(escape -> {
             if (escape.group(1) == null) return "$0";
             var octal = new StringBuilder();
-            for (byte each : Character.toString(Integer.parseInt(escape.group(1).substring(1), 16)).getBytes(UTF_8))
-                octal.append("\\%03o".formatted(each));
+            for (byte each : Character.toString(Integer.parseInt(escape.group(1).substring(1), 16))
+                    .getBytes(UTF_8)) octal.append("\\%03o".formatted(each));
             return Matcher.quoteReplacement(octal.toString());
         });
         return new String(plain.getBytes(UTF_8), ISO_8859_1);
@@ -119,8 +121,10 @@ final class ProtoTypes {
         for (TypeElement element : elements) {
             Scope inner = scope.inner(element.getName());
             if (element instanceof EnumElement constants) {
-                enums.computeIfAbsent(inner.name, _ -> new Enumeration(element.getName(), new ArrayList<>(), !scope.proto3))
-                        .constants.addAll(constants.getConstants());
+                enums.computeIfAbsent(
+                                inner.name, _ -> new Enumeration(element.getName(), new ArrayList<>(), !scope.proto3))
+                        .constants
+                        .addAll(constants.getConstants());
             } else if (element instanceof MessageElement declared) {
                 Message message = messageOf(inner);
                 addFields(message, inner, "", declared.getFields(), declared.getGroups());
@@ -136,12 +140,23 @@ final class ProtoTypes {
     }
 
     /** A group declares a message, and a field whose name is that message's in lower case. */
-    private void addFields(Message to, Scope scope, String oneOf, List<FieldElement> fields, List<GroupElement> groups) {
+    private void addFields(
+            Message to, Scope scope, String oneOf, List<FieldElement> fields, List<GroupElement> groups) {
         for (FieldElement field : fields)
-            to.add(new ProtoField(field.getName(), field.getTag(), field.getType(), scope.name, field.getLabel(), scope.proto3, false, oneOf, field.getDefaultValue()));
+            to.add(new ProtoField(
+                    field.getName(),
+                    field.getTag(),
+                    field.getType(),
+                    scope.name,
+                    field.getLabel(),
+                    scope.proto3,
+                    false,
+                    oneOf,
+                    field.getDefaultValue()));
         for (GroupElement group : groups) {
             String name = group.getName().toLowerCase(Locale.ROOT);
-            to.add(new ProtoField(name, group.getTag(), group.getName(), scope.name, group.getLabel(), false, true, oneOf, null));
+            to.add(new ProtoField(
+                    name, group.getTag(), group.getName(), scope.name, group.getLabel(), false, true, oneOf, null));
             Scope inner = scope.inner(group.getName());
             addFields(messageOf(inner), inner, "", group.getFields(), List.of());
         }

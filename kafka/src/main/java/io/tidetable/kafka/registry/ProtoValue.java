@@ -117,11 +117,16 @@ abstract sealed class ProtoValue {
         /** @param needed other fields are skipped */
         Message(Map<ProtoField, ProtoValue> needed, boolean isGroup) {
             this.isGroup = isGroup;
-            List<ProtoField> sorted = needed.keySet().stream().sorted(Comparator.comparingInt(ProtoField::number)).toList();
+            List<ProtoField> sorted = needed.keySet().stream()
+                    .sorted(Comparator.comparingInt(ProtoField::number))
+                    .toList();
             numbers = sorted.stream().mapToInt(ProtoField::number).toArray();
             fields = sorted.stream().map(needed::get).toArray(ProtoValue[]::new);
             rivals = sorted.stream()
-                    .map(field -> sorted.stream().filter(field::sharesOneOfWith).map(needed::get).toArray(ProtoValue[]::new))
+                    .map(field -> sorted.stream()
+                            .filter(field::sharesOneOfWith)
+                            .map(needed::get)
+                            .toArray(ProtoValue[]::new))
                     .toArray(ProtoValue[][]::new);
         }
 

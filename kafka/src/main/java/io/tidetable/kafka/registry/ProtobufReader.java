@@ -38,7 +38,8 @@ final class ProtobufReader implements RegistryValues.ValueReader {
     @Override
     public void read(byte[] bytes, int from, int to) throws IOException {
         CodedInputStream in = CodedInputStream.newInstance(bytes, from, to - from);
-        var message = messages.computeIfAbsent(messageIndexes(in), indexes -> message(types.message(indexes), "", false));
+        var message =
+                messages.computeIfAbsent(messageIndexes(in), indexes -> message(types.message(indexes), "", false));
         message.value.clear();
         message.value.readFields(in, 0);
         message.set.run();
@@ -71,15 +72,18 @@ final class ProtobufReader implements RegistryValues.ValueReader {
             needed.put(field, binding.value);
             steps.add(() -> (binding.value.present ? binding.set : absent).run());
         }
-        return new Binding<>(new ProtoValue.Message(needed, isGroup), () -> steps.forEach(Runnable::run), event.onNull(path));
+        return new Binding<>(
+                new ProtoValue.Message(needed, isGroup), () -> steps.forEach(Runnable::run), event.onNull(path));
     }
 
     private Binding<?> bind(ProtoField field, String path) {
         Target target = event.field(path).orElse(null);
         ProtoTypes.Type type = types.resolve(field.type(), field.scope()).orElse(null);
         if (target == null) {
-            if (!field.isRepeated() && type instanceof ProtoTypes.Message inner) return message(inner, path, field.isGroup());
-            Runnable refuse = fail(() -> Event.notARecord(path, (field.isRepeated() ? "repeated " : "") + field.type()));
+            if (!field.isRepeated() && type instanceof ProtoTypes.Message inner)
+                return message(inner, path, field.isGroup());
+            Runnable refuse =
+                    fail(() -> Event.notARecord(path, (field.isRepeated() ? "repeated " : "") + field.type()));
             return new Binding<>(new ProtoValue.Unusable(), refuse, event.onNull(path));
         }
         if (field.isRepeated()) return vector(field.type(), target);
@@ -115,7 +119,8 @@ final class ProtobufReader implements RegistryValues.ValueReader {
         Runnable set = field.type().equals("string")
                 ? () -> target.setText(value.bytes, 0, value.bytes.length)
                 : () -> target.setBytes(value.bytes, 0, value.bytes.length);
-        boolean takesEmpty = target.field().type() == FieldType.STRING || target.field().type() == FieldType.BYTES;
+        boolean takesEmpty =
+                target.field().type() == FieldType.STRING || target.field().type() == FieldType.BYTES;
         boolean hasDefault = field.declaredDefault() != null || field.omitsZero();
         return binding(value, set, hasDefault && (takesEmpty || !declared.isEmpty()));
     }
@@ -129,15 +134,22 @@ final class ProtobufReader implements RegistryValues.ValueReader {
         EnumConstantElement usual = type.constants().stream()
                 .filter(each -> declared == null || each.getName().equals(declared))
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("the default of '" + field.name() + "' is no constant"));
+                .orElseThrow(
+                        () -> new IllegalArgumentException("the default of '" + field.name() + "' is no constant"));
         var value = new ProtoValue.Bits(ProtoNumber.INT32, usual.getTag());
         Runnable set = () -> {
             Runnable constant = byNumber.get((int) value.bits);
-            if (constant == null && type.closed()) throw target.wrongType(value.bits + ", which is no " + type.simpleName());
+            if (constant == null && type.closed())
+                throw target.wrongType(value.bits + ", which is no " + type.simpleName());
             if (constant == null || target.field().type() == FieldType.INTEGER) target.setInteger(value.bits);
             else constant.run();
         };
-        return binding(value, set, declared != null || field.omitsZero() || (!field.proto3() && field.oneOf().isEmpty()));
+        return binding(
+                value,
+                set,
+                declared != null
+                        || field.omitsZero()
+                        || (!field.proto3() && field.oneOf().isEmpty()));
     }
 
     private static Binding<?> vector(String element, Target target) {
@@ -158,7 +170,8 @@ final class ProtobufReader implements RegistryValues.ValueReader {
         var nanos = new ProtoValue.Bits(ProtoNumber.INT32, 0);
         Runnable set =
                 () -> target.setInteger(Math.addExact(Math.multiplyExact(seconds.bits, 1000), nanos.bits / 1_000_000));
-        return binding(new ProtoValue.Message(Map.of(fields.getFirst(), seconds, fields.getLast(), nanos), false), set, false);
+        return binding(
+                new ProtoValue.Message(Map.of(fields.getFirst(), seconds, fields.getLast(), nanos), false), set, false);
     }
 
     private static Binding<?> refusal(Target target, String found) {

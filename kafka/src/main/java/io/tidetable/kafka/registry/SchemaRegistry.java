@@ -1,9 +1,5 @@
 package io.tidetable.kafka.registry;
 
-import java.time.Duration;
-import java.util.Optional;
-import org.apache.kafka.common.errors.AuthenticationException;
-import org.apache.kafka.common.errors.InterruptException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidetable.client.RefusedException;
@@ -13,12 +9,16 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.InterruptException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -73,11 +73,11 @@ public final class SchemaRegistry {
      */
     List<SchemaText> texts(int id) {
         JsonNode schema = get("/schemas/ids/" + id, "schema " + id);
-String type = schema.path("schemaType").asString(RegistrySettings.SchemaType.AVRO.name());
+        String type = schema.path("schemaType").asString(RegistrySettings.SchemaType.AVRO.name());
         if (!type.equals(settings.type().name()))
             throw new IllegalArgumentException("it is " + type + ", and the source's format is " + settings.type());
         List<SchemaText> texts = new ArrayList<>();
-collect("", schema, new HashSet<>(), texts);
+        collect("", schema, new HashSet<>(), texts);
         return texts;
     }
 
@@ -139,12 +139,9 @@ collect("", schema, new HashSet<>(), texts);
         http.setRequestProperty("Accept", "application/vnd.schemaregistry.v1+json, application/json");
         if (!userInfo.isEmpty())
             http.setRequestProperty(
-                    "Authorization",
-                    "Basic "
-                            + Base64.getEncoder()
-                                    .encodeToString(userInfo.getBytes(UTF_8)));
+                    "Authorization", "Basic " + Base64.getEncoder().encodeToString(userInfo.getBytes(UTF_8)));
         int status = http.getResponseCode();
-if (status == HttpURLConnection.HTTP_UNAUTHORIZED) throw new LoginRefused();
+        if (status == HttpURLConnection.HTTP_UNAUTHORIZED) throw new LoginRefused();
         try (InputStream body = status == HttpURLConnection.HTTP_OK ? http.getInputStream() : http.getErrorStream()) {
             JsonNode answer =
                     JsonMapper.shared().readTree(body == null ? new byte[0] : body.readNBytes(MAX_ANSWER_BYTES));

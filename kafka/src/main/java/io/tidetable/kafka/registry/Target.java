@@ -16,7 +16,8 @@ record Target(EventBatch batch, int number, Catalog.Field field) {
 
     void setInteger(long value) {
         if (field.type() == FieldType.STRING || field.type() == FieldType.BOOLEAN) parse(Long.toString(value));
-        else if (field.type() == FieldType.DOUBLE && (value > EXACT_REALS || value < -EXACT_REALS)) setDecimal(BigDecimal.valueOf(value));
+        else if (field.type() == FieldType.DOUBLE && (value > EXACT_REALS || value < -EXACT_REALS))
+            setDecimal(BigDecimal.valueOf(value));
         else batch.setLong(number, value);
     }
 
@@ -27,7 +28,9 @@ record Target(EventBatch batch, int number, Catalog.Field field) {
 
     void setDecimal(BigDecimal value) {
         if (field.type() == FieldType.BYTES) throw wrongType("a number");
-        if (field.type() == FieldType.DOUBLE && value.stripTrailingZeros().scale() <= 0 && new BigDecimal(value.doubleValue()).compareTo(value) != 0)
+        if (field.type() == FieldType.DOUBLE
+                && value.stripTrailingZeros().scale() <= 0
+                && new BigDecimal(value.doubleValue()).compareTo(value) != 0)
             throw wrongType("the integer " + value.toPlainString() + ", which it would round");
         parse((field.type() == FieldType.STRING ? value : value.stripTrailingZeros()).toPlainString());
     }

@@ -15,7 +15,6 @@ import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -30,12 +29,12 @@ public final class Brokers implements AutoCloseable {
     private final SourceSettings settings;
 
     private final IsolationLevel readIsolation;
-private final Admin admin;
+    private final Admin admin;
 
     public Brokers(SourceSettings settings) {
 
         this.settings = settings;
-readIsolation = settings.isolation();
+        readIsolation = settings.isolation();
         this.admin = Admin.create(settings.adminConfig());
     }
 
@@ -53,7 +52,7 @@ readIsolation = settings.isolation();
     static boolean hasExcluded(SourceSettings settings, TopicPartition partition, ReadTail tail) {
         var bytes = new PollBudget();
         Duration patience = Duration.ofMillis(TIMEOUT_MILLIS);
-        try (var consumer = new KafkaConsumer<>(settings.consumerConfig(CHECK_FETCH_BYTES), bytes, bytes)) {
+        try (var consumer = BoundedConsumer.of(settings, CHECK_FETCH_BYTES, bytes)) {
             long next = tail.recent().getFirst().offset();
             OffsetAndTimestamp newer = tail.datedFrom() >= next || tail.newestMillis() == Long.MAX_VALUE
                     ? null

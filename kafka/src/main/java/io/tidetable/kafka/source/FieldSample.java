@@ -15,7 +15,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
@@ -81,7 +80,7 @@ final class FieldSample {
     private static List<ConsumerRecord<ByteBuffer, ByteBuffer>> newest(SourceSettings source, Duration patience) {
 
         var bytes = new PollBudget();
-        var consumer = new KafkaConsumer<>(source.consumerConfig(FETCH_BYTES), bytes, bytes);
+        var consumer = BoundedConsumer.of(source, FETCH_BYTES, bytes);
         try {
             List<TopicPartition> all = consumer.partitionsFor(source.topic(), patience).stream()
                     .map(each -> new TopicPartition(each.topic(), each.partition()))
@@ -107,7 +106,7 @@ final class FieldSample {
                 bytes.renew();
                 for (var record : consumer.poll(POLL)) {
                     records.add(record);
-                    size += record.serializedValueSize();
+                    size += PollBudget.bytesOf(record);
                 }
                 consumer.pause(sampled.stream()
                         .filter(each -> consumer.position(each) >= ends.getOrDefault(each, 0L))

@@ -1,6 +1,7 @@
 package io.tidetable.kafka.source;
 
 import java.nio.ByteBuffer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.errors.SerializationException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
@@ -12,6 +13,9 @@ import org.apache.kafka.common.serialization.ByteBufferDeserializer;
  */
 class PollBudget extends ByteBufferDeserializer {
     static final int BYTES = 4 << 20;
+
+    /** About what the objects of one header take. */
+    private static final int HEADER_BYTES = 128;
 
     private long spent;
 
@@ -28,8 +32,18 @@ class PollBudget extends ByteBufferDeserializer {
     public ByteBuffer deserialize(String topic, Headers headers, ByteBuffer data) {
         if (spent > BYTES) throw new SerializationException("this poll has inflated enough");
         spent += last;
-        last = data.remaining();
-        for (Header header : headers) last += header.value() == null ? 0 : header.value().length;
+        last = data.remaining() + bytesOf(headers);
         return data;
+    }
+
+    static long bytesOf(ConsumerRecord<?, ?> record) {
+        return bytesOf(record.headers()) + record.serializedKeySize() + record.serializedValueSize();
+    }
+
+    private static long bytesOf(Headers headers) {
+        long bytes = 0;
+        for (Header header : headers)
+            bytes += HEADER_BYTES + header.key().length() + (header.value() == null ? 0 : header.value().length);
+        return bytes;
     }
 }

@@ -103,7 +103,7 @@ final class Reader implements Runnable {
     private void consume() throws InterruptedException {
         SourceSettings reaching = settings.through(brokers);
         var watch = new TopicIdCheck(topic, reaching);
-        var consumer = new KafkaConsumer<ByteBuffer, ByteBuffer>(reaching.consumerConfig(fetchBytes), watch, watch);
+        var consumer = BoundedConsumer.of(reaching, fetchBytes, watch);
         try {
             consumer.assign(streams.keySet());
             // Polling needs a position for each, though none is fetched until the cluster has given the real one.

@@ -1,5 +1,6 @@
 package io.tidetable.kafka.source;
 
+import io.tidetable.kafka.record.InflatedRecords;
 import io.tidetable.kafka.upgrade.ReleasedMarks;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -22,6 +23,8 @@ record RecordFingerprint(long offset, int checksum, boolean narrow) {
 
     boolean matches(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         if (record.offset() != offset) return false;
+        // Release 0.7.0 took its checksum of the whole record.
+        if (InflatedRecords.isCutShort(record)) return true;
         int found = of(record).checksum;
         return checksum == (narrow ? ReleasedMarks.narrow(found) : found);
     }

@@ -120,8 +120,8 @@ public final class TopicProbe {
     }
 
     private static boolean namesKnownHost(SourceSettings source) {
-        return Stream.of(source.provided(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG)
-                        .split(","))
+        return Stream.of(
+                        source.provided(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG).split(","))
                 .map(address -> address.strip().replaceAll("^\\w+://|:[^:\\]]*$", ""))
                 .anyMatch(host -> !new InetSocketAddress(host, 0).isUnresolved());
     }

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -77,6 +78,39 @@ class KafkaSourceTest extends KafkaFixture {
         }
         deploy();
         awaitEvents(0, LongStream.rangeClosed(1, 40));
+    }
+
+    /** Each codec's records share one batch. The large ones would be valid events if they were inflated whole. */
+    @Test
+    void aRecordThatInflatesPastTheLimitIsOneDeadLetter() throws Exception {
+        broker.createTopic(topic, 1);
+        List<Header> many = Collections.nCopies(100_000, new RecordHeader("", null));
+        long number = 0;
+        for (String codec : List.of("zstd", "gzip", "lz4")) {
+            try (var zipping = broker.producer(Map.of(
+                    "compression.type",
+                    codec,
+                    "max.request.size",
+                    64 << 20,
+                    "batch.size",
+                    30 << 20,
+                    "linger.ms",
+                    10_000))) {
+                String value = event(0, 1000).value();
+                for (var record : List.of(
+                        event(0, ++number),
+                        new ProducerRecord<>(topic, "key", value + " ".repeat(20 << 20)),
+                        new ProducerRecord<>(topic, 0, "key", value, many),
+                        event(0, ++number))) {
+                    var _ = zipping.send(record);
+                }
+            }
+        }
+        deploy();
+        awaitEvents(0, LongStream.rangeClosed(1, number));
+        assertThat(deadLetters())
+                .hasSize(6)
+                .allMatch(letter -> letter.getString("cause").contains("too large"));
     }
 
     @Test

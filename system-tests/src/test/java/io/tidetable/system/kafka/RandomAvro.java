@@ -48,9 +48,11 @@ final class RandomAvro extends RandomSchema {
         List<Schema.Field> members = new ArrayList<>();
         for (int left = random.nextInt(2, 8); left > 0; left--) {
             String name = name("f");
-            Schema type = depth > 0 && random.nextInt(5) == 0 ? record(prefix + name + ".", depth - 1) : leaf(prefix + name);
+            Schema type =
+                    depth > 0 && random.nextInt(5) == 0 ? record(prefix + name + ".", depth - 1) : leaf(prefix + name);
             Schema none = Schema.create(Type.NULL);
-            members.add(new Schema.Field(name, oneOf(List.of(type, type, Schema.createUnion(none, type), Schema.createUnion(type, none)))));
+            members.add(new Schema.Field(
+                    name, oneOf(List.of(type, type, Schema.createUnion(none, type), Schema.createUnion(type, none)))));
         }
         return Schema.createRecord(name("R"), null, "shop", false, members);
     }
@@ -68,9 +70,13 @@ final class RandomAvro extends RandomSchema {
                 Map.entry(FieldType.DOUBLE, Schema.create(Type.DOUBLE)),
                 Map.entry(FieldType.STRING, Schema.create(Type.STRING)),
                 Map.entry(FieldType.STRING, Schema.createEnum(name("E"), null, "shop", List.of("A", "B", "C"))),
-                Map.entry(FieldType.STRING, LogicalTypes.uuid().addToSchema(Schema.createFixed(name("U"), null, "shop", 16))),
+                Map.entry(
+                        FieldType.STRING,
+                        LogicalTypes.uuid().addToSchema(Schema.createFixed(name("U"), null, "shop", 16))),
                 Map.entry(FieldType.STRING, LogicalTypes.decimal(20, 2).addToSchema(Schema.create(Type.BYTES))),
-                Map.entry(FieldType.STRING, LogicalTypes.decimal(20, 2).addToSchema(Schema.createFixed(name("D"), null, "shop", 12))),
+                Map.entry(
+                        FieldType.STRING,
+                        LogicalTypes.decimal(20, 2).addToSchema(Schema.createFixed(name("D"), null, "shop", 12))),
                 Map.entry(FieldType.STRING, LogicalTypes.bigDecimal().addToSchema(Schema.create(Type.BYTES))),
                 Map.entry(FieldType.BYTES, Schema.create(Type.BYTES)),
                 Map.entry(FieldType.BYTES, fixed),
@@ -82,12 +88,14 @@ final class RandomAvro extends RandomSchema {
     @Override
     byte[] nextValue() throws IOException {
         var bytes = new ByteArrayOutputStream();
-        new GenericDatumWriter<>(schema, model).write(value(schema), EncoderFactory.get().directBinaryEncoder(bytes, null));
+        new GenericDatumWriter<>(schema, model)
+                .write(value(schema), EncoderFactory.get().directBinaryEncoder(bytes, null));
         return bytes.toByteArray();
     }
 
     private Object value(Schema type) {
-        String logical = type.getLogicalType() == null ? "" : type.getLogicalType().getName();
+        String logical =
+                type.getLogicalType() == null ? "" : type.getLogicalType().getName();
         if (logical.equals("uuid")) return new UUID(random.nextLong(), random.nextLong());
         if (logical.equals("decimal")) return BigDecimal.valueOf(number(), 2);
         if (logical.equals("big-decimal")) return BigDecimal.valueOf(number(), random.nextInt(-3, 9));
@@ -103,7 +111,10 @@ final class RandomAvro extends RandomSchema {
             case BYTES -> ByteBuffer.wrap(bytes(random.nextInt(5)));
             case FIXED -> new GenericData.Fixed(type, bytes(type.getFixedSize()));
             case ENUM -> new GenericData.EnumSymbol(type, oneOf(type.getEnumSymbols()));
-            case ARRAY -> Stream.generate(() -> value(type.getElementType())).limit(VECTOR).toList();
+            case ARRAY ->
+                Stream.generate(() -> value(type.getElementType()))
+                        .limit(VECTOR)
+                        .toList();
             case MAP -> Map.of(word(), value(type.getValueType()));
             case UNION -> value(oneOf(type.getTypes()));
             case RECORD -> {
@@ -117,7 +128,11 @@ final class RandomAvro extends RandomSchema {
     @Override
     Map<String, Object> read(byte[] value) throws IOException {
         Map<String, Object> found = new HashMap<>();
-        collect("", new GenericDatumReader<GenericRecord>(schema, schema, model).read(null, DecoderFactory.get().binaryDecoder(value, null)), found);
+        collect(
+                "",
+                new GenericDatumReader<GenericRecord>(schema, schema, model)
+                        .read(null, DecoderFactory.get().binaryDecoder(value, null)),
+                found);
         return found;
     }
 

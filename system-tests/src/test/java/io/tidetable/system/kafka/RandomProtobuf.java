@@ -65,14 +65,23 @@ final class RandomProtobuf extends RandomSchema {
         if (depth == 0 && (type == Type.MESSAGE || type == Type.GROUP)) type = Type.ENUM;
         String name = name("f");
         int number = 1 + 40 * message.getFieldCount() + random.nextInt(40);
-        FieldDescriptorProto.Builder field = message.addFieldBuilder().setName(name).setNumber(number).setType(type.toProto()).setLabel(Label.LABEL_OPTIONAL);
+        FieldDescriptorProto.Builder field = message.addFieldBuilder()
+                .setName(name)
+                .setNumber(number)
+                .setType(type.toProto())
+                .setLabel(Label.LABEL_OPTIONAL);
         if (inOneOf) field.setOneofIndex(0);
         String label = inOneOf || proto3 ? "" : "optional";
         String own = name.toUpperCase(Locale.ROOT);
         String path = prefix + name;
         if (type == Type.GROUP) {
             field.setTypeName(own);
-            return "%s group %s = %d %s".formatted(label, own, number, body(message.addNestedTypeBuilder().setName(own), path + ".", 0, false));
+            return "%s group %s = %d %s"
+                    .formatted(
+                            label,
+                            own,
+                            number,
+                            body(message.addNestedTypeBuilder().setName(own), path + ".", 0, false));
         }
         if (type == Type.MESSAGE) {
             field.setTypeName(own);
@@ -81,7 +90,8 @@ final class RandomProtobuf extends RandomSchema {
             return "%s %s%s %s = %d;\n".formatted(label, oneOf(List.of("", "shop.", ".shop.")), own, name, number);
         }
         if (type == Type.ENUM) addEnum(field.setTypeName(own).getTypeName());
-        String declaration = "%s %s = %d".formatted(type == Type.ENUM ? own : type.name().toLowerCase(Locale.ROOT), name, number);
+        String declaration =
+                "%s %s = %d".formatted(type == Type.ENUM ? own : type.name().toLowerCase(Locale.ROOT), name, number);
         if (!inOneOf && random.nextInt(type == Type.FLOAT ? 2 : 8) == 0) {
             field.setLabel(Label.LABEL_REPEATED);
             if (type == Type.FLOAT) mayDeclare(path, FieldType.FLOATS);
@@ -118,10 +128,17 @@ final class RandomProtobuf extends RandomSchema {
         return switch (type) {
             case ENUM, BOOL, FLOAT, DOUBLE -> usual;
             case BYTES -> '"' + usual + '"';
-            case STRING -> '"' + (random.nextBoolean() ? TextFormat.escapeBytes(ByteString.copyFromUtf8(usual)) : TextFormat.escapeDoubleQuotesAndBackslashes(usual).replace("\n", "\\n")) + '"';
+            case STRING ->
+                '"'
+                        + (random.nextBoolean()
+                                ? TextFormat.escapeBytes(ByteString.copyFromUtf8(usual))
+                                : TextFormat.escapeDoubleQuotesAndBackslashes(usual)
+                                        .replace("\n", "\\n"))
+                        + '"';
             default -> {
                 var size = new BigInteger(usual).abs();
-                yield (usual.startsWith("-") ? "-" : "") + oneOf(List.of(size.toString(), "0" + size.toString(8), "0x" + size.toString(16)));
+                yield (usual.startsWith("-") ? "-" : "")
+                        + oneOf(List.of(size.toString(), "0" + size.toString(8), "0x" + size.toString(16)));
             }
         };
     }

@@ -7,8 +7,9 @@ import io.tidetable.kafka.common.RecordFormat;
 import io.tidetable.kafka.record.FieldCensus;
 import io.tidetable.kafka.record.RecordDecoder;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.batch.KafkaEntry;
-import io.tidetable.wire.PackedReader;import io.tidetable.wire.frame.Rejected;
+import io.tidetable.wire.frame.Rejected;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -43,22 +44,37 @@ class RandomRecordsTest {
     private void compare(String format, int seed, RandomSchema schema) throws IOException {
         int id = registry.register(format.toUpperCase(Locale.ROOT), schema.text());
         List<Catalog.Field> fields = schema.sourceFields;
-        var settings = Map.of("format", format, "schema.registry.url", registry.url(), "schema.registry.basic.auth.user.info", StubRegistry.USER_INFO);
-        var decoder = new RecordDecoder(RecordFormat.parse(new Catalog.Source("events", fields, true), 0, Set.of(), settings), new FieldCensus(fields));
+        var settings = Map.of(
+                "format",
+                format,
+                "schema.registry.url",
+                registry.url(),
+                "schema.registry.basic.auth.user.info",
+                StubRegistry.USER_INFO);
+        var decoder = new RecordDecoder(
+                RecordFormat.parse(new Catalog.Source("events", fields, true), 0, Set.of(), settings),
+                new FieldCensus(fields));
         for (int i = 0; i < RECORDS; i++) {
             byte[] value = schema.nextValue();
             Map<String, Object> found = schema.read(value);
-            Object[] expected = new Row(decoder.batch().source(), new byte[0]).values().toArray();
-            Arrays.setAll(expected, field -> found.getOrDefault(fields.get(field).name(), expected[field]));
-            boolean fits = Arrays.stream(expected).noneMatch(each -> each instanceof List<?> list && list.size() != RandomSchema.VECTOR);
+            Object[] expected =
+                    new Row(decoder.batch().source(), new byte[0]).values().toArray();
+            Arrays.setAll(
+                    expected, field -> found.getOrDefault(fields.get(field).name(), expected[field]));
+            boolean fits = Arrays.stream(expected)
+                    .noneMatch(each -> each instanceof List<?> list && list.size() != RandomSchema.VECTOR);
 
             decoder.clear();
-            boolean isEvent = decoder.add(new ConsumerRecord<>("t", 0, i, null, ByteBuffer.wrap(StubRegistry.framed(id, value))));
+            boolean isEvent =
+                    decoder.add(new ConsumerRecord<>("t", 0, i, null, ByteBuffer.wrap(StubRegistry.framed(id, value))));
             byte[] batch = decoder.batch().toBytes();
             var in = new PackedReader(batch, 0, batch.length);
             int from = in.skip(in.length()) + KafkaEntry.HEADER_BYTES;
             String decoded = isEvent
-                    ? Arrays.deepToString(new Row(decoder.batch().source(), Arrays.copyOfRange(batch, from, batch.length)).values().toArray())
+                    ? Arrays.deepToString(
+                            new Row(decoder.batch().source(), Arrays.copyOfRange(batch, from, batch.length))
+                                    .values()
+                                    .toArray())
                     : Rejected.unpack(batch, from, batch.length).cause();
             var check = assertThat(decoded).as("seed %d, record %d of %s", seed, i, schema.text());
             if (fits) check.isEqualTo(Arrays.deepToString(expected));

@@ -49,7 +49,9 @@ abstract class RandomSchema {
 
     /** Of any size, with the ends of the range among them. */
     final long number() {
-        return random.nextInt(5) == 0 ? oneOf(List.of(0L, -1L, Long.MIN_VALUE, Long.MAX_VALUE)) : random.nextLong() >> random.nextInt(64);
+        return random.nextInt(5) == 0
+                ? oneOf(List.of(0L, -1L, Long.MIN_VALUE, Long.MAX_VALUE))
+                : random.nextLong() >> random.nextInt(64);
     }
 
     final String word() {

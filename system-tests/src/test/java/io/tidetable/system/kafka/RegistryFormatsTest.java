@@ -1,10 +1,5 @@
 package io.tidetable.system.kafka;
 
-import com.google.protobuf.WireFormat;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import org.junit.jupiter.api.io.TempDir;
-import org.apache.kafka.common.config.provider.FileConfigProvider;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +7,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;
 import com.google.protobuf.Timestamp;
+import com.google.protobuf.WireFormat;
 import io.tidetable.client.Row;
 import io.tidetable.kafka.common.RecordFormat;
 import io.tidetable.kafka.record.FieldCensus;
@@ -24,6 +20,8 @@ import io.tidetable.wire.frame.Rejected;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -34,8 +32,10 @@ import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.provider.FileConfigProvider;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Values that Avro's and Protobuf's own libraries wrote, through a source's decoder and a registry. */
 class RegistryFormatsTest {
@@ -159,7 +159,10 @@ class RegistryFormatsTest {
                   optional click_type type = 6;
                   optional double low = 7 [default = -inf];
                 }""");
-        use("octal:INTEGER hex:INTEGER s:STRING named:INTEGER first:INTEGER type:CHOICE low:DOUBLE", "format", "protobuf");
+        use(
+                "octal:INTEGER hex:INTEGER s:STRING named:INTEGER first:INTEGER type:CHOICE low:DOUBLE",
+                "format",
+                "protobuf");
         assertThat(decode(protobuf(id, List.of(), _ -> {}))).isEqualTo("[420, -16, €é€, 6, 5, like, -Infinity]");
     }
 
@@ -188,19 +191,22 @@ class RegistryFormatsTest {
         assertThat(decode(protobuf(id, List.of(), out -> {
                     fields.to(out);
                     out.writeInt64(6, 1);
-                }))).isEqualTo("[9, EUR, 0, 0, 7]");
+                })))
+                .isEqualTo("[9, EUR, 0, 0, 7]");
         damage(protobuf(id, List.of(), fields));
     }
 
     @Test
     void aProtobufFieldIsReadThoughAnotherImportNamesAnOlderVersionOfItsFile() throws IOException {
         int older = registry.registerAs("money.proto", "PROTOBUF", "message Money { optional string currency = 2; }");
-        int newer = registry.registerAs("money.proto", "PROTOBUF", "message Money { optional int64 cents = 1; optional string currency = 2; }");
+        int newer = registry.registerAs(
+                "money.proto", "PROTOBUF", "message Money { optional int64 cents = 1; optional string currency = 2; }");
         int coupon = registry.register("PROTOBUF", "message Coupon { optional Money worth = 1; }", older);
         use("price.cents:INTEGER", "format", "protobuf");
         for (int[] imports : new int[][] {{newer, coupon}, {coupon, newer}}) {
             int id = registry.register("PROTOBUF", "message Order { optional Money price = 1; }", imports);
-            assertThat(decode(protobuf(id, List.of(), out -> out.writeMessage(1, Int64Value.of(1250))))).isEqualTo("[1250]");
+            assertThat(decode(protobuf(id, List.of(), out -> out.writeMessage(1, Int64Value.of(1250)))))
+                    .isEqualTo("[1250]");
         }
     }
 
@@ -208,8 +214,10 @@ class RegistryFormatsTest {
     void ofTwoVersionsOfAnAvroTypeTheFirstCounts() {
         int older = registry.registerAs("Place", "AVRO", PLACE.replace("zip", "code"));
         int newer = registry.registerAs("Place", "AVRO", PLACE);
-        String holder = "{\"type\": \"record\", \"name\": \"%s\", \"fields\": [{\"name\": \"place\", \"type\": \"Place\"}]}";
-        int id = registry.register("AVRO", holder.formatted("Order"), newer, registry.register("AVRO", holder.formatted("Shop"), older));
+        String holder =
+                "{\"type\": \"record\", \"name\": \"%s\", \"fields\": [{\"name\": \"place\", \"type\": \"Place\"}]}";
+        int id = registry.register(
+                "AVRO", holder.formatted("Order"), newer, registry.register("AVRO", holder.formatted("Shop"), older));
         use("place.zip:INTEGER", "format", "avro");
         assertThat(decode(StubRegistry.framed(id, new byte[] {2, 'a', 10}))).isEqualTo("[5]");
     }
@@ -218,8 +226,10 @@ class RegistryFormatsTest {
     void anIntegerThatARealFieldWouldRoundIsADeadLetter() throws IOException {
         int id = registry.register("PROTOBUF", "message M { optional int64 x = 1; }");
         use("x:DOUBLE", "format", "protobuf");
-        assertThat(decode(protobuf(id, List.of(), out -> out.writeInt64(1, (1L << 53) + 1)))).contains("would round");
-        assertThat(decode(protobuf(id, List.of(), out -> out.writeInt64(1, (1L << 53) + 2)))).isEqualTo("[9.007199254740994E15]");
+        assertThat(decode(protobuf(id, List.of(), out -> out.writeInt64(1, (1L << 53) + 1))))
+                .contains("would round");
+        assertThat(decode(protobuf(id, List.of(), out -> out.writeInt64(1, (1L << 53) + 2))))
+                .isEqualTo("[9.007199254740994E15]");
     }
 
     @Test
@@ -227,7 +237,12 @@ class RegistryFormatsTest {
         int id = registry.register("PROTOBUF", "message Order { optional Money price = 1; }", 2);
         byte[] value = protobuf(id, List.of(), out -> out.writeMessage(1, Int64Value.of(3)));
         try (var lagging = new StubRegistry()) {
-            use("price.cents:INTEGER", "format", "protobuf", "schema.registry.url", lagging.url() + "," + registry.url());
+            use(
+                    "price.cents:INTEGER",
+                    "format",
+                    "protobuf",
+                    "schema.registry.url",
+                    lagging.url() + "," + registry.url());
             assertThat(decode(value)).contains("has no schema at /subjects");
             registry.register("PROTOBUF", "message Money { optional int64 cents = 1; }");
             assertThat(decode(value)).isEqualTo("[3]");
@@ -237,9 +252,18 @@ class RegistryFormatsTest {
     @Test
     void aConfigProviderFillsInTheRegistrysCredentials(@TempDir Path folder) throws IOException {
         Path file = Files.writeString(folder.resolve("provided"), "login=" + StubRegistry.USER_INFO);
-        use("city:STRING", "format", "avro", "config.providers", "file", "config.providers.file.class", FileConfigProvider.class.getName(),
-                "schema.registry.basic.auth.user.info", "${file:" + file + ":login}");
-        assertThat(decode(StubRegistry.framed(registry.register("AVRO", PLACE), new byte[] {2, 'a', 0}))).isEqualTo("[a]");
+        use(
+                "city:STRING",
+                "format",
+                "avro",
+                "config.providers",
+                "file",
+                "config.providers.file.class",
+                FileConfigProvider.class.getName(),
+                "schema.registry.basic.auth.user.info",
+                "${file:" + file + ":login}");
+        assertThat(decode(StubRegistry.framed(registry.register("AVRO", PLACE), new byte[] {2, 'a', 0})))
+                .isEqualTo("[a]");
     }
 
     @Test

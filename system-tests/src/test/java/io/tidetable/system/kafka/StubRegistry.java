@@ -1,6 +1,5 @@
 package io.tidetable.system.kafka;
 
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -11,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -30,7 +30,7 @@ final class StubRegistry implements AutoCloseable {
 
     private final List<Map<String, Object>> schemas = new CopyOnWriteArrayList<>();
     private final Map<Integer, String> names = new HashMap<>();
-private final HttpServer server;
+    private final HttpServer server;
 
     StubRegistry() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::serve);
