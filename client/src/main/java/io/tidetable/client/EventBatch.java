@@ -208,6 +208,11 @@ public final class EventBatch {
         Arrays.fill(starts, UNSET);
     }
 
+    /** Whether the field has been set, or named as null, since the last event. */
+    public boolean isNamed(int field) {
+        return starts[field] != UNSET;
+    }
+
     /** Whether no field has been named since the last event. */
     public boolean isBlank() {
         return Arrays.stream(starts).allMatch(start -> start == UNSET);

@@ -30,6 +30,12 @@ record NodeSources(Sources fetched, ProcessRole role, KafkaSinks sinks, Supplier
     @Override
     public void probe(NextVersion next) {
         fetched.probe(next);
+        sinks.probe(next);
+    }
+
+    @Override
+    public List<String> openStarts(List<JobSpec.Parameter> parameters, Catalog catalog, Past past) {
+        return fetched.openStarts(parameters, catalog, past);
     }
 
     @Override

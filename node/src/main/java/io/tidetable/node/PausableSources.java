@@ -31,6 +31,13 @@ final class PausableSources implements Sources {
     }
 
     @Override
+    public List<String> openStarts(List<JobSpec.Parameter> parameters, Catalog catalog, Past past) {
+        return fetched.stream()
+                .flatMap(each -> each.openStarts(parameters, catalog, past).stream())
+                .toList();
+    }
+
+    @Override
     public void follow(Plan plan, Positions positions) {
         boolean paused = plan.parameters().contains(JobSpec.PAUSED);
         if (!paused) lackingSinceNanos = OptionalLong.empty();
@@ -38,8 +45,10 @@ final class PausableSources implements Sources {
         else if (lackingSinceNanos.isEmpty())
             lackingSinceNanos =
                     OptionalLong.of(System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(2L * plan.intervalMillis()));
-        Plan shared = paused ? new Plan(plan.parameters(), plan.catalog(), List.of(), plan.intervalMillis()) : plan;
-        fetched.forEach(each -> each.follow(shared, positions));
+        for (Sources each : fetched) {
+            if (paused) each.pause(plan, positions);
+            else each.follow(plan, positions);
+        }
     }
 
     @Override

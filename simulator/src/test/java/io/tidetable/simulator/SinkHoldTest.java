@@ -79,6 +79,31 @@ class SinkHoldTest extends OutputScript {
         assertThat(keptTimes()).isEmpty();
     }
 
+    @Test
+    void aSinkIsDroppedWithoutAFlagOnlyOnceItHasWrittenEveryRecord() {
+        long newest = keptTimes().getLast();
+        Deployment without = Deployment.ofParameters(List.of()).withoutParameters(List.of(TOPIC));
+        report("t", newest - 1, 0, false);
+        assertThat(deploy(without).toString()).contains("--drop sink:" + Announcements.BRIEF);
+
+        report("t", newest, 0, false);
+        assertThat(deploy(without)).isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
+    void theStartNowIsFixedByItsDeploy() {
+        String start = TOPIC.replace(".topic", ".start");
+        long before = state.committed();
+        deploy(Deployment.ofParameters(List.of(new JobSpec.Parameter(start, "now@a.0"))));
+        String fixed = state.job().spec().parameters().stream()
+                .filter(parameter -> parameter.name().equals(start))
+                .findAny()
+                .orElseThrow()
+                .value();
+        assertThat(fixed).matches("[0-9]+@a.0");
+        assertThat(Long.parseLong(fixed.replace("@a.0", ""))).isBetween(before + 1, state.committed() + 1);
+    }
+
     private void nameSink() {
         assertThat(deploy(Deployment.ofParameters(List.of(new JobSpec.Parameter(TOPIC, "t")))))
                 .isInstanceOf(Reply.Done.class);

@@ -8,6 +8,7 @@ import io.tidetable.client.ResendStream;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.kafka.record.RecordDecoder;
+import io.tidetable.kafka.sink.SinkResends;
 import io.tidetable.tools.deadletter.DeadLetter;
 import io.tidetable.tools.deadletter.ResendMarks;
 import io.tidetable.tools.text.JsonObjects;
@@ -71,6 +72,9 @@ public final class ResendCommand extends OneJobCommand {
         Pending first = client.withSnapshot(this::scan);
         Set<ByteBuffer> keys = new HashSet<>();
         first.letters.forEach(letter -> keys.add(letter.identity()));
+        if (SinkState.STAGE.equals(stage))
+            SinkResends.run(
+                    client, first.letters.stream().map(DeadLetter::source).collect(Collectors.toSet()));
         // A record that fails again makes a new letter, which is left for the next run.
         Pending left = first;
         for (boolean done = keys.isEmpty(); !done; ) {
@@ -168,7 +172,7 @@ public final class ResendCommand extends OneJobCommand {
         if (letter.taker().isEmpty())
             return "they hold no event, and only report something, such as a failed update or a gap in a Kafka topic. Delete each with: update dead_letters KEY --delete";
         if (letter.stage().equals(SinkState.STAGE))
-            return "they are records of an output, which Kafka refused. Produce them yourself, or delete them";
+            return "they are records of an output, which Kafka refused. Once the output's sink can write them, send them with --stage '(sink)', or delete them";
         if (letter.undecoded() && decoder(client, letter).isEmpty())
             return "source '" + letter.taker() + "' reads no Kafka topic now, so they cannot be decoded";
         return "the running job has no source '" + letter.taker()

@@ -7,11 +7,13 @@ import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.spi.input.Sources;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Tells this node's {@link Sources} what to fetch, and with whom. */
 public final class SourcePlanner implements Sources.Positions {
@@ -61,6 +63,22 @@ public final class SourcePlanner implements Sources.Positions {
     @Override
     public void committed(Consumer<CommittedEpoch> epoch) {
         context.host().execute(() -> epoch.accept(context.state().recent(1).getFirst()));
+    }
+
+    @Override
+    public void past(Consumer<Sources.Past> past) {
+        context.host().execute(() -> past.accept(pastOf(context.state())));
+    }
+
+    public static Sources.Past pastOf(ClusterState state) {
+        boolean hadInput = !state.streams().isEmpty()
+                || IntStream.range(0, state.partitions()).anyMatch(partition -> state.head(partition) != 0);
+        return new Sources.Past(
+                hadInput,
+                state.streams().stream()
+                        .filter(position -> position.stream().name().startsWith(Catalog.KAFKA_STREAM_PREFIX))
+                        .map(SourcePlanner::newest)
+                        .toList());
     }
 
     private static Reply.StreamOffset newest(StreamPosition position) {

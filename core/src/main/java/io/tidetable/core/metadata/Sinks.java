@@ -4,23 +4,48 @@ import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.spi.engine.OutputClock;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.catalog.SinkState;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The running job's Kafka sinks, and what follows for the cluster from what each has last said in its {@link SinkState}. */
 public record Sinks(ClusterState state) {
+    private static final Pattern START = Pattern.compile(Pattern.quote(SinkState.PARAMETER_PREFIX) + "[^.]+\\.start");
+
     /** The outputs whose sinks have used up their budgets. The job's events must wait while there is one. */
     public List<String> full() {
         return outputs().filter(output -> said(output).full()).toList();
     }
 
-    /** Whether the output keeps records for its sink alone: those past their time, or a backup's. They would go with the sink. */
-    public boolean holdsBacklog(String output) {
+    /**
+     * Whether the output may have a record that its sink has yet to write. The sink's word is always a little old.
+     *
+     * @param lastDeadline of the output's newest committed record, or 0
+     */
+    public boolean holdsBacklog(String output, long lastDeadline) {
         SinkState sink = said(output);
-        return sink.overdueRecords() > 0 || sink.owesBackup();
+        return sink.overdueRecords() > 0
+                || sink.owesBackup()
+                || hold(output)
+                        .filter(hold -> hold.limitMillis() < lastDeadline)
+                        .isPresent();
+    }
+
+    /** The job as it takes effect. A sink's start {@code now} becomes the next epoch, so that it does not depend on when Kafka answers. */
+    public JobSpec withFixedStarts(JobSpec job) {
+        return new JobSpec(
+                job.jar(),
+                job.parameters().stream()
+                        .map(parameter -> START.matcher(parameter.name()).matches()
+                                ? new JobSpec.Parameter(
+                                        parameter.name(),
+                                        parameter.value().replaceFirst("^now", Long.toString(state.committed() + 1)))
+                                : parameter)
+                        .toList());
     }
 
     /** The decision that brings the outputs' holds up to date, unless they are. */

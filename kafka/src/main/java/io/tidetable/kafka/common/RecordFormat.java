@@ -114,7 +114,7 @@ public record RecordFormat(
         return "kafka." + source.name() + "." + setting;
     }
 
-    private boolean inValue(int field) {
+    boolean inValue(int field) {
         return parts.stream().noneMatch(part -> part.number() == field);
     }
 }

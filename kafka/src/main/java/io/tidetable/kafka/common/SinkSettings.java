@@ -100,6 +100,11 @@ public record SinkSettings(String output, String topic, String start, String bud
         return new SinkSettings(output, topic, start, budget, brokers.addTo(passedOn));
     }
 
+    /** Whether both ask the same of the same brokers. */
+    public boolean writesAs(SinkSettings other) {
+        return topic.equals(other.topic) && passedOn.equals(other.passedOn);
+    }
+
     public OptionalLong budgetBytes() {
         Matcher size = SIZE.matcher(budget);
         return size.matches()

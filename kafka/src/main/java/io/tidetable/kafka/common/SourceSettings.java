@@ -2,6 +2,7 @@ package io.tidetable.kafka.common;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Reply;
 import io.tidetable.wire.catalog.DroppedFields;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.IsolationLevel;
@@ -41,19 +44,29 @@ public record SourceSettings(
         int readers,
         Set<String> missing,
         Map<String, String> passedOn) {
-    /** Which readings of the topic take the records that Kafka holds at their start as bulk input. */
+    /** Which readings of the topic take the records that Kafka holds at their start as bulk input, and what reads say meanwhile. */
     public enum Backfills {
-        /** Only the first. After a rewind or a move to a mirror, readers count on the records that wait. */
+        /** As {@link #STALE}, but nobody has chosen that. */
+        UNSET,
+        /** Only the first, and reads are marked stale. */
+        STALE,
+        /** Only the first, and reads are not marked. After a rewind or a move to a mirror, readers count on the records that wait. */
         FIRST,
+        /** Each, and reads are not marked. */
         ALWAYS,
-        NEVER
+        NEVER;
+
+        public boolean excusesLag() {
+            return this == FIRST || this == ALWAYS;
+        }
     }
 
     private static final String PREFIX = "kafka.";
     private static final String START = "start";
+    public static final String BACKFILL = "backfill";
     public static final String MISSING = "missing";
     private static final List<String> OWN = List.of(
-            "topic", START, "backfill", "expired", "readers", MISSING, RecordFormat.ENVELOPE, RegistrySettings.FORMAT);
+            "topic", START, BACKFILL, "expired", "readers", MISSING, RecordFormat.ENVELOPE, RegistrySettings.FORMAT);
 
     /** Each has connections and threads of its own on every node. */
     private static final int MAX_TOPICS = 32;
@@ -117,8 +130,10 @@ public record SourceSettings(
         require(passedOn.containsKey(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG), "bootstrap.servers is missing");
         String expired = values.getOrDefault("expired", "stop");
         require(expired.equals("stop") || expired.equals("skip"), "expired is stop or skip, not '" + expired + "'");
-        String backfill = values.getOrDefault("backfill", "first");
-        require(backfill.matches("first|always|never"), "backfill is first, always or never, not '" + backfill + "'");
+        String backfill = values.get(BACKFILL);
+        require(
+                backfill == null || backfill.matches("stale|first|always|never"),
+                "backfill is stale, first, always or never, not '" + backfill + "'");
         String readers = values.getOrDefault(
                 "readers", Integer.toString(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8)));
         require(readers.matches("[1-9][0-9]?"), "readers is a number from 1 to 99, not '" + readers + "'");
@@ -140,7 +155,7 @@ public record SourceSettings(
                     own != null || topics.size() > 1,
                     start,
                     words.length > 1 ? words[1] : null,
-                    Backfills.valueOf(backfill.toUpperCase(Locale.ROOT)),
+                    backfill == null ? Backfills.UNSET : Backfills.valueOf(backfill.toUpperCase(Locale.ROOT)),
                     expired.equals("skip"),
                     Math.ceilDiv(Integer.parseInt(readers), topics.size()),
                     missing(values, format.source()),
@@ -181,7 +196,37 @@ public record SourceSettings(
     /** @param first whether the source has never read a topic of this name */
     public boolean backfills(boolean first) {
         return !(start instanceof Start.Latest)
-                && (backfill == Backfills.ALWAYS || (backfill == Backfills.FIRST && first));
+                && (backfill == Backfills.ALWAYS || (backfill != Backfills.NEVER && first));
+    }
+
+    /**
+     * Whether the offsets at which reading is to start have yet to commit.
+     *
+     * @param all the job's Kafka streams that have committed anything, or those of this source
+     */
+    public boolean startIsOpen(Collection<Reply.StreamOffset> all) {
+        List<Reply.StreamOffset> streams =
+                all.stream().filter(at -> at.source() == sourceNumber()).toList();
+        return new Topic(topic, "", 0).readingsAmong(streams).isEmpty()
+                || (startFor != null
+                        && streams.stream().noneMatch(at -> at.stream().endsWith(":" + startFor)));
+    }
+
+    /** What an operator is told while {@link #startIsOpen}. */
+    public String openStart() {
+        return this + ": where it starts in topic " + topic + " is still open"
+                + (start instanceof Start.Latest
+                        ? ", so it skips the records that are produced until that is fixed"
+                        : "");
+    }
+
+    public String misnamedAdvice(List<String> lacking) {
+        return "If a field is misnamed, mend the job. If it is missing on purpose, and is to have its default, deploy with %s=%s"
+                .formatted(
+                        format.parameter(MISSING),
+                        Stream.concat(missing.stream(), lacking.stream())
+                                .sorted()
+                                .collect(Collectors.joining(",")));
     }
 
     /** Whether both ask the same of the same brokers. */
@@ -194,7 +239,7 @@ public record SourceSettings(
 
     /**
      * The fields that a deploy of these settings must find in the topic's values. A field that the running job looks for in the same
-     * place has been accepted already, and may just be rare.
+     * place has been accepted already, and may just be rare. With other brokers, credentials or another format, it may never have been seen.
      */
     public Set<String> newFields(Collection<SourceSettings> running) {
         Set<String> names = new HashSet<>(format.valueFields());
@@ -203,10 +248,21 @@ public record SourceSettings(
         for (SourceSettings other : running) {
             if (other.sourceNumber() == sourceNumber()
                     && other.topic.equals(topic)
-                    && other.format.envelope().equals(format.envelope()))
-                other.format.valueFields().forEach(names::remove);
+                    && other.format.envelope().equals(format.envelope())
+                    && other.format.registry().equals(format.registry())
+                    && other.access().equals(access()))
+                other.format.valueFields().stream()
+                        .filter(field -> !other.format.dropped().contains(field))
+                        .forEach(names::remove);
         }
         return format.rawField() < 0 ? names : Set.of();
+    }
+
+    /** The settings that decide whether the brokers can be reached. */
+    private Map<String, String> access() {
+        Map<String, String> access = new HashMap<>(passedOn);
+        access.keySet().removeIf(name -> !name.matches("(bootstrap|security|sasl|ssl|config)\\..*"));
+        return access;
     }
 
     /** For clients that may start from any broker that is known. */

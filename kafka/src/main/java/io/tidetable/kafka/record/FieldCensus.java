@@ -32,8 +32,9 @@ public final class FieldCensus {
 
     /** The record that is being added to the batch has this field, which the source lacks. */
     void onUnread(String name, EventBatch batch) {
-        String kept = name.length() > NAME_CHARS ? name.substring(0, NAME_CHARS) : name;
-        if (unread.contains(kept) || unread.size() >= MAX_NAMES) return;
+        if (unread.size() >= MAX_NAMES) return;
+        String kept = printable(name);
+        if (unread.contains(kept)) return;
         synchronized (this) {
             if (!unread.add(kept)) return;
             batch.moveGivenTo(arrived);
@@ -47,11 +48,7 @@ public final class FieldCensus {
     }
 
     public List<String> unread() {
-        return unread.stream()
-                .map(name -> name.replaceAll("[\\p{Cc}\\p{Cs}]", "?"))
-                .distinct()
-                .sorted()
-                .toList();
+        return unread.stream().sorted().toList();
     }
 
     /** Empty until some field has arrived. */
@@ -82,6 +79,11 @@ public final class FieldCensus {
 
     public static String some(List<String> names) {
         int more = names.size() - NAMES_IN_NOTE;
-        return more <= 0 ? names.toString() : names.subList(0, NAMES_IN_NOTE) + " and " + more + " more";
+        return names.stream().limit(NAMES_IN_NOTE).map(FieldCensus::printable).toList()
+                + (more <= 0 ? "" : " and " + more + " more");
+    }
+
+    private static String printable(String name) {
+        return name.substring(0, Math.min(name.length(), NAME_CHARS)).replaceAll("[\\p{Cc}\\p{Cs}]", "?");
     }
 }

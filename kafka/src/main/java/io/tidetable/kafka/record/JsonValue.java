@@ -5,11 +5,13 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
 import io.tidetable.client.json.EventJson;
 import io.tidetable.kafka.common.RecordFormat;
+import io.tidetable.kafka.common.RecordShape;
 import io.tidetable.kafka.common.RegistrySettings;
 import io.tidetable.kafka.registry.RegistryValues;
 import io.tidetable.wire.batch.KafkaEntry;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Reads a record's value as JSON, in the forms that Kafka's producers give it. One thread. */
 final class JsonValue {
@@ -33,6 +35,7 @@ final class JsonValue {
     private final EventJson json;
     private final EventBatch batch;
     private final EventBatch elements;
+    private final RecordShape shape;
 
     /** Paths that the census has been told of. */
     private final Set<String> reported = new HashSet<>();
@@ -40,6 +43,8 @@ final class JsonValue {
     // The members of the present record that the source does not declare.
     private int unread;
     private int unreadOfConnect;
+
+    private boolean hasShape;
 
     /** Of the present event. */
     private Envelope envelope = Envelope.MISSING;
@@ -49,6 +54,7 @@ final class JsonValue {
         this.census = census;
         this.batch = batch;
         paths = format.paths();
+        shape = new RecordShape(format);
         elements = new EventBatch(batch.source());
         // Topics are shared, and tend to carry more than one job needs.
         json = EventJson.ignoringUnknown(this::onUnread).withNestingListener(this::onObject);
@@ -57,16 +63,23 @@ final class JsonValue {
     /**
      * Adds one entry to the batch, which for an array is a {@link KafkaEntry#BUNDLE}.
      *
+     * @param admit is shown the value before it is added, unless it holds nothing but deletes. An array has the names of all its elements.
      * @throws RefusedException naming the cause, and the setting that would cure it
      */
-    void add(byte[] bytes, int from, int to, Parts parts) {
+    void add(byte[] bytes, int from, int to, Parts parts, Consumer<RecordShape> admit) {
         // No JSON starts with a zero.
         boolean framed = to - from > RegistryValues.FRAME_BYTES && bytes[from] == 0;
         int start = framed ? from + RegistryValues.FRAME_BYTES : from;
         startEvent();
+        shape.clear();
+        hasShape = false;
         try {
-            if (EventJson.isArray(bytes, start, to)) addArray(bytes, start, to, parts);
-            else json.add(bytes, start, to, paths, batch, event -> finish(event, parts));
+            if (EventJson.isArray(bytes, start, to)) addArray(bytes, start, to, parts, admit);
+            else
+                json.add(bytes, start, to, paths, batch, event -> {
+                    finish(event, parts);
+                    if (hasShape) admit.accept(shape);
+                });
         } catch (RefusedException e) {
             if (!framed || bytes[start] == '{' || bytes[start] == '[') throw e;
             throw RefusedException.invalid(
@@ -76,12 +89,13 @@ final class JsonValue {
         }
     }
 
-    private void addArray(byte[] bytes, int from, int to, Parts parts) {
+    private void addArray(byte[] bytes, int from, int to, Parts parts, Consumer<RecordShape> admit) {
         try {
             json.addEach(bytes, from, to, paths, elements, event -> {
                 finish(event, parts);
                 startEvent();
             });
+            if (hasShape) admit.accept(shape);
             byte[] bundle = KafkaEntry.BUNDLE.of(elements.toBytes());
             batch.addPacked(bundle, 0, bundle.length);
             census.count(elements);
@@ -106,6 +120,9 @@ final class JsonValue {
             throw RefusedException.invalid(
                     "the value lacks the object that " + format.parameter(RecordFormat.ENVELOPE) + " names");
         parts.fill(event, envelope == Envelope.NULL);
+        if (envelope == Envelope.NULL) return;
+        shape.addFields(event);
+        hasShape = true;
     }
 
     private void onObject(String path, boolean isNull) {
@@ -116,6 +133,7 @@ final class JsonValue {
 
     private void onUnread(String path) {
         unread++;
+        shape.addUnread(path);
         if (format.envelope().isEmpty() && (path.equals("schema") || path.equals("payload"))) unreadOfConnect++;
         if (reported.contains(path)) return;
         if (reported.size() < MAX_REPORTED) reported.add(path);

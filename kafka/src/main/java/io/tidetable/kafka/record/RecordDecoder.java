@@ -4,6 +4,7 @@ import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
 import io.tidetable.kafka.common.RecordFormat;
 import io.tidetable.kafka.common.RecordPart;
+import io.tidetable.kafka.common.RecordShape;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.registry.RegistryValues;
 import io.tidetable.wire.Catalog;
@@ -19,6 +20,28 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns each record into exactly one event, or into one dead letter that says where it came from (R5). One thread. */
 public final class RecordDecoder {
+    /** Sees the names of each value that is about to become an event. */
+    public interface Watch {
+        /**
+         * Whether the record may be added now.
+         *
+         * @throws RefusedException to make it a dead letter
+         */
+        boolean admits(ConsumerRecord<?, ?> record, RecordShape shape);
+
+        /** The record that was last admitted has become an event. */
+        default void onEvent(RecordShape shape) {}
+    }
+
+    public enum Outcome {
+        EVENT,
+        DEAD_LETTER,
+        NOT_ADMITTED
+    }
+
+    @SuppressWarnings("serial")
+    private static final class NotAdmitted extends RuntimeException {}
+
     private static final int CAUSE_CHARS = 2048;
 
     private final RecordFormat format;
@@ -28,6 +51,7 @@ public final class RecordDecoder {
     private final FieldCensus fields;
     private final JsonValue json;
     private final @Nullable RegistryValues registered;
+    private @Nullable RecordShape admitted;
 
     /** For records that are only looked at, or that go to whichever job runs. */
     public RecordDecoder(RecordFormat format, FieldCensus fields) {
@@ -89,17 +113,30 @@ public final class RecordDecoder {
      * @throws org.apache.kafka.common.KafkaException if the record must wait for the schema registry
      */
     public boolean add(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+        return add(record, (_, _) -> true) == Outcome.EVENT;
+    }
+
+    /** The same, but the batch stays as it was if the watch does not admit the record. */
+    public Outcome add(ConsumerRecord<ByteBuffer, ByteBuffer> record, Watch watch) {
+        admitted = null;
         try {
-            decode(record);
-            return true;
+            decode(record, shape -> {
+                if (!watch.admits(record, shape)) throw new NotAdmitted();
+                admitted = shape;
+            });
+            if (admitted != null) watch.onEvent(admitted);
+            return Outcome.EVENT;
+        } catch (NotAdmitted e) {
+            batch.discardEvent();
+            return Outcome.NOT_ADMITTED;
         } catch (RefusedException e) {
             batch.discardEvent();
             reject(KeptRecord.of(record), String.valueOf(e.getMessage()));
-            return false;
+            return Outcome.DEAD_LETTER;
         }
     }
 
-    private void decode(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+    private void decode(ConsumerRecord<ByteBuffer, ByteBuffer> record, Consumer<RecordShape> admit) {
         if (InflatedRecords.isCutShort(record)) throw RefusedException.invalid(InflatedRecords.CUT_SHORT);
         ByteBuffer value = record.value();
         boolean deleted = value == null;
@@ -108,6 +145,7 @@ public final class RecordDecoder {
             int from = value.arrayOffset() + value.position();
             if (registered != null) {
                 deleted = registered.read(value.array(), from, from + value.remaining());
+                if (!deleted) admit.accept(registered.shape());
             } else if (rawField >= 0) {
                 batch.setBytes(rawField, value.array(), from, value.remaining());
             } else {
@@ -115,7 +153,8 @@ public final class RecordDecoder {
                         value.array(),
                         from,
                         from + value.remaining(),
-                        (event, isNull) -> fillParts(record, isNull, event));
+                        (event, isNull) -> fillParts(record, isNull, event),
+                        admit);
                 return;
             }
         }

@@ -4,6 +4,7 @@ import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
 import io.tidetable.kafka.common.RecordFormat;
+import io.tidetable.kafka.common.RecordShape;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -14,6 +15,9 @@ final class Event {
     private final EventBatch batch;
     private final Consumer<String> unread;
 
+    /** Of the schema that is in use. Its reader fills it while it fits the schema to the source. */
+    RecordShape shape;
+
     private boolean foundEnvelope;
     private boolean deleted;
 
@@ -22,6 +26,7 @@ final class Event {
         this.batch = batch;
         this.unread = unread;
         paths = format.paths();
+        shape = new RecordShape(format);
     }
 
     static String child(String path, String name) {
@@ -30,6 +35,7 @@ final class Event {
 
     Optional<Target> field(String path) {
         int number = paths.find(path);
+        if (number >= 0) shape.addField(number);
         return number < 0
                 ? Optional.empty()
                 : Optional.of(new Target(batch, number, batch.source().fields().get(number)));
@@ -45,6 +51,7 @@ final class Event {
 
     void reportUnread(String path) {
         unread.accept(path);
+        shape.addUnread(path);
     }
 
     /** What to run when a value has a record at that path. */

@@ -3,6 +3,7 @@ package io.tidetable.kafka.registry;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
 import io.tidetable.kafka.common.RecordFormat;
+import io.tidetable.kafka.common.RecordShape;
 import io.tidetable.kafka.common.RegistrySettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,12 +24,16 @@ public final class RegistryValues {
         void read(byte[] bytes, int from, int to) throws IOException;
     }
 
+    private record Fitted(ValueReader reader, RecordShape shape) {}
+
+    private final RecordFormat format;
     private final SchemaRegistry registry;
     private final Event event;
-    private final Map<Integer, ValueReader> readers = new HashMap<>();
+    private final Map<Integer, Fitted> readers = new HashMap<>();
 
     /** @param unread is told the paths in each schema that the source does not declare */
     public RegistryValues(RegistrySettings settings, RecordFormat format, EventBatch batch, Consumer<String> unread) {
+        this.format = format;
         registry = new SchemaRegistry(settings);
         event = new Event(format, batch, unread);
     }
@@ -44,16 +49,27 @@ public final class RegistryValues {
             throw RefusedException.invalid("the value does not start with a zero byte and a schema's id");
         int id = ByteBuffer.wrap(bytes).getInt(from + 1);
         if (readers.size() > MAX_SCHEMAS) readers.clear();
-        ValueReader reader = readers.computeIfAbsent(id, this::fetch);
+        Fitted schema = readers.computeIfAbsent(id, this::fit);
+        event.shape = schema.shape;
         event.begin();
         try {
-            reader.read(bytes, from + FRAME_BYTES, to);
+            schema.reader.read(bytes, from + FRAME_BYTES, to);
         } catch (RefusedException e) {
             throw e;
         } catch (IOException | RuntimeException | StackOverflowError e) {
             throw RefusedException.invalid("the value does not fit schema " + id + ": " + e);
         }
         return event.isDeleted();
+    }
+
+    /** Of the value that was last read. */
+    public RecordShape shape() {
+        return event.shape;
+    }
+
+    private Fitted fit(int id) {
+        event.shape = new RecordShape(format);
+        return new Fitted(fetch(id), event.shape);
     }
 
     private ValueReader fetch(int id) {

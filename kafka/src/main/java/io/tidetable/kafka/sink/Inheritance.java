@@ -72,6 +72,20 @@ record Inheritance(
      * @param committed asks the brokers for a predecessor's cursor for a topic
      */
     Optional<OutputCursor> handedOver(String topic, BiFunction<Predecessor, String, Optional<SinkProgress>> committed) {
+        return handover(topic, committed).map(Handover::cursor);
+    }
+
+    /** Whether that sink, or the sink of another restore, has written a record that the backup lacks. */
+    boolean wentPastBackup(String topic, BiFunction<Predecessor, String, Optional<SinkProgress>> committed) {
+        return handover(topic, committed).filter(Handover::isPastBackup).isPresent();
+    }
+
+    private record Handover(OutputCursor cursor, boolean isPastBackup) {}
+
+    private Optional<Handover> handover(
+            String topic, BiFunction<Predecessor, String, Optional<SinkProgress>> committed) {
+        boolean isTheirTopic =
+                predecessors.stream().anyMatch(each -> each.topic().equals(topic));
         for (int place = predecessors.size() - 1; place >= 0; place--) {
             Predecessor each = predecessors.get(place);
             long restoredFrom = before(place);
@@ -82,9 +96,20 @@ record Inheritance(
                     .findFirst()
                     .orElse(null);
             if (found == null) continue;
-            return Optional.of(found.cursor().cluster() == 0 ? bound(found.cursor(), each.cluster()) : found.cursor());
+            OutputCursor cursor =
+                    found.cursor().cluster() == 0 ? bound(found.cursor(), each.cluster()) : found.cursor();
+            if (covers(cursor)) return Optional.of(new Handover(cursor, isTheirTopic && isPastBackup(cursor)));
+            // A cluster that was restored from that predecessor has gone on to records of its own.
+            boolean repeats =
+                    cursor.cluster() != cluster && committed.apply(each, topic).isPresent();
+            return Optional.of(new Handover(firstAfter(place), repeats));
         }
         return Optional.empty();
+    }
+
+    /** Whether the cursor is in a predecessor's records. */
+    boolean covers(OutputCursor cursor) {
+        return predecessors.stream().anyMatch(each -> each.cluster() == cursor.cluster());
     }
 
     /** Whether a predecessor's cursor has passed a record that its backup lacks. */
@@ -129,10 +154,14 @@ record Inheritance(
                 .toList();
         OutputPage page = new OutputSlices(cursor.cluster(), output, cursor, slices).page(limit);
         if (!page.records().isEmpty() || page.missed().isPresent()) return page;
-        OutputCursor next = bound(
+        return new OutputPage(List.of(), Optional.empty(), firstAfter(place), 0, false);
+    }
+
+    /** Before the first record of the cluster that follows the predecessor at that place. */
+    OutputCursor firstAfter(int place) {
+        return bound(
                 OutputCursor.afterRestored(),
                 place + 1 < predecessors.size() ? predecessors.get(place + 1).cluster() : cluster);
-        return new OutputPage(List.of(), Optional.empty(), next, 0, false);
     }
 
     private Reply.OutputSlice slice(Predecessor from, int shard, OutputCursor cursor, int limit) {

@@ -2,7 +2,9 @@ package io.tidetable.kafka.sink;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.client.ClientOptions;
+import io.tidetable.core.spi.input.NextVersion;
 import io.tidetable.core.spi.input.Sources;
+import io.tidetable.kafka.common.Objections;
 import io.tidetable.kafka.common.SinkSettings;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
@@ -26,6 +28,8 @@ public final class KafkaSinks implements AutoCloseable {
     private final MeterRegistry meters;
     private final long defaultBudgetBytes;
     private final Map<Sink.Task, Sink> running = new ConcurrentHashMap<>();
+    private volatile List<SinkSettings> all = List.of();
+    private volatile boolean restoring;
     private boolean closed;
 
     /**
@@ -45,10 +49,32 @@ public final class KafkaSinks implements AutoCloseable {
         SinkSettings.parseAll(parameters, catalog);
     }
 
+    /**
+     * Asks the brokers about the sinks that are not among those. Blocks for as long as {@link Objections} allows.
+     *
+     * @throws IllegalArgumentException if a topic is missing, or the credentials are refused
+     */
+    public static void probe(NextVersion next, List<SinkSettings> unchanged) {
+        try (var objections = new Objections()) {
+            for (SinkSettings sink : SinkSettings.parseAll(next.job().parameters(), next.catalog()))
+                if (unchanged.stream().noneMatch(sink::writesAs))
+                    objections.ask(sink, sink::explain, () -> SinkWriter.objection(sink));
+            objections.requireNone();
+        }
+    }
+
+    /** The same, against the running job. A restore is not held up, since nobody can give it another parameter. */
+    public void probe(NextVersion next) {
+        if (!restoring && next.kind() != NextVersion.Kind.RESTORE) probe(next, all);
+    }
+
     /** Call after each change of the job or the members. It does not block. */
     public synchronized void follow(Sources.Plan plan, Sources.Positions positions) {
         if (closed) return;
-        List<Sink.Task> own = SinkSettings.parseAll(plan.parameters(), plan.catalog()).stream()
+        all = SinkSettings.parseAll(plan.parameters(), plan.catalog());
+        restoring = plan.parameters().stream()
+                .anyMatch(parameter -> parameter.name().equals(JobSpec.RESTORING));
+        List<Sink.Task> own = all.stream()
                 .filter(settings -> writerOf(settings.output(), plan.nodes()).equals(Optional.of(self)))
                 .map(settings -> new Sink.Task(
                         settings,

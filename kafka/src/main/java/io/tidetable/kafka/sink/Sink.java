@@ -85,7 +85,9 @@ final class Sink implements AutoCloseable {
         try {
             while (!closed) {
                 try (var writer = new SinkWriter(settings, streams, brokers)) {
-                    write(new SinkPump(writer.transactions(), writer.start(), pages, pageSize, backlog, streams));
+                    write(
+                            new SinkPump(writer.transactions(), writer.start(), pages, pageSize, backlog, streams),
+                            new SinkResends(cluster, settings.output()));
                 } catch (RuntimeException e) {
                     pageSize.onFailed();
                     pause("cannot write to topic " + settings.topic(), e);
@@ -113,10 +115,11 @@ final class Sink implements AutoCloseable {
     }
 
     /** Keeps its writer while the output cannot be read. With a new one for each try, a node that is cut off would keep fencing its successor. */
-    private void write(SinkPump pump) throws InterruptedException {
+    private void write(SinkPump pump, SinkResends resends) throws InterruptedException {
         while (!closed) {
             try {
                 pump.step();
+                resends.serve(task.positions(), pump);
                 trouble = null;
             } catch (RefusedException e) {
                 pause("cannot read the output, or store a dead letter", e);

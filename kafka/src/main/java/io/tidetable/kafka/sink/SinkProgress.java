@@ -2,6 +2,7 @@ package io.tidetable.kafka.sink;
 
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
@@ -15,12 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param missedRecords how many were dropped before they were written, in all the sink's life
  * @param missedMore whether there were others, whose number is unknown
  * @param restoredFrom the cluster whose backup the sink's had been restored from when the sink began, or 0
+ * @param resentLetter the key of a dead letter whose record has been written, and which may not have been deleted yet; or empty
  */
-record SinkProgress(OutputCursor cursor, long missedRecords, boolean missedMore, long restoredFrom) {
-    private static final Pattern SAVED = Pattern.compile("(\\S+) ([0-9]{1,18})( more)?(?: from ([0-9a-f]{1,16}))?");
+record SinkProgress(
+        OutputCursor cursor, long missedRecords, boolean missedMore, long restoredFrom, String resentLetter) {
+    private static final Pattern SAVED =
+            Pattern.compile("(\\S+) ([0-9]{1,18})( more)?(?: from ([0-9a-f]{1,16}))?(?: resent (.+))?");
 
     static SinkProgress at(OutputCursor cursor, long restoredFrom) {
-        return new SinkProgress(cursor, 0, false, restoredFrom);
+        return new SinkProgress(cursor, 0, false, restoredFrom, "");
     }
 
     /** Empty for an offset that no sink committed, as when Kafka's tools have reset the group. */
@@ -31,19 +35,25 @@ record SinkProgress(OutputCursor cursor, long missedRecords, boolean missedMore,
                 OutputCursor.parse(saved.group(1)),
                 Long.parseLong(saved.group(2)),
                 saved.group(3) != null,
-                saved.group(4) == null ? 0 : Long.parseUnsignedLong(saved.group(4), 16)));
+                saved.group(4) == null ? 0 : Long.parseUnsignedLong(saved.group(4), 16),
+                Objects.requireNonNullElse(saved.group(5), "")));
     }
 
     SinkProgress after(OutputPage page, int refused) {
         OptionalLong gap = page.missed().map(OutputPage.Missed::records).orElse(OptionalLong.of(0));
         return new SinkProgress(
-                page.next(), missedRecords + gap.orElse(0) + refused, missedMore || gap.isEmpty(), restoredFrom);
+                page.next(), missedRecords + gap.orElse(0) + refused, missedMore || gap.isEmpty(), restoredFrom, "");
+    }
+
+    SinkProgress afterResending(String letter) {
+        return new SinkProgress(cursor, Math.max(0, missedRecords - 1), missedMore, restoredFrom, letter);
     }
 
     OffsetAndMetadata toOffset() {
         return new OffsetAndMetadata(
                 cursor.completeEpoch(),
                 cursor + " " + missedRecords + (missedMore ? " more" : "")
-                        + (restoredFrom == 0 ? "" : " from %x".formatted(restoredFrom)));
+                        + (restoredFrom == 0 ? "" : " from %x".formatted(restoredFrom))
+                        + (resentLetter.isEmpty() ? "" : " resent " + resentLetter));
     }
 }

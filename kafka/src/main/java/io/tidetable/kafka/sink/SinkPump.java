@@ -1,7 +1,9 @@
 package io.tidetable.kafka.sink;
 
 import io.tidetable.client.OutputPage;
+import io.tidetable.client.OutputRecord;
 import java.time.Duration;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +23,8 @@ final class SinkPump {
     private final SinkBacklog backlog;
     private final Refusals refusals;
     private SinkProgress progress;
+    private String undeletedLetter;
+    private boolean hasLeftBackup;
     private long writtenNanos = System.nanoTime() - RENEWAL.toNanos();
 
     /** Takes the records that the brokers refuse. */
@@ -31,6 +35,9 @@ final class SinkPump {
          * @param alone a page with just that record
          */
         void keep(OutputPage alone, String cause);
+
+        /** Returns once the dead letter with that key is deleted. It may be gone already. */
+        void delete(String letter);
     }
 
     SinkPump(
@@ -46,16 +53,34 @@ final class SinkPump {
         this.pageSize = pageSize;
         this.backlog = backlog;
         progress = from;
+        undeletedLetter = from.resentLetter();
         backlog.moved(from);
     }
 
+    /** Writes a dead letter's record, and then deletes the letter. The transaction names the letter, so a successor completes that. */
+    void resend(String letter, OutputRecord record) {
+        SinkProgress after = progress.afterResending(letter);
+        if (transactions.write(List.of(record), after).isPresent()) return;
+        progress = after;
+        backlog.moved(after);
+        undeletedLetter = letter;
+        forgetResent();
+    }
+
+    void forgetResent() {
+        if (!undeletedLetter.isEmpty()) refusals.delete(undeletedLetter);
+        undeletedLetter = "";
+    }
+
     void step() {
+        forgetResent();
         SinkQueue.Held next = queue.first(pageSize.records());
         OutputPage page = next.page();
         boolean due = System.nanoTime() - writtenNanos >= RENEWAL.toNanos()
                 || page.next().cluster() != progress.cursor().cluster();
         if (!due && page.records().isEmpty() && page.missed().isEmpty()) queue.remove(page);
         else {
+            if (!hasLeftBackup && !page.records().isEmpty()) hasLeftBackup = transactions.leaveBackup(page.next());
             long beganNanos = System.nanoTime();
             if (!write(page)) return;
             pageSize.onWritten(

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * no broker. One thread, but for {@link #problem}.
  */
 final class SinkReporter {
-    /** A sink that keeps up reports this often, or this many times within its output's time. So no record waits for a report. */
+    /** A sink that has nothing to write reports this often, or this many times within its output's time. So no record waits for a report. */
     private static final long REPORT_MILLIS = 10_000, REPORTS_PER_KEEP = 8;
 
     private final Sink.Task task;
@@ -45,7 +45,10 @@ final class SinkReporter {
         boolean owesBackup = own == null && (written != null || last.cursor().isEmpty()) && overdue.inherits();
         if (owesBackup) overdue.countInherited(written, now.join());
         else overdue.dropInherited();
-        boolean isNews = !stored.topic().equals(topic)
+        // A deploy may drop the sink only once the cluster knows that all records have been written.
+        boolean hasWritten = own != null && reachedMillis > 0 && !own.toString().equals(last.cursor());
+        boolean isNews = hasWritten
+                || !stored.topic().equals(topic)
                 || overdue.isFull() != last.full()
                 || owesBackup != last.owesBackup()
                 || overdue.records() != last.overdueRecords()

@@ -34,7 +34,7 @@ record SinkStart(
         String named = isNamed(used) ? settings.start().split("@", 2)[0] : "";
         if (!topicIsNew && !named.endsWith(REPEAT) && predecessorWentPastBackup())
             throw new IllegalStateException(
-                    ("the cluster that was backed up wrote records to it after the backup, and this cluster"
+                    ("the cluster that was backed up, or another restore of it, wrote records to it after the backup, and this cluster"
                                     + " makes those again when it gets the same input. To go on, name a new topic, or accept that they come twice:"
                                     + " deploy with %s=oldest%s%s")
                             .formatted(settings.startParameter(), REPEAT, id(used)));
@@ -53,12 +53,8 @@ record SinkStart(
     }
 
     private boolean predecessorWentPastBackup() {
-        if (inheritance.predecessors().stream().noneMatch(each -> each.topic().equals(settings.topic()))) return false;
         try {
-            return inheritance
-                    .handedOver(settings.topic(), committed)
-                    .filter(inheritance::isPastBackup)
-                    .isPresent();
+            return inheritance.wentPastBackup(settings.topic(), committed);
         } catch (GroupAuthorizationException e) {
             // There is no telling, and the advice on a start names the missing right.
             return false;

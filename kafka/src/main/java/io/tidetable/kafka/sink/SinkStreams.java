@@ -5,6 +5,7 @@ import io.tidetable.client.Futures;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.Update;
 import io.tidetable.kafka.common.StreamStates;
 import io.tidetable.kafka.upgrade.ReleasedSinkStarts;
 import io.tidetable.wire.Catalog;
@@ -46,6 +47,11 @@ record SinkStreams(Tidetable cluster, String output) implements SinkPump.Refusal
         var batch = new EventBatch(cluster.source(Catalog.LETTER_SOURCE), BatchKind.KAFKA_RECORDS);
         batch.addPacked(letter, 0, letter.length);
         set(SinkState.refusalStream(output), _ -> new StreamState(LastRefused.CODEC.encode(refused)), batch);
+    }
+
+    @Override
+    public void delete(String letter) {
+        cluster.session().update(Update.of(Catalog.DEAD_LETTERS, letter).delete());
     }
 
     /** Commits the batch together with the changed state, unless the stream has that state already. */

@@ -19,6 +19,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
@@ -38,9 +39,9 @@ record SinkTransactions(
      * backup does not write them again.
      *
      * @param restoredFrom as in that sink's {@link SinkProgress}
-     * @param follower this cluster
+     * @param firstOwn before this cluster's first record
      */
-    record PredecessorGroup(ConsumerGroupMetadata group, long restoredFrom, long follower) {}
+    record PredecessorGroup(ConsumerGroupMetadata group, long restoredFrom, OutputCursor firstOwn) {}
 
     /** A record that failed, and its place among those of its transaction. */
     record Refusal(int index, Exception cause) {}
@@ -56,7 +57,7 @@ record SinkTransactions(
             send(records, failure);
             if (!records.isEmpty())
                 predecessor
-                        .filter(old -> after.cursor().cluster() != old.follower)
+                        .filter(old -> after.cursor().cluster() != old.firstOwn.cluster())
                         .ifPresent(old -> offer(SinkProgress.at(after.cursor(), old.restoredFrom), old.group));
             commit(after);
             return Optional.empty();
@@ -68,6 +69,26 @@ record SinkTransactions(
             producer.abortTransaction();
             return Optional.of(first);
         }
+    }
+
+    /**
+     * If the sink is about to write past the backup's records, says so in the predecessor's group. Another restore of the same backup then sees
+     * that the topic has records which it may make again.
+     *
+     * @return whether there is nothing more to tell that group
+     */
+    boolean leaveBackup(OutputCursor to) {
+        PredecessorGroup old = predecessor.orElse(null);
+        if (old == null || to.cluster() != old.firstOwn.cluster()) return old == null;
+        try {
+            producer.beginTransaction();
+            offer(SinkProgress.at(old.firstOwn, old.restoredFrom), old.group);
+            producer.commitTransaction();
+        } catch (GroupAuthorizationException e) {
+            // A sink that writes none of the backup's records need not have the right to that group.
+            producer.abortTransaction();
+        }
+        return true;
     }
 
     private static boolean isRefusal(Throwable failure) {

@@ -2,6 +2,7 @@ package io.tidetable.kafka.sink;
 
 import io.tidetable.client.Tidetable;
 import io.tidetable.kafka.common.KnownBrokers;
+import io.tidetable.kafka.common.Objections;
 import io.tidetable.kafka.common.SinkSettings;
 import io.tidetable.wire.catalog.Predecessor;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -61,6 +63,19 @@ final class SinkWriter implements AutoCloseable {
         }
     }
 
+    /** Why a deploy of that sink must be refused, if it must. */
+    static Optional<String> objection(SinkSettings settings) throws InterruptedException {
+        var consumer = consumer(settings, "check");
+        try {
+            if (!consumer.partitionsFor(settings.topic(), Objections.SILENCE).isEmpty()) return Optional.empty();
+            Thread.sleep(Objections.NEWS_DELAY);
+            if (!consumer.partitionsFor(settings.topic(), Objections.SILENCE).isEmpty()) return Optional.empty();
+            return Optional.of("the brokers have no topic '" + settings.topic() + "'");
+        } finally {
+            consumer.close(CloseOptions.timeout(Duration.ZERO));
+        }
+    }
+
     private static KafkaConsumer<byte[], byte[]> consumer(SinkSettings settings, String id) {
         var bytes = new ByteArrayDeserializer();
         return new KafkaConsumer<>(settings.consumerConfig(id), bytes, bytes);
@@ -81,7 +96,7 @@ final class SinkWriter implements AutoCloseable {
             return Optional.of(new SinkTransactions.PredecessorGroup(
                     consumer.groupMetadata(),
                     inheritance.before(all.size() - 1),
-                    cluster.map().cluster()));
+                    inheritance.firstAfter(all.size() - 1)));
         }
     }
 
@@ -93,6 +108,8 @@ final class SinkWriter implements AutoCloseable {
                 // One that was saved while this cluster was still empty knows nothing of the backup that it has taken
                 // since.
                 .filter(own -> own.restoredFrom() == inheritance.restoredFrom())
+                // A restore of this cluster's backup has written to the topic since.
+                .filter(own -> SinkPages.isOwn(own.cursor(), cluster) || inheritance.covers(own.cursor()))
                 .orElseGet(() -> {
                     boolean isNew = consumer.endOffsets(partitions(consumer), PATIENCE).values().stream()
                             .allMatch(end -> end == 0);

@@ -24,6 +24,7 @@ import org.apache.kafka.common.TopicPartition;
 final class Assignment implements AutoCloseable {
     private final List<PartitionStream> streams = new ArrayList<>();
     private final Map<Reader, Thread> readers = new LinkedHashMap<>();
+    private final FieldExaminer examiner;
 
     Assignment(
             Feed.Task task,
@@ -34,6 +35,7 @@ final class Assignment implements AutoCloseable {
             FieldCensus fields,
             Runnable endReading) {
         SourceSettings settings = task.settings();
+        examiner = new FieldExaminer(task, brokers, topic);
         var options = ProducerOptions.of(settings.source().name())
                 .withPendingBytes(task.pendingBytes() / Math.max(1, partitions.size()));
         partitions.forEach((partition, progress) -> streams.add(new PartitionStream(
@@ -41,7 +43,8 @@ final class Assignment implements AutoCloseable {
                 progress,
                 cluster,
                 () -> committed(task, topic, partition.partition()),
-                new LogCheck(tail -> Brokers.hasExcluded(settings.through(brokers), partition, tail)),
+                new LogCheck(tail -> Brokers.compare(settings.through(brokers), partition, tail)),
+                new FieldWatch(settings, examiner::examine),
                 options.withStream(topic.stream(partition.partition()), 0),
                 task.inEventTime())));
         int threads = Math.min(settings.readers(), streams.size());
@@ -84,9 +87,18 @@ final class Assignment implements AutoCloseable {
                 .filter(Objects::nonNull);
     }
 
+    /** The numbers of the partitions whose logs are taken on trust. Any thread. */
+    List<Integer> unproven() {
+        return streams.stream()
+                .filter(stream -> stream.check.isUnproven())
+                .map(stream -> stream.partition.partition())
+                .toList();
+    }
+
     /** Does not wait: a reader that goes on a little beside its successor does no harm (R1). */
     @Override
     public void close() {
+        examiner.close();
         readers.forEach((reader, thread) -> {
             reader.stop();
             thread.interrupt();

@@ -12,8 +12,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <pre>
  * UNKNOWN, STARTING -> BULK    the committed position lies in the history
- * UNKNOWN -> LIVE              it does not
- * STARTING -> HANDOVER         it does not
+ * UNKNOWN, STARTING -> LIVE    it does not
  * BULK -> HANDOVER             the last pass has committed
  * HANDOVER -> LIVE             reading starts again from the committed position
  * </pre>
@@ -59,8 +58,7 @@ final class Backfill {
         return history;
     }
 
-    /** Whether records that wait in Kafka are no lag. */
-    boolean excusesLag() {
+    boolean isUnderWay() {
         return phase != Phase.UNKNOWN && phase != Phase.LIVE;
     }
 
@@ -69,8 +67,8 @@ final class Backfill {
         committed = offset;
         if (phase == Phase.UNKNOWN || phase == Phase.STARTING) {
             history = stored;
-            phase = offset < stored.until ? Phase.BULK : phase == Phase.STARTING ? Phase.HANDOVER : Phase.LIVE;
-            if (excusesLag()) history = new History(stored.from, Math.max(end, stored.until));
+            phase = offset < stored.until ? Phase.BULK : Phase.LIVE;
+            if (isUnderWay()) history = new History(stored.from, Math.max(end, stored.until));
             pass = new History(offset, history.until);
             older = newer = new Sample(leftOffsets(), now);
         }
@@ -97,7 +95,7 @@ final class Backfill {
     /** A partition counts as live once it has committed all that Kafka held at the handover. */
     TopicProgress.Backfill progress(long now) {
         long read = Math.max(0, Math.min(committed, history.until) - history.from);
-        if (!excusesLag() && leftOffsets() == 0) return TopicProgress.Backfill.of(0, read, 0, 0);
+        if (!isUnderWay() && leftOffsets() == 0) return TopicProgress.Backfill.of(0, read, 0, 0);
         if (phase == Phase.STARTING) return TopicProgress.Backfill.of(1, 0, 0, 0);
         if (now - newer.nanos > PACE_NANOS) {
             older = newer;

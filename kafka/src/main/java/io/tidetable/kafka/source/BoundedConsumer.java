@@ -1,15 +1,16 @@
 package io.tidetable.kafka.source;
 
-import java.util.Collection;
-import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.record.InflatedRecords;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.internals.AbstractFetch;
@@ -28,6 +29,7 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 final class BoundedConsumer {
     private static final Field DELEGATE = field(KafkaConsumer.class, "delegate");
     private static final Field FETCHER = field(ClassicKafkaConsumer.class, "fetcher");
+    private static final Field METADATA = field(ClassicKafkaConsumer.class, "metadata");
     private static final Field BUFFER = field(AbstractFetch.class, "fetchBuffer");
     private static final Field FETCHES = field(FetchBuffer.class, "completedFetches");
     private static final Field BATCHES = field(CompletedFetch.class, "batches");
@@ -35,14 +37,23 @@ final class BoundedConsumer {
     private BoundedConsumer() {}
 
     /** @param budget must be renewed before each poll */
-    static KafkaConsumer<ByteBuffer, ByteBuffer> of(SourceSettings settings, int fetchBytes, PollBudget budget) {
-        Map<String, Object> config = settings.consumerConfig(fetchBytes);
+    static KafkaConsumer<ByteBuffer, ByteBuffer> of(Map<String, Object> settings, PollBudget budget) {
+        Map<String, Object> config = new HashMap<>(settings);
         // A source joins no group, so this only chooses the consumer's class.
         config.put(ConsumerConfig.GROUP_PROTOCOL_CONFIG, "classic");
         var consumer = new KafkaConsumer<>(config, budget, budget);
         try {
             FETCHES.set(BUFFER.get(FETCHER.get(DELEGATE.get(consumer))), new Fetches());
             return consumer;
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** No public call names the topic id that fetches use, and a broker that we asked might lag behind the consumer's. */
+    static Metadata metadataOf(KafkaConsumer<?, ?> consumer) {
+        try {
+            return (Metadata) METADATA.get(DELEGATE.get(consumer));
         } catch (IllegalAccessException e) {
             throw new IllegalStateException(e);
         }

@@ -48,11 +48,11 @@ public final class Brokers implements AutoCloseable {
                 .topic();
     }
 
-    /** Whether the log has a record that the tail {@link ReadTail#excludes excludes}. The log must reach past the tail. */
-    static boolean hasExcluded(SourceSettings settings, TopicPartition partition, ReadTail tail) {
+    /** Compares the log with what was read. The log must reach past the tail. */
+    static LogCheck.Evidence compare(SourceSettings settings, TopicPartition partition, ReadTail tail) {
         var bytes = new PollBudget();
         Duration patience = Duration.ofMillis(TIMEOUT_MILLIS);
-        try (var consumer = BoundedConsumer.of(settings, CHECK_FETCH_BYTES, bytes)) {
+        try (var consumer = BoundedConsumer.of(settings.consumerConfig(CHECK_FETCH_BYTES), bytes)) {
             long next = tail.recent().getFirst().offset();
             OffsetAndTimestamp newer = tail.datedFrom() >= next || tail.newestMillis() == Long.MAX_VALUE
                     ? null
@@ -66,14 +66,18 @@ public final class Brokers implements AutoCloseable {
                             .get(partition)));
             consumer.assign(List.of(partition));
             consumer.seek(partition, next);
+            boolean witnessed = false;
             while (next <= tail.recent().getLast().offset()) {
                 bytes.renew();
-                for (var record : consumer.poll(patience)) if (tail.excludes(record)) return true;
+                for (var record : consumer.poll(patience)) {
+                    if (tail.excludes(record)) return LogCheck.Evidence.AGAINST;
+                    witnessed |= tail.includes(record);
+                }
                 long reached = consumer.position(partition);
                 if (reached == next) throw new TimeoutException("the leader of " + partition + " sends no records");
                 next = reached;
             }
-            return false;
+            return witnessed ? LogCheck.Evidence.FOR : LogCheck.Evidence.NONE;
         }
     }
 
@@ -104,20 +108,27 @@ public final class Brokers implements AutoCloseable {
     }
 
     /**
-     * Each start has the epoch of the present leader, so that a loss before the first record is read is noticed too.
+     * Each start has the epoch of the present leader, so that a loss before the first record is read is noticed too. Open
+     * transactions do not count, or a start behind one would come before records that it is to leave out.
      *
-     * @throws IllegalArgumentException if the start names a place that the topic lacks
+     * @throws IllegalArgumentException if the start names a place that the topic lacks, or lacks so far
      */
     Map<TopicPartition, Position> starts(Topic topic, Start start) throws ExecutionException, InterruptedException {
+        Instant now = Instant.now();
         // Asked first, or a record that came between the two questions would be too new for a time and too old for the
         // end.
-        Map<TopicPartition, Position> ends = offsets(topic.all(), OffsetSpec.latest());
+        Map<TopicPartition, Position> ends = writtenEnds(topic.all());
         Map<TopicPartition, Position> chosen = switch (start) {
             case Start.Latest _ -> Map.of();
             case Start.Time(Instant time) ->
-                offsets(topic.all(), OffsetSpec.forTimestamp(Math.max(0, time.toEpochMilli())));
+                offsets(
+                        topic.all(),
+                        OffsetSpec.forTimestamp(Math.max(0, time.toEpochMilli())),
+                        IsolationLevel.READ_UNCOMMITTED);
             case Start.Earliest _, Start.Offsets _ -> offsets(topic.all(), OffsetSpec.earliest());
         };
+        if (start instanceof Start.Time(Instant time) && time.isAfter(now) && chosen.size() < ends.size())
+            throw new IllegalArgumentException("start names the time " + time + ", which has yet to come");
         Map<TopicPartition, Position> starts = new HashMap<>(ends);
         chosen.forEach((partition, at) -> starts.merge(
                 partition, at, (end, _) -> new Position(Math.max(end.leaderEpoch(), at.leaderEpoch()), at.offset())));

@@ -59,6 +59,15 @@ final class Feed implements AutoCloseable {
             positions.list(settings.sourceNumber(), prefix, streams::complete);
             return streams;
         }
+
+        boolean startIsOpen() throws InterruptedException {
+            try {
+                return settings.startIsOpen(
+                        streams(Catalog.KAFKA_STREAM_PREFIX).get().values());
+            } catch (ExecutionException e) {
+                throw new IllegalStateException(e);
+            }
+        }
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
@@ -88,13 +97,14 @@ final class Feed implements AutoCloseable {
     /** A reading that a reader has found it cannot follow. */
     private volatile @Nullable Topic lost;
 
-    /** Whether a backfill is being set up. The source has never read the topic, so no reader misses its records yet. */
+    /** Whether a backfill that excuses lag is being set up. The source has never read the topic, so no reader misses its records yet. */
     private volatile boolean starting;
 
     /** Why the last survey did not confirm the topic. */
     private volatile @Nullable String doubt;
 
     private volatile @Nullable String trouble;
+    private volatile boolean startIsOpen;
     private volatile boolean closed;
 
     Feed(Task task, ClientOptions clientOptions, FieldCensus fields, MeterRegistry registry) {
@@ -110,7 +120,9 @@ final class Feed implements AutoCloseable {
                 .daemon()
                 .unstarted(this::run);
         var _ = task.streams(new Topic(settings.topic(), "", 0).namePrefix())
-                .thenAccept(streams -> starting = streams.isEmpty() && settings.backfills(true));
+                .thenAccept(streams -> starting = streams.isEmpty()
+                        && settings.backfills(true)
+                        && settings.backfill().excusesLag());
         thread.start();
     }
 
@@ -125,7 +137,7 @@ final class Feed implements AutoCloseable {
         if (known == null) return unknownAgeNanos(now);
         boolean sound = isSound();
         return known.values().stream()
-                .filter(progress -> !(sound && isBackfilling(progress, now)))
+                .filter(progress -> !(sound && isExcused(progress, now)))
                 .mapToLong(progress -> progress.backlogNanos(now))
                 .reduce(undescribedNanos(now), Math::max);
     }
@@ -138,8 +150,8 @@ final class Feed implements AutoCloseable {
     }
 
     /** P6 counts a stream that is pushed back on for running ahead of the watermark, in a backfill too. */
-    private boolean isBackfilling(Progress progress, long now) {
-        return progress.isBackfilling() && !(task.inEventTime() && progress.stalled(now));
+    private boolean isExcused(Progress progress, long now) {
+        return progress.isExcused() && !(task.inEventTime() && progress.stalled(now));
     }
 
     private boolean isStarting() {
@@ -170,7 +182,7 @@ final class Feed implements AutoCloseable {
         long unsentNanos = undescribedNanos(now);
         boolean sound = isSound();
         for (Map.Entry<TopicPartition, Progress> own : partitions.entrySet()) {
-            if (sound && isBackfilling(own.getValue(), now)) continue;
+            if (sound && isExcused(own.getValue(), now)) continue;
             List<Sources.Step> steps = new ArrayList<>();
             unsentNanos = Math.max(unsentNanos, own.getValue().lag(now, steps));
             if (!steps.isEmpty())
@@ -237,8 +249,22 @@ final class Feed implements AutoCloseable {
         return problems;
     }
 
+    List<String> notes() {
+        List<String> notes = new ArrayList<>();
+        if (startIsOpen) notes.add(settings.openStart());
+        fields.note(settings.missing()).ifPresent(note -> notes.add(settings + ": " + note));
+        Assignment reading = assignment;
+        if (reading != null && !reading.unproven().isEmpty())
+            notes.add(
+                    ("%s: the last records that were read from partitions %s of topic %s are gone, so nothing proves that those logs"
+                                    + " are the ones that were read. If the topic has been restored from a snapshot, rewind the source")
+                            .formatted(settings, reading.unproven(), settings.topic()));
+        return notes;
+    }
+
     private void run() {
         try {
+            startIsOpen = task.startIsOpen();
             while (!closed) {
                 try (Tidetable cluster = Tidetable.connect(clientOptions);
                         var probes = new Probes(settings, brokers)) {
@@ -267,6 +293,7 @@ final class Feed implements AutoCloseable {
                     // Kafka's admin client would wait for minutes on a connection whose other end is gone.
                     if (e.getCause() instanceof TimeoutException) probes.dropClients();
                 }
+                if (startIsOpen) startIsOpen = task.startIsOpen();
                 meters.show(fields);
                 // The round trips to a distant broker count as part of the pause, or its answers would grow too old.
                 Thread.sleep(trouble == null ? PROBE.minusNanos(System.nanoTime() - beganNanos) : RETRY);
@@ -323,7 +350,8 @@ final class Feed implements AutoCloseable {
                         new Progress(
                                 System.nanoTime(),
                                 task.patienceNanos(),
-                                starting ? Backfill.Phase.STARTING : Backfill.Phase.UNKNOWN));
+                                starting ? Backfill.Phase.STARTING : Backfill.Phase.UNKNOWN,
+                                settings.backfill().excusesLag()));
             }
             synchronized (this) {
                 partitions = own;

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -62,27 +61,33 @@ final class FieldSample {
         if (!anyEvent && census.lacking().containsAll(source.format().valueFields())) return Optional.empty();
         List<String> missing =
                 census.lacking().stream().filter(doubted::contains).toList();
-        if (missing.isEmpty() || census.unread().isEmpty()) return Optional.empty();
+        Stream<String> dropped = source.format().valueFields().stream()
+                .filter(field -> source.format().dropped().contains(field)
+                        && !census.lacking().contains(field));
+        List<String> unread = Stream.concat(census.unread().stream(), dropped).toList();
+        if (missing.isEmpty() || unread.isEmpty()) return Optional.empty();
         return Optional.of(
-                ("none of the %d newest records of topic %s has the fields %s, and the job does not know their %s. If a field is"
-                                + " misnamed, mend the job. If it is missing on purpose, and is to have its default, deploy with %s=%s")
+                "none of the %d newest records of topic %s has the fields %s, and the job does not know their %s. %s"
                         .formatted(
                                 records.size(),
                                 source.topic(),
                                 FieldCensus.some(missing),
-                                FieldCensus.some(census.unread()),
-                                source.format().parameter(SourceSettings.MISSING),
-                                Stream.concat(source.missing().stream(), missing.stream())
-                                        .sorted()
-                                        .collect(Collectors.joining(","))));
+                                FieldCensus.some(unread),
+                                source.misnamedAdvice(missing)));
     }
 
-    private static List<ConsumerRecord<ByteBuffer, ByteBuffer>> newest(SourceSettings source, Duration patience) {
+    static List<ConsumerRecord<ByteBuffer, ByteBuffer>> newest(SourceSettings source, Duration patience) {
+        return from(source, Map.of(), patience);
+    }
 
+    /** @param offsets where to begin, by partition. If it is empty, the sample is of all partitions' newest records. */
+    static List<ConsumerRecord<ByteBuffer, ByteBuffer>> from(
+            SourceSettings source, Map<Integer, Long> offsets, Duration patience) {
         var bytes = new PollBudget();
-        var consumer = BoundedConsumer.of(source, FETCH_BYTES, bytes);
+        var consumer = BoundedConsumer.of(source.consumerConfig(FETCH_BYTES), bytes);
         try {
             List<TopicPartition> all = consumer.partitionsFor(source.topic(), patience).stream()
+                    .filter(each -> offsets.isEmpty() || offsets.containsKey(each.partition()))
                     .map(each -> new TopicPartition(each.topic(), each.partition()))
                     .toList();
             Map<TopicPartition, Long> starts = consumer.beginningOffsets(all, patience);
@@ -97,7 +102,9 @@ final class FieldSample {
                         partition,
                         Math.max(
                                 starts.getOrDefault(partition, 0L),
-                                ends.getOrDefault(partition, 0L) - RECORDS / sampled.size()));
+                                offsets.getOrDefault(
+                                        partition.partition(),
+                                        ends.getOrDefault(partition, 0L) - RECORDS / sampled.size())));
             List<ConsumerRecord<ByteBuffer, ByteBuffer>> records = new ArrayList<>();
             for (long size = 0;
                     size < BYTES

@@ -5,6 +5,7 @@ import io.tidetable.client.ClientOptions;
 import io.tidetable.core.spi.input.NextVersion;
 import io.tidetable.core.spi.input.Sources;
 import io.tidetable.kafka.common.SourceSettings;
+import io.tidetable.kafka.common.Topic;
 import io.tidetable.kafka.record.FieldCensus;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
@@ -15,8 +16,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads this node's share of the Kafka topics that the job's parameters name, and sends each partition into the cluster
@@ -37,6 +41,8 @@ public final class KafkaSources implements Sources, AutoCloseable {
     /** The running job's sources. What is known of their fields outlasts the feeds, which each change of nodes replaces. */
     private final Map<SourceSettings, FieldCensus> running = new ConcurrentHashMap<>();
 
+    private final Map<Feed.Task, PausedStart> pausedStarts = new ConcurrentHashMap<>();
+    private volatile @Nullable Positions positions;
     private volatile boolean fetches;
     private volatile boolean restoring;
     private boolean closed;
@@ -60,24 +66,47 @@ public final class KafkaSources implements Sources, AutoCloseable {
 
     /** For a cluster's first job. Blocks, and refuses only a misnamed field. */
     public static void probeFields(List<JobSpec.Parameter> parameters, Catalog catalog) {
-        TopicProbe.requireFields(SourceSettings.parseAll(parameters, catalog));
+        TopicProbe.ofFirstVersion(TopicProbe.Job.FOUNDING).require(SourceSettings.parseAll(parameters, catalog));
     }
 
     /** As {@link #probe}, for a job that has no process yet. */
     public static void probeFirst(NextVersion first) {
-        TopicProbe.requireFit(SourceSettings.parseAll(first.job().parameters(), first.catalog()), List.of());
+        TopicProbe.ofFirstVersion(TopicProbe.Job.WITHOUT_INPUT)
+                .require(SourceSettings.parseAll(first.job().parameters(), first.catalog()));
     }
 
-    /** The job that ends a restore has been running with its fields, and nobody could give it another parameter. */
     @Override
     public void probe(NextVersion next) {
-        List<SourceSettings> sources = SourceSettings.parseAll(next.job().parameters(), next.catalog());
-        if (restoring) TopicProbe.requireReadable(sources);
-        else TopicProbe.requireFit(sources, List.copyOf(running.keySet()));
+        var past = new CompletableFuture<Past>();
+        Objects.requireNonNull(positions, "a controller follows its job before it judges another")
+                .past(past::complete);
+        TopicProbe.Job job = restoring
+                ? TopicProbe.Job.RESTORING
+                : past.join().hadInput() ? TopicProbe.Job.WITH_INPUT : TopicProbe.Job.WITHOUT_INPUT;
+        new TopicProbe(job, List.copyOf(running.keySet()), past.join().kafkaStreams())
+                .require(SourceSettings.parseAll(next.job().parameters(), next.catalog()));
     }
 
     @Override
-    public synchronized void follow(Plan plan, Positions positions) {
+    public List<String> openStarts(List<JobSpec.Parameter> parameters, Catalog catalog, Past past) {
+        return SourceSettings.parseAll(parameters, catalog).stream()
+                .filter(source -> source.startIsOpen(past.kafkaStreams()))
+                .map(SourceSettings::openStart)
+                .toList();
+    }
+
+    @Override
+    public void follow(Plan plan, Positions positions) {
+        follow(plan, positions, false);
+    }
+
+    @Override
+    public void pause(Plan plan, Positions positions) {
+        follow(plan, positions, true);
+    }
+
+    private synchronized void follow(Plan plan, Positions positions, boolean paused) {
+        this.positions = positions;
         if (closed) return;
         long patienceNanos = TimeUnit.MILLISECONDS.toNanos((long) FRESH_INTERVALS * plan.intervalMillis());
         Map<SourceSettings, Feed.Task> tasks = new HashMap<>();
@@ -104,6 +133,9 @@ public final class KafkaSources implements Sources, AutoCloseable {
                                 positions));
             }
         }
+
+        fixStarts(paused ? List.copyOf(tasks.values()) : List.of());
+        if (paused) tasks.clear();
         feeds.forEach((source, feed) -> {
             if (feed.task().equals(tasks.get(source))) return;
             feeds.remove(source);
@@ -111,6 +143,19 @@ public final class KafkaSources implements Sources, AutoCloseable {
         });
         tasks.forEach((source, task) ->
                 feeds.computeIfAbsent(source, _ -> new Feed(task, clientOptions, fieldsOf(task.settings()), meters)));
+    }
+
+    /** A start is fixed by the node that will read the topic's first partition. */
+    private void fixStarts(List<Feed.Task> paused) {
+        pausedStarts.forEach((task, start) -> {
+            if (paused.contains(task)) return;
+            pausedStarts.remove(task);
+            start.close();
+        });
+        for (Feed.Task task : paused)
+            if (!new Topic(task.settings().topic(), "", 1)
+                    .share(task.nodes(), self)
+                    .isEmpty()) pausedStarts.computeIfAbsent(task, _ -> new PausedStart(task, clientOptions));
     }
 
     private FieldCensus fieldsOf(SourceSettings settings) {
@@ -142,17 +187,19 @@ public final class KafkaSources implements Sources, AutoCloseable {
         feeds.forEach((source, feed) -> feed.problems()
                 .forEach(problem ->
                         problems.add(Problem.Code.KAFKA_SOURCE.fault(feed.task().settings() + ": " + problem))));
-        running.forEach((settings, fields) -> {
-            if (feeds.containsKey(settings))
-                fields.note(settings.missing())
-                        .ifPresent(note -> problems.add(Problem.Code.KAFKA_SOURCE.note(settings + ": " + note)));
-        });
+        feeds.values()
+                .forEach(feed -> feed.notes().forEach(note -> problems.add(Problem.Code.KAFKA_SOURCE.note(note))));
+        pausedStarts
+                .values()
+                .forEach(start ->
+                        start.problem().map(Problem.Code.KAFKA_SOURCE::fault).ifPresent(problems::add));
         return problems;
     }
 
     @Override
     public synchronized void close() {
         closed = true;
+        fixStarts(List.of());
         feeds.values().forEach(Feed::close);
         feeds.clear();
     }

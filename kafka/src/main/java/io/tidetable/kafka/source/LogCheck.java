@@ -3,7 +3,7 @@ package io.tidetable.kafka.source;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
@@ -20,9 +20,18 @@ final class LogCheck {
         DIFFERENT
     }
 
+    /** What a log that lacks the last record that was read says about being the same. */
+    enum Evidence {
+        /** It has another of the tail's records. */
+        FOR,
+        /** It has a record that the tail {@link ReadTail#excludes excludes}. */
+        AGAINST,
+        NONE
+    }
+
     private static final int UNSEEN = -2;
 
-    private final Predicate<ReadTail> hasExcluded;
+    private final Function<ReadTail, Evidence> compare;
     private State state = State.SAME;
     private ReadTail tail = ReadTail.NONE;
 
@@ -30,10 +39,11 @@ final class LogCheck {
     private int leaderEpoch = UNSEEN;
 
     private long silences;
+    private volatile boolean unproven;
 
-    /** @param hasExcluded asks the brokers whether the log has a record that the tail {@link ReadTail#excludes excludes} */
-    LogCheck(Predicate<ReadTail> hasExcluded) {
-        this.hasExcluded = hasExcluded;
+    /** @param compare asks the brokers */
+    LogCheck(Function<ReadTail, Evidence> compare) {
+        this.compare = compare;
     }
 
     State state() {
@@ -76,7 +86,10 @@ final class LogCheck {
             boolean found = !records.isEmpty() && isFetching(records.getFirst().offset());
             // If it is gone, compaction has been there, or else the log is another one with a marker or an aborted
             // record there.
-            state = (found ? tail.excludes(records.getFirst()) : hasExcluded.test(tail)) ? State.DIFFERENT : State.SAME;
+            Evidence evidence =
+                    !found ? compare.apply(tail) : tail.excludes(records.getFirst()) ? Evidence.AGAINST : Evidence.FOR;
+            state = evidence == Evidence.AGAINST ? State.DIFFERENT : State.SAME;
+            if (evidence == Evidence.NONE) unproven = true;
             if (leaderEpoch == UNSEEN && !records.isEmpty()) leaderEpoch = epochOf(records.getFirst());
             return Verdict.GO_BACK;
         }
@@ -97,11 +110,17 @@ final class LogCheck {
 
     /** The last record that was read has expired. */
     void onExpired() {
+        unproven = true;
         state = State.SAME;
     }
 
     /** The log ends before the last record that was read. */
     void onTooShort() {
         state = State.DIFFERENT;
+    }
+
+    /** Whether any check has found none of the last records that were read. Any thread. */
+    boolean isUnproven() {
+        return unproven;
     }
 }

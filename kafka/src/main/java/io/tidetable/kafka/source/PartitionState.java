@@ -3,6 +3,8 @@ package io.tidetable.kafka.source;
 import io.tidetable.kafka.upgrade.ReleasedMarks;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.batch.StreamState;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.StoredCodec;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -22,12 +24,17 @@ record PartitionState(
         boolean withAborted,
         ReadTail tail,
         EpochHistory history,
-        Backfill.History backfill) {
+        Backfill.History backfill,
+        @Since(Format.V7) FieldHistory fields) {
     private static final StoredCodec<PartitionState> CODEC = StoredCodec.of(PartitionState.class);
+
+    static PartitionState of(StreamState state) {
+        return CODEC.decode(state.bytes());
+    }
 
     /** For a stream that has a state, and a reader that goes on from it with that isolation. */
     static PartitionState resume(Reply.StreamOffset stream, boolean withAborted) {
-        PartitionState stored = CODEC.decode(stream.state().bytes());
+        PartitionState stored = of(stream.state());
         Position at = Position.of(stream.nextOffset());
         boolean continues = stored.next.equals(at) && stored.withAborted == withAborted;
         return new PartitionState(
@@ -36,7 +43,8 @@ record PartitionState(
                 withAborted,
                 continues ? stored.tail : stored.tail.onlyLast(),
                 stored.history,
-                stored.backfill);
+                stored.backfill,
+                stored.fields);
     }
 
     /** For a stream that has no state, because nothing has been read yet, or nothing since release 0.6.0. */
@@ -54,20 +62,21 @@ record PartitionState(
                 withAborted,
                 tail,
                 new EpochHistory(at.leaderEpoch(), Position.of(marks.epochEnd())),
-                Backfill.History.NONE);
+                Backfill.History.NONE,
+                at.offset() == 0 ? FieldHistory.NEW : FieldHistory.UNKNOWN);
     }
 
     /** @param records all between this state's position and that one */
     PartitionState after(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, Position reached) {
         EpochHistory epochs = history;
         for (var record : records) epochs = epochs.with(record.leaderEpoch().orElse(-1), record.offset());
-        return new PartitionState(topicId, reached, withAborted, tail.with(records), epochs, backfill);
+        return new PartitionState(topicId, reached, withAborted, tail.with(records), epochs, backfill, fields);
     }
 
     /** Past offsets that have expired. */
     PartitionState skippingTo(long offset) {
         return new PartitionState(
-                topicId, next.advance(offset, Optional.empty()), withAborted, ReadTail.NONE, history, backfill);
+                topicId, next.advance(offset, Optional.empty()), withAborted, ReadTail.NONE, history, backfill, fields);
     }
 
     /** Back where the leader says that its log parts from what was read, unless {@link EpochHistory#partingAt that is in doubt}. */
@@ -79,11 +88,16 @@ record PartitionState(
                         withAborted,
                         ReadTail.NONE,
                         epochs,
-                        Backfill.History.NONE));
+                        Backfill.History.NONE,
+                        fields));
     }
 
     PartitionState with(Backfill.History offsets) {
-        return new PartitionState(topicId, next, withAborted, tail, history, offsets);
+        return new PartitionState(topicId, next, withAborted, tail, history, offsets, fields);
+    }
+
+    PartitionState with(FieldHistory known) {
+        return new PartitionState(topicId, next, withAborted, tail, history, backfill, known);
     }
 
     StreamState toStreamState() {

@@ -39,6 +39,7 @@ final class PartitionStream {
     final Progress progress;
     final LogCheck check;
 
+    private final FieldWatch fields;
     private final Tidetable cluster;
     private final Supplier<CompletableFuture<Optional<PartitionState>>> committed;
     private final ProducerOptions options;
@@ -82,6 +83,7 @@ final class PartitionStream {
             Tidetable cluster,
             Supplier<CompletableFuture<Optional<PartitionState>>> committed,
             LogCheck check,
+            FieldWatch fields,
             ProducerOptions options,
             boolean inEventTime) {
         this.inEventTime = inEventTime;
@@ -90,6 +92,7 @@ final class PartitionStream {
         this.cluster = cluster;
         this.committed = committed;
         this.check = check;
+        this.fields = fields;
 
         this.options = options;
     }
@@ -102,7 +105,7 @@ final class PartitionStream {
             if (progress.hasUncommitted()) return false;
             rewindAfter(Duration.ZERO);
         }
-        if (producer != null) return finishJump(events) && !isHeldUp(producer);
+        if (producer != null) return finishJump(events) && !isHeldUp(producer) && !fields.holdsBack();
         if (System.nanoTime() - resumeNanos < 0) return false;
         if (position == null) position = committed.get();
         if (!position.isDone()) return false;
@@ -120,8 +123,9 @@ final class PartitionStream {
         producer = cluster.producer((bulk ? options.asBulk() : options).withStream(options.stream(), offset));
         handed = stored;
         check.startFrom(stored.tail());
+        fields.startFrom(stored.fields());
         seek.accept(stored.next());
-        return true;
+        return !fields.holdsBack();
     }
 
     private boolean isHeldUp(Producer sender) {
@@ -150,14 +154,23 @@ final class PartitionStream {
      * Adds the records to the batch, which then covers every offset before {@code next}. A full batch is sent. The caller must
      * {@link #flush} the rest before it uses the decoder for anything else.
      *
-     * @return as {@link #flush} does
+     * @return as {@link #flush} does, and also false if it has stopped at a record that must wait
      */
     boolean add(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, OffsetAndMetadata next, RecordDecoder events)
             throws InterruptedException {
         int first = 0;
         for (int end = 1; end <= records.size(); end++) {
             ConsumerRecord<ByteBuffer, ByteBuffer> record = records.get(end - 1);
-            events.add(record);
+            if (events.add(record, fields) == RecordDecoder.Outcome.NOT_ADMITTED) {
+                var before = records.subList(first, end - 1);
+                if (!before.isEmpty())
+                    onDecoded(
+                            before,
+                            before.getLast().offset() + 1,
+                            before.getLast().leaderEpoch());
+                var _ = flush(events);
+                return false;
+            }
             if (events.batch().sizeBytes() < BATCH_BYTES) continue;
             onDecoded(records.subList(first, end), record.offset() + 1, record.leaderEpoch());
             if (!flush(events)) return false;
@@ -226,7 +239,9 @@ final class PartitionStream {
         if (producer != null && to > producer.nextOffset()) {
             AtomicBoolean flag = broken;
             CompletableFuture<Long> sent = producer.send(
-                    events.batch(), to, after.with(progress.history()).toStreamState());
+                    events.batch(),
+                    to,
+                    after.with(progress.history()).with(fields.history()).toStreamState());
             handed = after;
             sentBytes += events.batch().sizeBytes();
             progress.onHanded(to, System.nanoTime());
@@ -285,6 +300,7 @@ final class PartitionStream {
     /** Any thread. */
     @Nullable
     String problem() {
-        return problem;
+        String own = problem;
+        return own != null ? own : fields.problem();
     }
 }

@@ -32,6 +32,7 @@ final class Progress {
     private final Deque<Sample> ends = new ArrayDeque<>();
     private final Deque<Batch> uncommitted = new ArrayDeque<>();
     private final Backfill backfill;
+    private final boolean excusesBackfill;
     private long closedTimestampNanos;
 
     /** When the last question that the broker has answered was asked, and when the answer came. */
@@ -58,10 +59,12 @@ final class Progress {
 
     /** @param patienceNanos the age from which input makes reads stale; nothing is known yet, so it starts at that */
     Progress(long now, long patienceNanos) {
-        this(now, patienceNanos, Backfill.Phase.UNKNOWN);
+        this(now, patienceNanos, Backfill.Phase.UNKNOWN, false);
     }
 
-    Progress(long now, long patienceNanos, Backfill.Phase phase) {
+    /** @param excusesBackfill whether the records that wait during a backfill are no lag */
+    Progress(long now, long patienceNanos, Backfill.Phase phase, boolean excusesBackfill) {
+        this.excusesBackfill = excusesBackfill;
         backfill = new Backfill(phase);
         this.patienceNanos = patienceNanos;
         closedTimestampNanos = now - patienceNanos;
@@ -101,7 +104,7 @@ final class Progress {
     /** Whether old records may be still to come. Those behind an open transaction are no lag, but the watermark must wait for them. */
     synchronized boolean behind(long now) {
         return written > end
-                || backfill.excusesLag()
+                || backfill.isUnderWay()
                 || backfill.leftOffsets() > 0
                 || backlogNanos(now) > patienceNanos;
     }
@@ -119,16 +122,16 @@ final class Progress {
 
     /** As {@link #onRewound}, with the history that committed with the offset. Returns whether what follows is bulk input. */
     synchronized boolean resume(long offset, Backfill.History history, long now) {
-        boolean excused = backfill.excusesLag();
+        boolean excused = isExcused() && backfill.phase() != Backfill.Phase.STARTING;
         backfill.resume(history, Position.offsetIn(offset), end, now);
         onRewound(offset, now);
         // What Kafka held at its last answer is the end of the history, and live input begins after that.
-        if (excused && !backfill.excusesLag()) closedTimestampNanos = Math.max(closedTimestampNanos, answeredNanos);
-        return backfill.excusesLag();
+        if (excused && !backfill.isUnderWay()) closedTimestampNanos = Math.max(closedTimestampNanos, answeredNanos);
+        return backfill.isUnderWay();
     }
 
-    synchronized boolean isBackfilling() {
-        return backfill.excusesLag();
+    synchronized boolean isExcused() {
+        return excusesBackfill && backfill.isUnderWay();
     }
 
     synchronized boolean isHandingOver() {

@@ -39,11 +39,15 @@ record ReadTail(List<RecordFingerprint> recent, long datedFrom, long newestMilli
         return new ReadTail(last().stream().toList(), NONE.datedFrom, 0, false);
     }
 
+    boolean includes(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+        return recent.stream().anyMatch(read -> read.matches(record));
+    }
+
     /** Whether that record cannot be of the log that was read. */
     boolean excludes(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         if (recent.isEmpty() || record.offset() > recent.getLast().offset()) return false;
         return record.offset() >= recent.getFirst().offset()
-                ? recent.stream().noneMatch(read -> read.matches(record))
+                ? !includes(record)
                 : record.offset() >= datedFrom && record.timestamp() > newestMillis;
     }
 

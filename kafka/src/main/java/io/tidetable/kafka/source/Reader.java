@@ -101,9 +101,8 @@ final class Reader implements Runnable {
     }
 
     private void consume() throws InterruptedException {
-        SourceSettings reaching = settings.through(brokers);
-        var watch = new TopicIdCheck(topic, reaching);
-        var consumer = BoundedConsumer.of(reaching, fetchBytes, watch);
+        var watch = new TopicWatch(topic);
+        var consumer = watch.openConsumer(settings.through(brokers).consumerConfig(fetchBytes));
         try {
             consumer.assign(streams.keySet());
             // Polling needs a position for each, though none is fetched until the cluster has given the real one.
@@ -119,7 +118,7 @@ final class Reader implements Runnable {
         }
     }
 
-    private void readOnce(KafkaConsumer<ByteBuffer, ByteBuffer> consumer, TopicIdCheck watch)
+    private void readOnce(KafkaConsumer<ByteBuffer, ByteBuffer> consumer, TopicWatch watch)
             throws InterruptedException {
         List<PartitionStream> ready = new ArrayList<>();
         for (PartitionStream stream : streams.values()) {
@@ -144,7 +143,8 @@ final class Reader implements Runnable {
         ready.removeIf(stream -> stream.check.state() != LogCheck.State.SAME);
         boolean allCaughtUp = true;
         for (PartitionStream stream : ready) {
-            boolean caughtUp = consumer.currentLag(stream.partition).orElse(-1) == 0;
+            // The lag is negative after a start behind a transaction that is still open.
+            boolean caughtUp = consumer.currentLag(stream.partition).orElse(1) <= 0;
             if (caughtUp) stream.onCaughtUp(fetched.contains(stream.partition) ? Duration.ZERO : gathering);
             if (caughtUp || !fetched.isEmpty()) problem = null;
             allCaughtUp &= caughtUp;
@@ -159,7 +159,7 @@ final class Reader implements Runnable {
      * @return the partitions that had records
      */
     private Set<TopicPartition> pollSeveral(
-            KafkaConsumer<ByteBuffer, ByteBuffer> consumer, TopicIdCheck watch, List<PartitionStream> ready)
+            KafkaConsumer<ByteBuffer, ByteBuffer> consumer, TopicWatch watch, List<PartitionStream> ready)
             throws InterruptedException {
         Set<TopicPartition> fetched = new HashSet<>();
         var batch = new OpenBatch(events, stream -> seekToHanded(consumer, stream));
@@ -226,8 +226,7 @@ final class Reader implements Runnable {
     }
 
     /** Where the last record read is gone, the leader is first asked where the logs part. If it can say, this throws that. */
-    private void stopIfReplaced(KafkaConsumer<?, ?> consumer, TopicIdCheck watch, PartitionStream stream)
-            throws InterruptedException {
+    private void stopIfReplaced(KafkaConsumer<?, ?> consumer, TopicWatch watch, PartitionStream stream) {
         if (stream.check.state() != LogCheck.State.DIFFERENT) return;
         try {
             long accepted = consumer.position(stream.partition, Duration.ZERO);

@@ -1,90 +1,78 @@
 package io.tidetable.kafka.source;
 
+import io.tidetable.kafka.common.Objections;
+import io.tidetable.kafka.common.RegistrySettings;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.common.Start;
 import io.tidetable.kafka.common.Topic;
+import io.tidetable.kafka.registry.SchemaRegistry;
+import io.tidetable.wire.Reply;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.errors.AuthenticationException;
-import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
- * Asks the brokers about a deploy's topics, since a source that cannot be read makes every read stale. Only their answer
- * refuses a deploy. Their silence does not, as it may be an outage that the source will outlast.
+ * Gathers the {@link Objections} to the sources of a job's next version, since a source that cannot be read makes every read stale.
+ *
+ * @param running the sources of the version that is replaced. One that stays as it is must not hold up a deploy, which may be the
+ *     cure for something else.
+ * @param streams the job's Kafka streams
  */
-public final class TopicProbe {
-    /** For all questions together, and inside the time for which the controller waits for a job to define itself. */
-    private static final Duration PATIENCE = Duration.ofSeconds(7);
-
-    /** For one answer, so that silent brokers hold a deploy up for no longer. */
-    private static final Duration SILENCE = Duration.ofSeconds(3);
-
-    /** A broker hears of a topic a moment after its creation has been acknowledged. */
-    private static final Duration NEWS_DELAY = Duration.ofSeconds(1);
-
-    private interface Question {
-        Optional<String> objection(SourceSettings source);
+record TopicProbe(Job job, List<SourceSettings> running, List<Reply.StreamOffset> streams) {
+    /** What the job has done so far. */
+    enum Job {
+        /** Its cluster is being founded, and may be older than its topics. */
+        FOUNDING,
+        /** It has been running with its fields, and nobody can give it another parameter. */
+        RESTORING,
+        WITHOUT_INPUT,
+        WITH_INPUT
     }
 
-    private TopicProbe() {}
+    /** Fewer offsets than this are read within about the time that a new source takes to start. */
+    private static final long LONG_HISTORY = 100_000;
+
+    static TopicProbe ofFirstVersion(Job job) {
+        return new TopicProbe(job, List.of(), List.of());
+    }
 
     /** @throws IllegalArgumentException naming the source and the cause, and no secret */
-    public static void requireReadable(List<SourceSettings> sources) {
-        require(sources, TopicProbe::objection);
-    }
-
-    /**
-     * As {@link #requireReadable}, and also refuses a {@link FieldSample misnamed field}.
-     *
-     * @param running the sources of the job that the deploy replaces. One that stays as it is must not hold up a deploy, which may be
-     *     the cure for something else.
-     */
-    static void requireFit(List<SourceSettings> sources, Collection<SourceSettings> running) {
-        require(
-                sources,
-                source -> running.stream().anyMatch(source::readsAs) ? Optional.empty() : objection(source),
-                source -> FieldSample.objection(source, source.newFields(running), SILENCE));
-    }
-
-    /** For a cluster's first job, whose topics may be set up later.  */
-    static void requireFields(List<SourceSettings> sources) {
-        require(sources, source -> FieldSample.objection(source, source.newFields(List.of()), SILENCE));
-    }
-
-    /** Asks all questions at once. One that has no answer in time counts for nothing. */
-    private static void require(List<SourceSettings> sources, Question... questions) {
-        var threads = Executors.newVirtualThreadPerTaskExecutor();
-        try {
-            List<CompletableFuture<Optional<String>>> answers = Stream.of(questions)
-                    .flatMap(question -> sources.stream()
-                            .map(source -> CompletableFuture.supplyAsync(
-                                            () -> question.objection(source).map(why -> source + ": " + why), threads)
-                                    .completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)))
-                    .toList();
-            for (var answer : answers) {
-                if (answer.join().isPresent())
-                    throw new IllegalArgumentException(answer.join().get());
+    void require(List<SourceSettings> sources) {
+        try (var objections = new Objections()) {
+            for (SourceSettings source : sources) {
+                if (job != Job.FOUNDING && running.stream().noneMatch(source::readsAs)) {
+                    objections.ask(source, source::explain, () -> unusableSetting(source));
+                    objections.ask(source, source::explain, () -> brokersObjection(source));
+                }
+                if (job == Job.RESTORING) continue;
+                Optional<RegistrySettings> registry = source.format().registry();
+                if (job != Job.FOUNDING
+                        && registry.isPresent()
+                        && running.stream()
+                                .noneMatch(other -> other.format().registry().equals(registry)))
+                    objections.ask(source, source::explain, () -> {
+                        new SchemaRegistry(registry.get()).requireLogin();
+                        return Optional.empty();
+                    });
+                objections.ask(
+                        source,
+                        source::explain,
+                        () -> FieldSample.objection(source, source.newFields(running), Objections.SILENCE));
             }
-        } finally {
-            var _ = threads.shutdownNow();
+            objections.requireNone();
         }
-    }
-
-    private static Optional<String> objection(SourceSettings source) {
-        return unusableSetting(source).or(() -> brokersObjection(source));
     }
 
     /** Some settings fail only as a client is made, such as a trust store that is missing. Making a consumer asks no broker. */
@@ -98,25 +86,48 @@ public final class TopicProbe {
         }
     }
 
-    private static Optional<String> brokersObjection(SourceSettings source) {
+    private Optional<String> brokersObjection(SourceSettings source) throws ExecutionException, InterruptedException {
         try (var brokers = new Brokers(source)) {
-            Topic topic = describe(brokers);
-            String reading = source.startFor();
-            if (source.start() instanceof Start.Offsets && (reading == null || reading.startsWith(topic.id())))
-                brokers.starts(topic, source.start());
-            return Optional.empty();
+            return startObjection(source, describe(brokers), brokers);
         } catch (ExecutionException e) {
-            return switch (e.getCause()) {
-                case UnknownTopicOrPartitionException _ ->
-                    Optional.of("the brokers have no topic '" + source.topic() + "'");
-                case AuthenticationException _, AuthorizationException _ -> Optional.of(source.explain(e));
-                case null, default -> Optional.empty();
-            };
+            if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) throw e;
+            return Optional.of("the brokers have no topic '" + source.topic() + "'");
         } catch (IllegalArgumentException e) {
             return Optional.of(source.explain(e));
-        } catch (KafkaException | InterruptedException e) {
-            return Optional.empty();
         }
+    }
+
+    /** A start that has been used stays among the parameters, and Kafka may long have deleted its offsets. So it is not judged. */
+    private Optional<String> startObjection(SourceSettings source, Topic topic, Brokers brokers)
+            throws ExecutionException, InterruptedException {
+        List<Reply.StreamOffset> own = streams.stream()
+                .filter(at -> at.source() == source.sourceNumber())
+                .toList();
+        String reading = source.startFor();
+        if (job == Job.RESTORING || !source.startIsOpen(own)) return Optional.empty();
+        Start start = reading == null || reading.startsWith(topic.id()) ? source.start() : new Start.Earliest();
+        Map<TopicPartition, Position> firsts = brokers.offsets(topic.all(), OffsetSpec.earliest());
+        Map<TopicPartition, Position> ends = brokers.offsets(topic.all(), OffsetSpec.latest());
+        long history = 0;
+        for (var each : brokers.starts(topic, start).entrySet()) {
+            Position at = each.getValue();
+            long first = firsts.getOrDefault(each.getKey(), at).offset();
+            if (start instanceof Start.Offsets && at.offset() < first)
+                return Optional.of("start names offset %d of partition %d, which now begins at %d"
+                        .formatted(at.offset(), each.getKey().partition(), first));
+            history += Math.max(0, ends.getOrDefault(each.getKey(), at).offset() - at.offset());
+        }
+        boolean surprises = job == Job.WITH_INPUT
+                && source.backfill() == SourceSettings.Backfills.UNSET
+                && topic.readingsAmong(own).isEmpty();
+        if (!surprises || history < LONG_HISTORY) return Optional.empty();
+        return Optional.of(String.format(
+                Locale.ROOT,
+                "topic %s has %,d offsets to be read first, and the job may have readers. To have reads marked stale until then, so that the"
+                        + " Redis port refuses plain reads, deploy with %s=stale. To leave reads unmarked though they lack those records, deploy with %<s=first",
+                topic.name(),
+                history,
+                source.format().parameter(SourceSettings.BACKFILL)));
     }
 
     private static boolean namesKnownHost(SourceSettings source) {
@@ -131,7 +142,7 @@ public final class TopicProbe {
             return brokers.describe(null);
         } catch (ExecutionException e) {
             if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) throw e;
-            Thread.sleep(NEWS_DELAY);
+            Thread.sleep(Objections.NEWS_DELAY);
             return brokers.describe(null);
         }
     }

@@ -5,16 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.kafka.source.Brokers;
 import io.tidetable.kafka.source.KafkaSources;
-import io.tidetable.kafka.source.TopicProbe;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.provider.FileConfigProvider;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -79,10 +84,16 @@ class SourceSettingsTest {
     }
 
     @Test
-    void soIsATrustStoreThatIsMissing() {
-        SourceSettings settings = parse(
-                with("kafka.events.security.protocol", "SSL", "kafka.events.ssl.truststore.location", "no-such-file"));
-        assertThatThrownBy(() -> TopicProbe.requireReadable(List.of(settings))).hasMessageContaining("no-such-file");
+    void theIsolationLevelMayComeFromAConfigProvider(@TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("provided"), "level=read_uncommitted");
+        SourceSettings settings = parse(with(
+                "kafka.events.config.providers",
+                "file",
+                "kafka.events.config.providers.file.class",
+                FileConfigProvider.class.getName(),
+                "kafka.events.isolation.level",
+                "${file:" + file + ":level}"));
+        assertThat(settings.isolation()).isEqualTo(IsolationLevel.READ_UNCOMMITTED);
     }
 
     @Test

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputPage;
+import io.tidetable.client.OutputRecord;
 import io.tidetable.kafka.common.SinkSettings;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.catalog.Predecessor;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -36,6 +39,9 @@ import org.junit.jupiter.api.Test;
 class SinkPumpTest {
     private static final SinkSettings SETTINGS =
             new SinkSettings("out", "out", "", "", Map.of("bootstrap.servers", "127.0.0.1:1"));
+
+    private static final OutputCursor OF_A_RESTORE =
+            OutputCursor.afterRestored().movedTo(-1, 0, 0, new long[Outputs.SHARDS]);
 
     private final FakeLog log = new FakeLog();
     private final PageSize pageSize = new PageSize();
@@ -173,6 +179,37 @@ class SinkPumpTest {
     }
 
     @Test
+    void aSecondRestoreSeesThatTheFirstHasWrittenRecordsOfItsOwn() {
+        log.add("ab", "c");
+        run(pump(log.inheritance().oldest().orElseThrow()));
+        assertThat(log.inheritance().wentPastBackup("out", (_, _) -> committed("old")))
+                .isFalse();
+        assertThat(transactions().leaveBackup(OF_A_RESTORE)).isTrue();
+        assertThat(log.inheritance().wentPastBackup("out", (_, _) -> committed("old")))
+                .isTrue();
+    }
+
+    @Test
+    void aLetterStaysWhileItsRecordIsRefusedAndGoesOnceThatIsWrittenThoughTheWriterFails() {
+        log.add("X");
+        OutputCursor oldest = log.inheritance().oldest().orElseThrow();
+        OutputRecord record = log.inheritance().read(oldest, 100).records().getFirst();
+        SinkPump pump = pump(oldest);
+        run(pump);
+        pump.resend(letters.getFirst(), record);
+        assertThat(letters).hasSize(1);
+
+        refusing = false;
+        lettersFail = true;
+        assertThatThrownBy(() -> pump.resend(letters.getFirst(), record)).hasMessage("no quorum");
+        lettersFail = false;
+        run(pump(committed()));
+        assertThat(written()).isEqualTo("X");
+        assertThat(letters).isEmpty();
+        assertThat(committed().missedRecords()).isZero();
+    }
+
+    @Test
     void aCursorThatASpareSavedBeforeItsRestoreIsPassedOver() {
         Predecessor first = log.add("a", "b");
         Predecessor spare = log.add("c");
@@ -213,16 +250,33 @@ class SinkPumpTest {
     }
 
     private SinkPump pump(OutputCursor from) {
-        var old = new SinkTransactions.PredecessorGroup(group("old"), 0, -1);
+        return pump(SinkProgress.at(from, 0));
+    }
+
+    private SinkTransactions transactions() {
+        var old = new SinkTransactions.PredecessorGroup(group("old"), 0, OF_A_RESTORE);
+        return new SinkTransactions(SETTINGS, producer, group("id"), Optional.of(old));
+    }
+
+    private SinkPump pump(SinkProgress from) {
         return new SinkPump(
-                new SinkTransactions(SETTINGS, producer, group("id"), Optional.of(old)),
-                SinkProgress.at(from, 0),
+                transactions(),
+                from,
                 log,
                 pageSize,
                 new SinkBacklog("out", new SimpleMeterRegistry()),
-                (alone, cause) -> {
-                    if (lettersFail) throw new IllegalStateException("no quorum");
-                    letters.add(alone.records().getFirst().key() + ": " + cause);
+                new SinkPump.Refusals() {
+                    @Override
+                    public void keep(OutputPage alone, String cause) {
+                        if (lettersFail) throw new IllegalStateException("no quorum");
+                        letters.add(alone.records().getFirst().key() + ": " + cause);
+                    }
+
+                    @Override
+                    public void delete(String letter) {
+                        if (lettersFail) throw new IllegalStateException("no quorum");
+                        letters.remove(letter);
+                    }
                 });
     }
 

@@ -20,7 +20,7 @@ class BackfillTest {
         assertThat(passEndsWith(1110, 1120)).isEqualTo(Phase.HANDOVER);
 
         backfill.resume(backfill.history(), 1110, 1120, 0);
-        assertThat(backfill.excusesLag()).isFalse();
+        assertThat(backfill.isUnderWay()).isFalse();
         assertThat(backfill.progress(0).partitions()).isOne();
         passEndsWith(1120, 1130);
         assertThat(backfill.progress(0).partitions()).isZero();

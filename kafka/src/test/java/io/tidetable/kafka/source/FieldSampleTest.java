@@ -47,6 +47,20 @@ class FieldSampleTest {
                 .containsExactly("id");
     }
 
+    @Test
+    void allFieldsAreLookedForAgainIfTheRunningSettingsMayNotHaveShownAnyRecord() {
+        List<String> id = List.of("id");
+        SourceSettings avro = source(id, "format", "avro", "schema.registry.url", "http://127.0.0.1:1");
+        assertThat(avro.newFields(List.of(SOURCE))).containsExactly("id");
+        assertThat(source(id, "format", "avro", "schema.registry.url", "http://127.0.0.1:2")
+                        .newFields(List.of(avro)))
+                .containsExactly("id");
+        assertThat(source(id, "bootstrap.servers", "127.0.0.1:2").newFields(List.of(SOURCE)))
+                .containsExactly("id");
+        assertThat(source(id, "max.poll.records", "9").newFields(List.of(SOURCE)))
+                .isEmpty();
+    }
+
     private static Optional<String> judge(String... values) {
         return FieldSample.judge(
                 SOURCE,
@@ -57,14 +71,15 @@ class FieldSampleTest {
                         .toList());
     }
 
-    private static SourceSettings source(List<String> names, String... setting) {
+    static SourceSettings source(List<String> names, String... setting) {
         List<Catalog.Field> fields = names.stream()
                 .map(name -> new Catalog.Field(name, FieldType.INTEGER, 0, List.of(), Long.MIN_VALUE, false))
                 .toList();
         List<JobSpec.Parameter> parameters = new ArrayList<>(List.of(
                 new JobSpec.Parameter("kafka.events.topic", "orders"),
                 new JobSpec.Parameter("kafka.events.bootstrap.servers", "127.0.0.1:1")));
-        if (setting.length > 0) parameters.add(new JobSpec.Parameter("kafka.events." + setting[0], setting[1]));
+        for (int i = 0; i < setting.length; i += 2)
+            parameters.add(new JobSpec.Parameter("kafka.events." + setting[i], setting[i + 1]));
         return SourceSettings.parseAll(
                         parameters, new Catalog(1, List.of(), List.of(new Catalog.Source("events", fields, true))))
                 .getFirst();

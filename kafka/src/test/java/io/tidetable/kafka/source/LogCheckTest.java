@@ -30,7 +30,9 @@ class LogCheckTest {
     /** What Kafka has now before offset 60. */
     private List<ConsumerRecord<ByteBuffer, ByteBuffer>> log = read;
 
-    private final LogCheck check = new LogCheck(tail -> log.stream().anyMatch(tail::excludes));
+    private final LogCheck check = new LogCheck(tail -> log.stream().anyMatch(tail::excludes)
+            ? LogCheck.Evidence.AGAINST
+            : log.stream().anyMatch(tail::includes) ? LogCheck.Evidence.FOR : LogCheck.Evidence.NONE);
 
     @BeforeEach
     void read() {
@@ -81,6 +83,15 @@ class LogCheckTest {
     @Test
     void norIsThatOfACompactedTopicWithAnotherRecordAmongTheLastFew() {
         assertThat(afterGapAtTheLastRecord(record(1, 52, "of another log"))).isEqualTo(State.DIFFERENT);
+    }
+
+    @Test
+    void aLogIsUnprovenOnlyIfItHasNoneOfTheLastRecords() {
+        afterGapAtTheLastRecord(read.get(25));
+        assertThat(check.isUnproven()).isFalse();
+        check.startFrom(state.tail());
+        assertThat(afterGapAtTheLastRecord(read.get(3))).isEqualTo(State.SAME);
+        assertThat(check.isUnproven()).isTrue();
     }
 
     @Test

@@ -103,4 +103,21 @@ class ProgressTest {
         progress.onRewound(0, 0);
         assertThat(progress.backlogNanos(millis(1600))).isEqualTo(millis(1600));
     }
+
+    @Test
+    void aBackfillExcusesLagOnlyIfThatWasAskedForAndThereIsHistory() {
+        var history = new Backfill.History(0, 100);
+        var usual = new Progress(0, 1, Backfill.Phase.UNKNOWN, false);
+        assertThat(usual.resume(0, history, 0)).as("bulk").isTrue();
+        assertThat(usual.isExcused()).isFalse();
+
+        var asked = new Progress(0, 1, Backfill.Phase.STARTING, true);
+        asked.resume(0, history, 0);
+        assertThat(asked.isExcused()).isTrue();
+
+        var empty = new Progress(0, 1, Backfill.Phase.STARTING, true);
+        empty.onEnd(50, 3000);
+        empty.resume(0, Backfill.History.NONE, 3000);
+        assertThat(empty.backlogNanos(3000)).isGreaterThan(3000);
+    }
 }

@@ -68,7 +68,8 @@ class PushedBackPartitionTest {
                 new Progress(System.nanoTime(), Duration.ofDays(1).toNanos()),
                 cluster,
                 () -> CompletableFuture.completedFuture(Optional.of(START)),
-                new LogCheck(_ -> false),
+                new LogCheck(_ -> LogCheck.Evidence.NONE),
+                new FieldWatch(SETTINGS, _ -> {}),
                 ProducerOptions.of("events").withStream("clicks-0", 0),
                 true);
         assertThat(mayFetch()).isTrue();

@@ -17,8 +17,8 @@ public record Account(String name, Set<Right> rights, Set<Grant> limited) {
     /** A caller without credentials, on a cluster that is open on loopback. Deploying runs code, so it is no admin. */
     public static final Account ANONYMOUS = new Account("anonymous", Set.of(Right.READ, Right.UPDATE, Right.INGEST));
 
-    /** The nodes themselves, which send in what they read from Kafka and read outputs for it. No account in a file can have this name. */
-    public static final Account SOURCES = new Account("(sources)", Set.of(Right.INGEST, Right.READ));
+    /** The nodes themselves, which send in what they read from Kafka, read outputs for it, and delete the dead letters that a sink has written after all. No account in a file can have this name. */
+    public static final Account SOURCES = new Account("(sources)", Set.of(Right.INGEST, Right.READ, Right.UPDATE));
 
     /** The controller's node, which finishes pending erasures. No account in a file can have this name. */
     public static final Account ERASURES = new Account("(erasures)", Set.of(Right.READ, Right.UPDATE, Right.ADMIN));

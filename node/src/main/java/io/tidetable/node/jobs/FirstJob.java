@@ -25,6 +25,7 @@ public final class FirstJob {
         @Override
         public void probe(NextVersion next) {
             KafkaSources.probeFirst(next);
+            KafkaSinks.probe(next, List.of());
         }
     };
 

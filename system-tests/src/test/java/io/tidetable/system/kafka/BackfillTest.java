@@ -1,7 +1,9 @@
 package io.tidetable.system.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidetable.client.Update;
 import io.tidetable.tools.cluster.LocalNode;
 import io.tidetable.wire.view.Problem;
 import io.tidetable.wire.view.TopicProgress;
@@ -36,8 +38,10 @@ class BackfillTest extends KafkaFixture {
         CompletableFuture<?> writer = writeHistoryAndGoOn(300_000);
         stopReading();
         soon().until(() -> client.status().join().healthy());
-
-        deploy();
+        client.session().update(Update.of("viewers", "ann").set("banned", true));
+        client.session().sync();
+        assertThatThrownBy(this::deploy).hasMessageContainingAll("backfill=stale", "backfill=first");
+        deploy("backfill", "first");
 
         List<Boolean> stale = new ArrayList<>();
         List<TopicProgress.Backfill> seen = new ArrayList<>();
@@ -67,9 +71,9 @@ class BackfillTest extends KafkaFixture {
     @Test
     void aBackfillGoesOnThroughKillsAndARestartAndAppliesEachRecordOnce() throws Exception {
         CompletableFuture<?> writer = writeHistoryAndGoOn(1_000_000);
-        deploy();
+        deploy("backfill", "stale");
         long read = awaitBackfillPast(0);
-        assertThat(client.status().join().problemCodes()).contains(Problem.Code.BACKFILL);
+        assertThat(client.status().join().problemCodes()).contains(Problem.Code.BACKFILL, Problem.Code.STALE);
 
         LocalNode.kill(List.of(cluster.node(client.status().join().controller())));
         read = awaitBackfillPast(read);

@@ -159,6 +159,7 @@ final class KafkaRate {
                         client.admin().job().job().jar(),
                         List.of(
                                 new JobSpec.Parameter(prefix + "topic", topic),
+                                new JobSpec.Parameter(prefix + "backfill", "first"),
                                 new JobSpec.Parameter(prefix + "bootstrap.servers", broker.address()))));
     }
 

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.client.Row;
 import io.tidetable.system.support.Run;
 import io.tidetable.wire.JobSpec;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 /** A Kafka source that is rewound, or moved to a mirror. */
@@ -98,6 +101,60 @@ class KafkaRewindTest extends KafkaFixture {
         awaitProblem("stands at 0:12");
         deploy("start", "0:12@" + broker.topicId(topic) + ".2");
         awaitEvents(0, LongStream.rangeClosed(1, 13));
+    }
+
+    @Test
+    void latestIsFixedWhenTheCommandReturnsAlsoInAPausedJob() throws Exception {
+        broker.createTopic(topic, 1);
+        send(0, 100, 100);
+        deploy("start", "latest");
+        send(0, 1, 3);
+        awaitEvents(0, LongStream.rangeClosed(1, 3));
+
+        client.admin().setPaused(true);
+        try {
+            send(0, 100, 100);
+            Run.on(cluster, "rewind", "events", "--to", "latest").json();
+            send(0, 4, 6);
+        } finally {
+            client.admin().setPaused(false);
+        }
+        awaitEvents(0, LongStream.rangeClosed(1, 6));
+    }
+
+    @Test
+    void aStartAtATimeLeavesOutOlderRecordsBehindAnOpenTransaction() throws Exception {
+        broker.createTopic(topic, 1);
+        try (var open = broker.producer(Map.of("transactional.id", topic, "transaction.timeout.ms", 600_000))) {
+            open.initTransactions();
+            open.beginTransaction();
+            open.send(event(0, 100)).get();
+            send(0, 101, 105);
+            Instant start = Instant.now().plusMillis(2);
+            soon().until(() -> Instant.now().isAfter(start));
+            send(0, 1, 3);
+            deploy("start", start.toString());
+            awaitStarts(1);
+            awaitStale(false);
+            open.commitTransaction();
+        }
+        awaitEvents(0, LongStream.rangeClosed(1, 3));
+    }
+
+    @Test
+    void aDeletedOffsetIsRefusedUnlessItsStartHasBeenUsed() throws Exception {
+        broker.createTopic(topic, 1);
+        send(0, 0, 9);
+        deploy("start", "0:2");
+        awaitEvents(0, LongStream.rangeClosed(2, 9));
+        broker.admin()
+                .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(5)))
+                .all()
+                .get();
+        assertThat(Run.on(cluster, "rewind", "events", "--to", "0:3").error()).contains("now begins at 5");
+        deploy("start", "0:2", "client.id", "another");
+        send(0, 10, 10);
+        awaitEvents(0, LongStream.rangeClosed(2, 10));
     }
 
     private long views(int partition) {

@@ -3,6 +3,7 @@ package io.tidetable.system.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidetable.client.ReadResult;
 import io.tidetable.system.support.Run;
 import io.tidetable.tools.cluster.LocalNode;
 import io.tidetable.wire.JobSpec;
@@ -260,12 +261,18 @@ class KafkaSourceTest extends KafkaFixture {
     }
 
     @Test
-    void aMisnamedFieldIsNamedInStatusAndMetrics() throws Exception {
+    void aFieldThatIsRenamedLaterStopsItsPartitionAndIsNamedInStatusAndMetrics() throws Exception {
         broker.createTopic(topic, 1);
         deploy();
-        producer.send(new ProducerRecord<>(topic, event(0, 1).value().replace("watch_ms", "watchMs")))
+        send(0, 1, 3);
+        producer.send(new ProducerRecord<>(topic, event(0, 3).value().replace("watch_ms", "watchMs")))
                 .get();
-        awaitProblem("[extra, watchMs] arrive and are not read, while [watch_ms] have not arrived since");
+        awaitProblem("waits at offset 3: the records from there on lack the fields [watch_ms]");
+        assertThat(client.status().join().healthy()).isFalse();
+        awaitEvents(0, LongStream.rangeClosed(1, 3));
+
+        deploy("missing", "watch_ms");
+        awaitEvents(0, LongStream.rangeClosed(0, 3));
         soon().until(() -> client.status().join().healthy());
         soon().untilAsserted(() -> assertThat(metrics())
                 .contains(
@@ -275,12 +282,38 @@ class KafkaSourceTest extends KafkaFixture {
     }
 
     @Test
+    void anOptionalFieldBesideAnExtraOneIsOrdinaryOnceItHasComeInAnyPartition() throws Exception {
+        broker.createTopic(topic, 2);
+        deploy();
+        producer.send(new ProducerRecord<>(topic, 0, null, event(0, 0).value().replace("\"watch_ms\": 0,", "")))
+                .get();
+        send(1, 1, 2);
+        awaitEvents(0, LongStream.of(0));
+        awaitEvents(1, LongStream.of(1, 2));
+    }
+
+    @Test
+    void byDefaultNoUnmarkedReadLacksATopicsHistory() throws Exception {
+        int records = 20;
+        broker.createTopic(topic, 1);
+        for (int number = 1; number <= records; number++) send(0, number, number);
+        // Each fetch takes 300 ms, and brings one record.
+        deploy("max.partition.fetch.bytes", "1", "fetch.min.bytes", "1000000", "fetch.max.wait.ms", "300");
+        Thread.sleep(NOTICE);
+
+        ReadResult unmarked = soon().until(() -> client.session().get("viewers", topic + "-0"), read -> !read.stale());
+        assertThat(unmarked.row()).isNotNull().matches(row -> row.getLong("views") == records);
+    }
+
+    @Test
     void aDeployIsRefusedForWhatTheBrokersLackButNotForTheirSilence() throws Exception {
         broker.createTopic(topic, 1);
         int version = client.admin().job().version();
         assertThatThrownBy(() -> deploy("topic", "mistyped")).hasMessageContaining("no topic 'mistyped'");
         assertThatThrownBy(() -> deploy("start", "0:7")).hasMessageContaining("which ends at 0");
         assertThatThrownBy(() -> deploy("start", "1:0")).hasMessageContaining("which the topic lacks");
+        assertThatThrownBy(() -> deploy("start", Instant.now().plusSeconds(3600).toString()))
+                .hasMessageContaining("has yet to come");
         assertThat(client.admin().job().version()).isEqualTo(version);
 
         try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {

@@ -1,6 +1,7 @@
 package io.tidetable.system.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.client.ReadResult;
 import io.tidetable.system.support.LedgerJob;
@@ -22,6 +23,10 @@ class NamedJobKafkaTest extends KafkaFixture {
         var parameters = List.of(
                 new JobSpec.Parameter("kafka.events.topic", topic),
                 new JobSpec.Parameter("kafka.events.bootstrap.servers", broker.address()));
+        var mistyped = List.of(new JobSpec.Parameter("kafka.events.topic", "mistyped"), parameters.getLast());
+        assertThatThrownBy(() ->
+                        client.jobs().deploy("team", Deployment.of(new JobSpec(team, mistyped)), JobResources.DEFAULTS))
+                .hasMessageContaining("no topic 'mistyped'");
         client.jobs()
                 .deploy("team", Deployment.of(new JobSpec(team, parameters)), JobResources.DEFAULTS.withPartitions(8));
         awaitSum(100, false);

@@ -90,6 +90,13 @@ class RestoredSinkTest extends KafkaFixture {
                             .err())
                     .doesNotContain("--drop sink:"));
         }
+        try (LocalCluster third = start("third");
+                Tidetable client = third.connect()) {
+            Run.on(third, "restore", backup).json();
+            String id = "@%x.0".formatted(client.map().cluster());
+            deploy(client, Map.of(SINK + "bootstrap.servers", broker.address(), SINK + "start", "oldest" + id));
+            awaitProblem(client, "start=oldest+repeat" + id);
+        }
     }
 
     @Test

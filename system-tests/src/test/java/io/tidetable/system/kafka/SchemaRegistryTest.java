@@ -1,6 +1,7 @@
 package io.tidetable.system.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.CodedOutputStream;
 import java.io.ByteArrayOutputStream;
@@ -43,6 +44,19 @@ class SchemaRegistryTest extends KafkaFixture {
         awaitEvents(0, LongStream.of(1, 2, 3));
         awaitStale(false);
         assertThat(deadLetters()).isEmpty();
+    }
+
+    @Test
+    void theDeployThatMendsTheFormatChecksTheCredentialsAndTheFields() throws Exception {
+        broker.createTopic(topic, 1);
+        String schema = AVRO.formatted("", "int").replace("watch_ms", "watched");
+        String json = """
+                {"viewer": "ann", "video": "v", "type": "view", "watched": 1, "ts": 1}""";
+        send(StubRegistry.avro(registry.register("AVRO", schema), new Schema.Parser().parse(schema), json));
+        deploy();
+        assertThatThrownBy(() -> deploy("format", "avro", "schema.registry.url", registry.url()))
+                .hasMessageContaining("refuses the credentials");
+        assertThatThrownBy(() -> deployFormat("avro")).hasMessageContaining("missing=watch_ms");
     }
 
     @Test

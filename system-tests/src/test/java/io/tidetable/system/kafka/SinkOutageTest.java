@@ -72,6 +72,18 @@ class SinkOutageTest extends KafkaFixture {
         assertThat(Run.on(cluster, "dead-letters", "list").json().toString()).contains(large);
         assertThat(Run.on(cluster, "dead-letters", "resend").json().get("kept").asInt())
                 .isOne();
+
+        nameSinkAgain("max.request.size", "3000");
+        assertThat(Run.on(cluster, "dead-letters", "resend", "--stage", "(sink)")
+                        .json()
+                        .get("resent")
+                        .asInt())
+                .isOne();
+        assertThat(broker.consume(topic, 3))
+                .hasSize(3)
+                .last()
+                .matches(record -> record.value().contains(large));
+        assertThat(deadLetters()).isEmpty();
     }
 
     @Test
@@ -100,6 +112,12 @@ class SinkOutageTest extends KafkaFixture {
                         .delete());
         soon().until(() -> client.erasure(erasure).gone());
         assertThat(deadLetters()).isEmpty();
+    }
+
+    @Test
+    void aSinkWhoseTopicIsMissingIsRefused() {
+
+        assertThatThrownBy(() -> nameSinkAgain("budget", "1MiB")).hasMessageContaining("no topic '" + topic);
     }
 
     private void nameSink(String setting, String value) throws Exception {

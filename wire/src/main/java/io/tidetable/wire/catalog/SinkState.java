@@ -50,6 +50,11 @@ public record SinkState(
         return REFUSALS_PREFIX + output;
     }
 
+    /** The stream that counts the requests to write the sink's dead letters again. */
+    public static String resendStream(String output) {
+        return STREAM_PREFIX + "again/" + output;
+    }
+
     /** The output whose {@link #refusalStream} that is, if it is one. */
     public static Optional<String> refusedOutput(String stream) {
         return stream.startsWith(REFUSALS_PREFIX)

@@ -2,6 +2,7 @@ package io.tidetable.core.controller.admin;
 
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.epoch.EpochCoordinator;
+import io.tidetable.core.metadata.Sinks;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.JobVersion;
 import io.tidetable.core.metadata.upgrade.CatalogUpgrades;
@@ -167,7 +168,7 @@ final class Deploys {
     /** The decision as it is proposed. Only now is it certain that the running job commits no further record. */
     Decision.Deploy takingEffect(Decision.Deploy deploy) {
         return new Decision.Deploy(
-                deploy.job(),
+                new Sinks(context.state()).withFixedStarts(deploy.job()),
                 OutputFloors.raised(
                         context.state().job().catalog(), deploy.catalog(), coordinator::lastOutputDeadline));
     }

@@ -2,6 +2,7 @@ package io.tidetable.core.controller.admin;
 
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.epoch.EpochCoordinator;
+import io.tidetable.core.ingest.SourcePlanner;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.Sinks;
 import io.tidetable.core.metadata.decision.Decision;
@@ -15,14 +16,17 @@ import io.tidetable.wire.catalog.DutyChange;
 import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JobNames;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Judges every version that is to replace the running job by what the controller knows, and proposes those that pass. */
 final class VersionJudge {
+    /** A sink that keeps up has written a record and reported that within this time. */
+    private static final Duration SINK_REPORT = Duration.ofSeconds(5);
+
     private final LeaderContext context;
     private final EpochCoordinator coordinator;
     private final Runnable wake;
@@ -33,8 +37,23 @@ final class VersionJudge {
         this.wake = wake;
     }
 
-    /** Names are reserved last, so that a version which is refused keeps none from other jobs. */
     void judge(AdminCall call, NextVersion next) {
+        awaitSinks(call, next, context.now() + SINK_REPORT.toNanos());
+    }
+
+    /** A sink that is to be dropped may have written all its records, and not have said so yet. */
+    private void awaitSinks(AdminCall call, NextVersion next, long untilNanos) {
+        boolean inDoubt = withSinks(List.of(), context.state().job().spec(), next.catalog()).stream()
+                .anyMatch(sink -> SinkState.topicOf(sink.name(), next.job()).isEmpty()
+                        && !next.dropped().contains(sink)
+                        && hasBacklog(sink));
+        if (inDoubt && context.now() < untilNanos)
+            context.after(SINK_REPORT.toNanos() / 20, () -> awaitSinks(call, next, untilNanos));
+        else reserveAndPropose(call, next);
+    }
+
+    /** Names are reserved last, so that a version which is refused keeps none from other jobs. */
+    private void reserveAndPropose(AdminCall call, NextVersion next) {
         JobNames running = context.state().job().catalog().names();
         JobNames wanted = next.catalog().names();
         Consumer<Optional<String>> propose = refusal -> {
@@ -68,9 +87,7 @@ final class VersionJudge {
                 withSinks(before, state.job().spec(), next.catalog()),
                 withSinks(next.catalog().duties(), next.job(), next.catalog()),
                 next.dropped());
-        boolean unused = state.streams().isEmpty()
-                && IntStream.range(0, state.partitions()).allMatch(partition -> state.head(partition) == 0);
-        if (unused && duties.isAnotherJob()) return Optional.empty();
+        if (!SourcePlanner.pastOf(state).hadInput() && duties.isAnotherJob()) return Optional.empty();
         return duties.problem(next.kind() == NextVersion.Kind.ROLLBACK ? "roll back" : "deploy", this::hasBacklog);
     }
 
@@ -82,7 +99,10 @@ final class VersionJudge {
     }
 
     private boolean hasBacklog(Duty duty) {
-        if (duty.kind() == Duty.Kind.SINK) return new Sinks(context.state()).holdsBacklog(duty.name());
+        if (duty.kind() == Duty.Kind.SINK) {
+            int table = context.state().job().catalog().tableIndex(Outputs.PREFIX + duty.name());
+            return new Sinks(context.state()).holdsBacklog(duty.name(), coordinator.lastOutputDeadline(table));
+        }
         return coordinator.waitingRecords().mayBeIn(duty.heldTable());
     }
 }

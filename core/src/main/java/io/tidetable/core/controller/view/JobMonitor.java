@@ -51,7 +51,7 @@ public final class JobMonitor {
         Stream<Problem> backfills = view.topics().stream()
                 .filter(topic -> topic.backfill().partitions() > 0)
                 .map(topic -> Problem.Code.BACKFILL.note("Kafka source '" + topic.source() + "' is backfilling topic "
-                        + topic.topic() + ", so reads may lack its records without being stale"));
+                        + topic.topic() + ", so reads may lack its records"));
         return Stream.concat(failing, backfills).toList();
     }
 }

@@ -47,6 +47,9 @@ public interface Sources {
     /** A stream for which old input waits outside, or may wait. Its source's watermark must not go on without it. */
     record Behind(int source, String stream) {}
 
+    /** @param hadInput whether the job has a stream, or has taken an update */
+    record Past(boolean hadInput, List<Reply.StreamOffset> kafkaStreams) {}
+
     /** Committed offsets and states as this node knows them, without the wait for a tick that makes a client's answer exact. */
     interface Positions {
         /** Any thread. */
@@ -57,6 +60,9 @@ public interface Sources {
 
         /** The newest committed epoch. Any thread. */
         void committed(Consumer<CommittedEpoch> epoch);
+
+        /** Any thread. */
+        void past(Consumer<Past> past);
     }
 
     /**
@@ -73,8 +79,18 @@ public interface Sources {
      */
     default void probe(NextVersion next) {}
 
+    /** A sentence for each input of that job whose first offsets have yet to commit. */
+    default List<String> openStarts(List<JobSpec.Parameter> parameters, Catalog catalog, Past past) {
+        return List.of();
+    }
+
     /** Called after each change of the job or the members. */
     default void follow(Plan plan, Positions positions) {}
+
+    /** In place of {@link #follow}, for input that a paused job must not fetch. */
+    default void pause(Plan plan, Positions positions) {
+        follow(new Plan(plan.parameters(), plan.catalog(), List.of(), plan.intervalMillis()), positions);
+    }
 
     default Lag lag() {
         return Lag.NONE;
