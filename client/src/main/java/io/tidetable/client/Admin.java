@@ -25,6 +25,14 @@ public interface Admin {
      */
     void deploy(Deployment deployment);
 
+    /**
+     * Waits, for 15 seconds at most, until the offsets at which the job's Kafka sources start have committed. Each deploy and rollback
+     * does so too.
+     *
+     * @return a sentence for each start that is still open
+     */
+    List<String> awaitStarts();
+
     /** Switches to this job at an epoch boundary. The running job's parameters carry over, unless it gives them anew. */
     default void deploy(JobSpec job) {
         deploy(Deployment.of(job));

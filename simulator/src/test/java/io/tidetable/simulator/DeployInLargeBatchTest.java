@@ -53,8 +53,7 @@ class DeployInLargeBatchTest extends SmallEpochs {
     private List<Reply> sendKafkaRecords() {
         serve();
         long format = KafkaFormat.of(
-                state.job().catalog().sources().get(move(0).source()),
-                state.job().spec().parameters());
+                state.job().catalog(), move(0).source(), state.job().spec().parameters());
         List<Reply> answers = ask(leader(), ofKafka(batch(KAFKA, EVENTS), format));
         untilAPartIsApplied();
         return answers;

@@ -46,8 +46,7 @@ class KafkaFormatTest extends Script {
 
     private long format() {
         return KafkaFormat.of(
-                state.job().catalog().sources().get(move(0).source()),
-                state.job().spec().parameters());
+                state.job().catalog(), move(0).source(), state.job().spec().parameters());
     }
 
     private void send(long offset, long format) {

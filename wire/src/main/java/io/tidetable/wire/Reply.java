@@ -351,8 +351,13 @@ public sealed interface Reply {
     @Tag(0xea15)
     record UsageReport(long id, Usage usage) implements Reply {}
 
+    /** @param openStarts a sentence for each Kafka topic whose first offsets have yet to commit */
     @Tag(0x23a4)
-    record CurrentJob(long id, int version, JobSpec job) implements Reply {}
+    record CurrentJob(
+            long id,
+            int version,
+            JobSpec job,
+            @Since(Format.V7) List<String> openStarts) implements Reply {}
 
     @Tag(0x6a20)
     record CheckedJob(long id, JobNames names) implements Reply {}

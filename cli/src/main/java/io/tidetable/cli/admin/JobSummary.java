@@ -22,12 +22,15 @@ record JobSummary(Reply.CurrentJob running) {
     String text() {
         var text = new StringBuilder("job version " + running.version());
         parameters().forEach((name, value) -> text.append("\n  ").append(Printable.printable(name + "=" + value)));
+        running.openStarts()
+                .forEach(open -> text.append("\nwarning: ").append(open).append(". See status."));
         return text.toString();
     }
 
     ObjectNode json() {
         ObjectNode json = JsonObjects.object().put("job_version", running.version());
         parameters().forEach(json.putObject("parameters")::put);
+        if (!running.openStarts().isEmpty()) running.openStarts().forEach(json.putArray("open_starts")::add);
         return json;
     }
 

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class JobSummaryTest {
     private static String shown(String name, String value) {
         var job = new JobSpec(new byte[0], List.of(new JobSpec.Parameter(name, value)));
-        var summary = new JobSummary(new Reply.CurrentJob(0, 1, job));
+        var summary = new JobSummary(new Reply.CurrentJob(0, 1, job, List.of()));
         return summary.text() + summary.json();
     }
 

@@ -101,8 +101,7 @@ final class ReadTasks {
         formatsVersion = job.number();
         long wanted = kafkaFormats.computeIfAbsent(
                 batch.request().source(),
-                source -> KafkaFormat.of(
-                        job.catalog().sources().get(source), job.spec().parameters()));
+                source -> KafkaFormat.of(job.catalog(), source, job.spec().parameters()));
         return packedAs != wanted;
     }
 

@@ -1,6 +1,7 @@
 package io.tidetable.core.serve;
 
 import io.tidetable.core.controller.admin.StatusReporter;
+import io.tidetable.core.ingest.SourcePlanner;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Membership;
@@ -56,7 +57,13 @@ public final class Forwarder {
                             ? new Reply.CurrentJob(
                                     request.id(),
                                     state.job().number(),
-                                    state.job().spec())
+                                    state.job().spec(),
+                                    context.ports()
+                                            .sources()
+                                            .openStarts(
+                                                    state.job().spec().parameters(),
+                                                    state.job().catalog(),
+                                                    SourcePlanner.pastOf(state)))
                             : Reads.cutOff(request.id()));
         } else if (!lease.held()) {
             caller.reply(

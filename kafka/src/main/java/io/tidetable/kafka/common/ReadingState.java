@@ -2,23 +2,50 @@ package io.tidetable.kafka.common;
 
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.batch.StreamState;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.StoredCodec;
+import java.util.List;
 import java.util.Optional;
 
 /**
  * The state of a reading's {@link Topic#startStream}. The stream has none until the reading has started.
  *
  * @param topic the whole name, which the stream's name may cut short
+ * @param replaced the readings of former sources whose place this one has taken. They cannot be ended while no job declares their sources.
  */
-public record ReadingState(String topic, boolean ended) {
+public record ReadingState(
+        String topic, boolean ended, @Since(Format.V7) List<Replaced> replaced) {
+    /** @param reading as {@link Topic#reading} names it */
+    public record Replaced(int source, String reading) {
+        private static Replaced of(Reply.StreamOffset start) {
+            return new Replaced(
+                    start.source(), start.stream().substring(start.stream().lastIndexOf(':') + 1));
+        }
+    }
+
     private static final StoredCodec<ReadingState> CODEC = StoredCodec.of(ReadingState.class);
 
     public static StreamState started(String topic) {
-        return new StreamState(CODEC.encode(new ReadingState(topic, false)));
+        return started(topic, List.of());
+    }
+
+    /** @param replaced the start streams of those readings */
+    public static StreamState started(String topic, List<Reply.StreamOffset> replaced) {
+        return new StreamState(CODEC.encode(new ReadingState(
+                topic, false, replaced.stream().map(Replaced::of).toList())));
+    }
+
+    public StreamState afterItsEnd() {
+        return new StreamState(CODEC.encode(new ReadingState(topic, true, replaced)));
+    }
+
+    public boolean replaces(Reply.StreamOffset start) {
+        return replaced.contains(Replaced.of(start));
     }
 
     public static StreamState ended(String topic) {
-        return new StreamState(CODEC.encode(new ReadingState(topic, true)));
+        return new StreamState(CODEC.encode(new ReadingState(topic, true, List.of())));
     }
 
     public static Optional<ReadingState> of(Reply.StreamOffset stream) {

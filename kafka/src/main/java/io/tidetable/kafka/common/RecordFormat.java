@@ -51,11 +51,11 @@ public record RecordFormat(
         return new Schema(source.name(), sourceNumber, source.fields());
     }
 
-    /** The source's fields by their paths in the value. Those that come from elsewhere get a name that no member has. */
+    /** The source's fields by their paths in the value. Those that come from elsewhere, or that the job has dropped, get a name that no member has. */
     public Schema paths() {
         List<Catalog.Field> fields = new ArrayList<>();
         for (Catalog.Field field : source.fields()) {
-            String path = (inValue(fields.size()) ? envelope : "\0") + field.name();
+            String path = (isRead(fields.size()) ? envelope : "\0") + field.name();
             fields.add(new Catalog.Field(
                     path, field.type(), field.size(), field.choices(), field.least(), field.required()));
         }
@@ -114,7 +114,12 @@ public record RecordFormat(
         return "kafka." + source.name() + "." + setting;
     }
 
-    boolean inValue(int field) {
+    /** Whether the field is filled from the value. */
+    boolean isRead(int field) {
+        return inValue(field) && !dropped.contains(source.fields().get(field).name());
+    }
+
+    private boolean inValue(int field) {
         return parts.stream().noneMatch(part -> part.number() == field);
     }
 }

@@ -8,7 +8,7 @@ import java.util.List;
 /** Which names a record's value has. A JSON value has its members, also those that are null. Any other has those of its schema. */
 public final class RecordShape {
     private final RecordFormat format;
-    private final BitSet inValue = new BitSet();
+
     private final BitSet declared = new BitSet();
     private final BitSet lacking = new BitSet();
     private final List<String> unread = new ArrayList<>();
@@ -16,10 +16,7 @@ public final class RecordShape {
     /** It has no names at first. */
     public RecordShape(RecordFormat format) {
         this.format = format;
-        for (int field = 0; field < format.source().fields().size(); field++) {
-            inValue.set(field, format.inValue(field));
-            declared.set(field, format.inValue(field) && !format.dropped().contains(name(field)));
-        }
+        for (int field = 0; field < format.source().fields().size(); field++) declared.set(field, format.isRead(field));
         clear();
     }
 
@@ -39,21 +36,16 @@ public final class RecordShape {
     }
 
     public void addField(int field) {
-        if (declared.get(field)) lacking.clear(field);
-        else unread.add(name(field));
+        lacking.clear(field);
     }
 
     /** Adds those that the batch's open event has named. */
     public void addFields(EventBatch event) {
-        for (int field = inValue.nextSetBit(0); field >= 0; field = inValue.nextSetBit(field + 1))
+        for (int field = lacking.nextSetBit(0); field >= 0; field = lacking.nextSetBit(field + 1))
             if (event.isNamed(field)) addField(field);
     }
 
     public void addUnread(String path) {
         if (path.startsWith(format.envelope())) format.unreadName(path).ifPresent(unread::add);
-    }
-
-    private String name(int field) {
-        return format.source().fields().get(field).name();
     }
 }

@@ -220,6 +220,11 @@ public record SourceSettings(
                         : "");
     }
 
+    public String startAdvice(Topic reading) {
+        return "To go on, deploy with %s=WHERE@%s, where WHERE is earliest, latest, a time or offsets"
+                .formatted(startParameter(), reading.reading());
+    }
+
     public String misnamedAdvice(List<String> lacking) {
         return "If a field is misnamed, mend the job. If it is missing on purpose, and is to have its default, deploy with %s=%s"
                 .formatted(
@@ -229,9 +234,10 @@ public record SourceSettings(
                                 .collect(Collectors.joining(",")));
     }
 
-    /** Whether both ask the same of the same brokers. */
+    /** Whether both are one source that asks the same of the same brokers. */
     public boolean readsAs(SourceSettings other) {
-        return topic.equals(other.topic)
+        return sourceNumber() == other.sourceNumber()
+                && topic.equals(other.topic)
                 && start.equals(other.start)
                 && Objects.equals(startFor, other.startFor)
                 && passedOn.equals(other.passedOn);

@@ -46,6 +46,7 @@ public final class RecordDecoder {
 
     private final RecordFormat format;
     private final int rawField;
+    private final List<RecordPart> parts;
     private final boolean ignoresValue;
     private final EventBatch batch;
     private final FieldCensus fields;
@@ -63,6 +64,10 @@ public final class RecordDecoder {
         this.format = format;
         this.fields = fields;
         rawField = format.rawField();
+        parts = format.parts().stream()
+                .filter(part -> !format.dropped()
+                        .contains(format.source().fields().get(part.number()).name()))
+                .toList();
         ignoresValue = format.ignoresValue();
         batch = EventBatch.ofKafkaRecords(format.schema(), kafkaFormat);
         json = new JsonValue(format, fields, batch);
@@ -171,7 +176,7 @@ public final class RecordDecoder {
 
     private void fillParts(ConsumerRecord<ByteBuffer, ByteBuffer> record, boolean deleted, EventBatch event) {
         if (deleted) requireTombstones("the record's envelope is null, as in Debezium's deletes");
-        for (RecordPart part : format.parts()) part.fill(record, deleted, event);
+        for (RecordPart part : parts) part.fill(record, deleted, event);
     }
 
     private void reject(KeptRecord record, String cause) {

@@ -45,7 +45,14 @@ final class Feed implements AutoCloseable {
             long patienceNanos,
             int pendingBytes,
             long kafkaFormat,
+            Map<Integer, String> formerSources,
             Sources.Positions positions) {
+        FormerReadings formerReadings() throws ExecutionException, InterruptedException {
+            var past = new CompletableFuture<Sources.Past>();
+            positions.past(past::complete);
+            return new FormerReadings(formerSources, past.get().kafkaStreams());
+        }
+
         /** The stream's committed offset and state, or those of a moment ago. */
         CompletableFuture<Reply.StreamOffset> position(String stream) {
             var position = new CompletableFuture<Reply.StreamOffset>();
@@ -334,6 +341,7 @@ final class Feed implements AutoCloseable {
     private void follow(Tidetable cluster, Brokers admin, Topic described)
             throws ExecutionException, InterruptedException {
         var starter = new Starter(task, cluster);
+        if (topic == null) starter.endReplaced(described);
         Topic ending = lost;
         if (ending != null) {
             stopReading();

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -61,10 +60,7 @@ final class FieldSample {
         if (!anyEvent && census.lacking().containsAll(source.format().valueFields())) return Optional.empty();
         List<String> missing =
                 census.lacking().stream().filter(doubted::contains).toList();
-        Stream<String> dropped = source.format().valueFields().stream()
-                .filter(field -> source.format().dropped().contains(field)
-                        && !census.lacking().contains(field));
-        List<String> unread = Stream.concat(census.unread().stream(), dropped).toList();
+        List<String> unread = census.unread();
         if (missing.isEmpty() || unread.isEmpty()) return Optional.empty();
         return Optional.of(
                 "none of the %d newest records of topic %s has the fields %s, and the job does not know their %s. %s"

@@ -83,7 +83,12 @@ public final class KafkaSources implements Sources, AutoCloseable {
         TopicProbe.Job job = restoring
                 ? TopicProbe.Job.RESTORING
                 : past.join().hadInput() ? TopicProbe.Job.WITH_INPUT : TopicProbe.Job.WITHOUT_INPUT;
-        new TopicProbe(job, List.copyOf(running.keySet()), past.join().kafkaStreams())
+        new TopicProbe(
+                        job,
+                        List.copyOf(running.keySet()),
+                        new FormerReadings(
+                                FormerReadings.sourcesIn(next.catalog()),
+                                past.join().kafkaStreams()))
                 .require(SourceSettings.parseAll(next.job().parameters(), next.catalog()));
     }
 
@@ -129,7 +134,8 @@ public final class KafkaSources implements Sources, AutoCloseable {
                                 self,
                                 patienceNanos,
                                 pendingBytes,
-                                KafkaFormat.of(settings.source(), plan.parameters()),
+                                KafkaFormat.of(plan.catalog(), settings.sourceNumber(), plan.parameters()),
+                                FormerReadings.sourcesIn(plan.catalog()),
                                 positions));
             }
         }

@@ -2,6 +2,7 @@ package io.tidetable.kafka.source;
 
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Tidetable;
+import io.tidetable.kafka.common.Topic;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -53,7 +54,9 @@ final class PausedStart implements AutoCloseable {
                 var brokers = new Brokers(task.settings())) {
             new StreamUpgrade(task).run(cluster);
             var starter = new Starter(task, cluster);
-            starter.start(starter.current(brokers.describe(null)), true, brokers);
+            Topic described = brokers.describe(null);
+            starter.endReplaced(described);
+            starter.start(starter.current(described), true, brokers);
         }
     }
 

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 
@@ -43,6 +42,17 @@ record Starter(Feed.Task task, Tidetable cluster) {
         return rewound ? topic.next() : topic;
     }
 
+    /** Ends the readings whose place another source has taken while the job did not declare this one. Call before the first reading. */
+    void endReplaced(Topic named) throws ExecutionException, InterruptedException {
+        FormerReadings former = task.formerReadings();
+        for (Reply.StreamOffset reading : named.readingsAmong(former.streams()))
+            if (reading.source() == task.settings().sourceNumber() && former.isReplaced(named, reading)) {
+                end(reading);
+                if (ReadingState.isUnderWay(task.position(reading.stream()).get()))
+                    throw new IllegalStateException("an earlier reading is being ended");
+            }
+    }
+
     /**
      * Whether the reading has started. The node that reads partition 0 starts it.
      *
@@ -61,12 +71,17 @@ record Starter(Feed.Task task, Tidetable cluster) {
                 task.streams(topic.namePrefix()).get();
         streams.remove(topic.startStream());
         List<Reply.StreamOffset> earlier = topic.readingsAmong(streams.values());
+        FormerReadings former = task.formerReadings();
+        if (!former.of(topic).isEmpty()
+                && !topic.reading().equals(task.settings().startFor()))
+            throw new IllegalStateException(
+                    former.describe(topic) + ". " + task.settings().startAdvice(topic));
         boolean startIsSpent = earlier.isEmpty() && namesAnotherTopicsReading(topic);
         if (!startIsSpent) requireConsent(topic, earlier, streams);
         Map<TopicPartition, Position> starts = brokers.starts(
                 topic, startIsSpent ? new Start.Earliest() : task.settings().start());
         // Going back to an earlier topic would apply again what this one has brought meanwhile.
-        for (Reply.StreamOffset reading : earlier) end(topic, reading);
+        for (Reply.StreamOffset reading : earlier) end(reading);
         if (topic.attempt() > 1) fence(topic.attempt(topic.attempt() - 1));
         commit(
                 topic,
@@ -74,6 +89,9 @@ record Starter(Feed.Task task, Tidetable cluster) {
                 task.settings().backfills(earlier.isEmpty())
                         ? brokers.offsets(topic.all(), OffsetSpec.latest())
                         : Map.of());
+        set(
+                new Reply.StreamOffset(task.settings().sourceNumber(), topic.startStream(), 0),
+                ReadingState.started(topic.name(), former.of(topic)));
         return true;
     }
 
@@ -112,10 +130,8 @@ record Starter(Feed.Task task, Tidetable cluster) {
                 : topic.attempt() > 1
                         ? "Kafka has lost records, or another topic of this name was read since, so the committed offsets no longer hold"
                         : "it has a new id, as a mirror or a topic that was made again has, and its records may have been applied";
-        throw new IllegalStateException(("%s. To go on, deploy with %s=WHERE@%s,"
-                        + " where WHERE is earliest, latest, a time or offsets%s")
-                .formatted(
-                        why, task.settings().startParameter(), topic.reading(), lastOffsets(topic, earlier, streams)));
+        throw new IllegalStateException(
+                why + ". " + task.settings().startAdvice(topic) + lastOffsets(topic, earlier, streams));
     }
 
     /** Where the reading before this one stands, in the form that {@code start} takes. */
@@ -126,11 +142,7 @@ record Starter(Feed.Task task, Tidetable cluster) {
                 .map(Reply.StreamOffset::stream)
                 .findFirst()
                 .orElse(topic.attempt(topic.attempt() - 1).startStream());
-        String offsets = streams.entrySet().stream()
-                .filter(stream -> stream.getKey().startsWith(last + ":"))
-                .map(stream -> stream.getKey().substring(last.length() + 1) + ":"
-                        + Position.offsetIn(stream.getValue().nextOffset()))
-                .collect(Collectors.joining(","));
+        String offsets = FormerReadings.offsetsOf(last, streams.values());
         return offsets.isEmpty() ? "" : ". The last reading stands at " + offsets;
     }
 
@@ -157,18 +169,16 @@ record Starter(Feed.Task task, Tidetable cluster) {
                 if (!(e.getCause() instanceof ConflictException)) throw e;
             }
         }
-        set(
-                new Reply.StreamOffset(task.settings().sourceNumber(), topic.startStream(), 0),
-                ReadingState.started(topic.name()));
     }
 
     /** Stops the reading on every node, and through restarts. */
     void end(Topic topic) throws ExecutionException, InterruptedException {
-        end(topic, startStream(topic));
+        end(startStream(topic));
     }
 
-    private void end(Topic named, Reply.StreamOffset reading) throws ExecutionException, InterruptedException {
-        if (ReadingState.isUnderWay(reading)) set(reading, ReadingState.ended(named.name()));
+    private void end(Reply.StreamOffset reading) throws ExecutionException, InterruptedException {
+        if (ReadingState.isUnderWay(reading))
+            set(reading, ReadingState.of(reading).orElseThrow().afterItsEnd());
     }
 
     private void set(Reply.StreamOffset reading, StreamState state) throws ExecutionException, InterruptedException {

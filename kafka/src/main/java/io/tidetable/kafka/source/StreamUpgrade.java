@@ -31,7 +31,7 @@ final class StreamUpgrade {
                 task.settings().format().schema(),
                 prefix,
                 task.streams(prefix).get());
-        if (converted) done = released.closeRegisters(ReadingState.ended(topic));
+        if (converted) done = released.closeRegisters(ReadingState::isUnderWay);
         else released.giveStates(topic, ReadingState.started(topic), ReadingState.ended(topic));
         converted = true;
         triedNanos = System.nanoTime();

@@ -28,9 +28,8 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  *
  * @param running the sources of the version that is replaced. One that stays as it is must not hold up a deploy, which may be the
  *     cure for something else.
- * @param streams the job's Kafka streams
  */
-record TopicProbe(Job job, List<SourceSettings> running, List<Reply.StreamOffset> streams) {
+record TopicProbe(Job job, List<SourceSettings> running, FormerReadings former) {
     /** What the job has done so far. */
     enum Job {
         /** Its cluster is being founded, and may be older than its topics. */
@@ -45,7 +44,7 @@ record TopicProbe(Job job, List<SourceSettings> running, List<Reply.StreamOffset
     private static final long LONG_HISTORY = 100_000;
 
     static TopicProbe ofFirstVersion(Job job) {
-        return new TopicProbe(job, List.of(), List.of());
+        return new TopicProbe(job, List.of(), new FormerReadings(Map.of(), List.of()));
     }
 
     /** @throws IllegalArgumentException naming the source and the cause, and no secret */
@@ -100,11 +99,14 @@ record TopicProbe(Job job, List<SourceSettings> running, List<Reply.StreamOffset
     /** A start that has been used stays among the parameters, and Kafka may long have deleted its offsets. So it is not judged. */
     private Optional<String> startObjection(SourceSettings source, Topic topic, Brokers brokers)
             throws ExecutionException, InterruptedException {
-        List<Reply.StreamOffset> own = streams.stream()
+        List<Reply.StreamOffset> own = former.streams().stream()
                 .filter(at -> at.source() == source.sourceNumber())
                 .toList();
         String reading = source.startFor();
         if (job == Job.RESTORING || !source.startIsOpen(own)) return Optional.empty();
+        if (topic.readingsAmong(own).isEmpty()
+                && !former.of(topic).isEmpty()
+                && !topic.id().equals(reading)) return Optional.of(renameObjection(source, topic));
         Start start = reading == null || reading.startsWith(topic.id()) ? source.start() : new Start.Earliest();
         Map<TopicPartition, Position> firsts = brokers.offsets(topic.all(), OffsetSpec.earliest());
         Map<TopicPartition, Position> ends = brokers.offsets(topic.all(), OffsetSpec.latest());
@@ -128,6 +130,22 @@ record TopicProbe(Job job, List<SourceSettings> running, List<Reply.StreamOffset
                 topic.name(),
                 history,
                 source.format().parameter(SourceSettings.BACKFILL)));
+    }
+
+    private String renameObjection(SourceSettings source, Topic topic) {
+        return running.stream()
+                .filter(other ->
+                        other.topic().equals(topic.name()) && former.names().containsKey(other.sourceNumber()))
+                .findFirst()
+                .map(other ->
+                        ("source '%s' is applying the records of topic %s, and a source with a new name does not get its offsets. First"
+                                        + " stop it, by a deploy with only --drop-param '%s'. Then run this deploy again, which will say where it stopped")
+                                .formatted(
+                                        other.source().name(),
+                                        topic.name(),
+                                        other.format().parameter("*")))
+                .orElseGet(() ->
+                        "of topic " + topic.name() + ", " + former.describe(topic) + ". " + source.startAdvice(topic));
     }
 
     private static boolean namesKnownHost(SourceSettings source) {

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 
 /**
  * Converts one topic's streams of release 0.6.0 and earlier. Any node may do so, and at the same time as others. The calls block.
@@ -56,7 +57,8 @@ public record ReleasedReadings(
      *
      * @return whether none is left
      */
-    public boolean closeRegisters(StreamState ended) throws ExecutionException, InterruptedException {
+    public boolean closeRegisters(Predicate<Reply.StreamOffset> isUnderWay)
+            throws ExecutionException, InterruptedException {
         boolean done = true;
         for (Reply.StreamOffset reading : readings()) {
             String start = reading.stream() + "#";
@@ -64,7 +66,7 @@ public record ReleasedReadings(
                     .filter(stream -> stream.startsWith(start) && !stream.endsWith(Request.Produce.ANY_ENDING))
                     .toList();
             if (registers.isEmpty() || reading.state().isEmpty()) continue;
-            if (!reading.state().equals(ended) && registers.stream().anyMatch(this::isNeeded)) done = false;
+            if (isUnderWay.test(reading) && registers.stream().anyMatch(this::isNeeded)) done = false;
             else
                 cluster.send(start + Request.Produce.ANY_ENDING, 0, Request.Produce.CLOSED, new EventBatch(source))
                         .get();

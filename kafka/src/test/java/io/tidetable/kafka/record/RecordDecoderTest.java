@@ -12,6 +12,7 @@ import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.batch.KafkaEntry;
 import io.tidetable.wire.catalog.DroppedFields;
+import io.tidetable.wire.catalog.KafkaFormat;
 import io.tidetable.wire.frame.Rejected;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -114,6 +115,15 @@ class RecordDecoderTest {
 
         useAsDeployed(DroppedFields.noted(rolledBack, "events", Set.of("raw", "x")));
         assertThat(letter("{a").cause()).contains("malformed JSON");
+    }
+
+    @Test
+    void aMemberOfAnotherTypeUnderADroppedFieldsNameIsIgnored() {
+        var both = new Catalog(2, List.of(), List.of(new Catalog.Source("events", List.of(NUMBER, TEXT), true)));
+        Catalog dropped = DroppedFields.noted(both, "events", Set.of("y"));
+        useAsDeployed(dropped);
+        assertThat(decoder.add(record("{\"x\": \"SPRING\", \"y\": \"a\"}"))).isTrue();
+        assertThat(KafkaFormat.of(dropped, 0, List.of())).isNotEqualTo(KafkaFormat.of(both, 0, List.of()));
     }
 
     private void useAsDeployed(Catalog catalog) {

@@ -318,6 +318,10 @@ class KafkaSourceTest extends KafkaFixture {
 
         try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             deploy("bootstrap.servers", "127.0.0.1:" + silent.getLocalPort());
+            assertThat(client.admin().job().openStarts())
+                    .singleElement()
+                    .asString()
+                    .contains("still open");
             awaitProblem("no broker answers");
             soon().untilAsserted(() -> assertThat(metrics())
                     .filteredOn(line -> line.contains("lag_offsets"))

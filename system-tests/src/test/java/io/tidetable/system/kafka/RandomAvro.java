@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.apache.avro.Conversions;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
-import org.apache.avro.Schema.Type;
 import org.apache.avro.data.TimeConversions;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
@@ -50,7 +49,7 @@ final class RandomAvro extends RandomSchema {
             String name = name("f");
             Schema type =
                     depth > 0 && random.nextInt(5) == 0 ? record(prefix + name + ".", depth - 1) : leaf(prefix + name);
-            Schema none = Schema.create(Type.NULL);
+            Schema none = Schema.create(Schema.Type.NULL);
             members.add(new Schema.Field(
                     name, oneOf(List.of(type, type, Schema.createUnion(none, type), Schema.createUnion(type, none)))));
         }
@@ -61,26 +60,28 @@ final class RandomAvro extends RandomSchema {
         Schema fixed = Schema.createFixed(name("F"), null, "shop", 16);
         if (random.nextInt(8) == 0) return Schema.createMap(Schema.createArray(fixed));
         Map.Entry<FieldType, Schema> chosen = oneOf(List.of(
-                Map.entry(FieldType.BOOLEAN, Schema.create(Type.BOOLEAN)),
-                Map.entry(FieldType.INTEGER, Schema.create(Type.INT)),
-                Map.entry(FieldType.INTEGER, Schema.create(Type.LONG)),
-                Map.entry(FieldType.INTEGER, LogicalTypes.timestampMillis().addToSchema(Schema.create(Type.LONG))),
-                Map.entry(FieldType.INTEGER, LogicalTypes.timestampMicros().addToSchema(Schema.create(Type.LONG))),
-                Map.entry(FieldType.DOUBLE, Schema.create(Type.FLOAT)),
-                Map.entry(FieldType.DOUBLE, Schema.create(Type.DOUBLE)),
-                Map.entry(FieldType.STRING, Schema.create(Type.STRING)),
+                Map.entry(FieldType.BOOLEAN, Schema.create(Schema.Type.BOOLEAN)),
+                Map.entry(FieldType.INTEGER, Schema.create(Schema.Type.INT)),
+                Map.entry(FieldType.INTEGER, Schema.create(Schema.Type.LONG)),
+                Map.entry(
+                        FieldType.INTEGER, LogicalTypes.timestampMillis().addToSchema(Schema.create(Schema.Type.LONG))),
+                Map.entry(
+                        FieldType.INTEGER, LogicalTypes.timestampMicros().addToSchema(Schema.create(Schema.Type.LONG))),
+                Map.entry(FieldType.DOUBLE, Schema.create(Schema.Type.FLOAT)),
+                Map.entry(FieldType.DOUBLE, Schema.create(Schema.Type.DOUBLE)),
+                Map.entry(FieldType.STRING, Schema.create(Schema.Type.STRING)),
                 Map.entry(FieldType.STRING, Schema.createEnum(name("E"), null, "shop", List.of("A", "B", "C"))),
                 Map.entry(
                         FieldType.STRING,
                         LogicalTypes.uuid().addToSchema(Schema.createFixed(name("U"), null, "shop", 16))),
-                Map.entry(FieldType.STRING, LogicalTypes.decimal(20, 2).addToSchema(Schema.create(Type.BYTES))),
+                Map.entry(FieldType.STRING, LogicalTypes.decimal(20, 2).addToSchema(Schema.create(Schema.Type.BYTES))),
                 Map.entry(
                         FieldType.STRING,
                         LogicalTypes.decimal(20, 2).addToSchema(Schema.createFixed(name("D"), null, "shop", 12))),
-                Map.entry(FieldType.STRING, LogicalTypes.bigDecimal().addToSchema(Schema.create(Type.BYTES))),
-                Map.entry(FieldType.BYTES, Schema.create(Type.BYTES)),
+                Map.entry(FieldType.STRING, LogicalTypes.bigDecimal().addToSchema(Schema.create(Schema.Type.BYTES))),
+                Map.entry(FieldType.BYTES, Schema.create(Schema.Type.BYTES)),
                 Map.entry(FieldType.BYTES, fixed),
-                Map.entry(FieldType.FLOATS, Schema.createArray(Schema.create(Type.FLOAT)))));
+                Map.entry(FieldType.FLOATS, Schema.createArray(Schema.create(Schema.Type.FLOAT)))));
         mayDeclare(path, chosen.getKey());
         return chosen.getValue();
     }

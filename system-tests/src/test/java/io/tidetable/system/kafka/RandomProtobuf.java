@@ -9,7 +9,6 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Descriptors.FieldDescriptor.Type;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
@@ -59,10 +58,17 @@ final class RandomProtobuf extends RandomSchema {
     }
 
     private String field(DescriptorProto.Builder message, String prefix, int depth, boolean inOneOf) {
-        Type type = oneOf(List.of(Type.values()));
-        if (random.nextInt(4) == 0) type = oneOf(List.of(Type.ENUM, Type.MESSAGE, Type.GROUP, Type.STRING, Type.FLOAT));
-        if (type == Type.GROUP && proto3) type = Type.MESSAGE;
-        if (depth == 0 && (type == Type.MESSAGE || type == Type.GROUP)) type = Type.ENUM;
+        FieldDescriptor.Type type = oneOf(List.of(FieldDescriptor.Type.values()));
+        if (random.nextInt(4) == 0)
+            type = oneOf(List.of(
+                    FieldDescriptor.Type.ENUM,
+                    FieldDescriptor.Type.MESSAGE,
+                    FieldDescriptor.Type.GROUP,
+                    FieldDescriptor.Type.STRING,
+                    FieldDescriptor.Type.FLOAT));
+        if (type == FieldDescriptor.Type.GROUP && proto3) type = FieldDescriptor.Type.MESSAGE;
+        if (depth == 0 && (type == FieldDescriptor.Type.MESSAGE || type == FieldDescriptor.Type.GROUP))
+            type = FieldDescriptor.Type.ENUM;
         String name = name("f");
         int number = 1 + 40 * message.getFieldCount() + random.nextInt(40);
         FieldDescriptorProto.Builder field = message.addFieldBuilder()
@@ -74,7 +80,7 @@ final class RandomProtobuf extends RandomSchema {
         String label = inOneOf || proto3 ? "" : "optional";
         String own = name.toUpperCase(Locale.ROOT);
         String path = prefix + name;
-        if (type == Type.GROUP) {
+        if (type == FieldDescriptor.Type.GROUP) {
             field.setTypeName(own);
             return "%s group %s = %d %s"
                     .formatted(
@@ -83,18 +89,19 @@ final class RandomProtobuf extends RandomSchema {
                             number,
                             body(message.addNestedTypeBuilder().setName(own), path + ".", 0, false));
         }
-        if (type == Type.MESSAGE) {
+        if (type == FieldDescriptor.Type.MESSAGE) {
             field.setTypeName(own);
             String body = body(file.addMessageTypeBuilder().setName(own), path + ".", depth - 1, true);
             otherTypes.append("message ").append(own).append(body);
             return "%s %s%s %s = %d;\n".formatted(label, oneOf(List.of("", "shop.", ".shop.")), own, name, number);
         }
-        if (type == Type.ENUM) addEnum(field.setTypeName(own).getTypeName());
-        String declaration =
-                "%s %s = %d".formatted(type == Type.ENUM ? own : type.name().toLowerCase(Locale.ROOT), name, number);
-        if (!inOneOf && random.nextInt(type == Type.FLOAT ? 2 : 8) == 0) {
+        if (type == FieldDescriptor.Type.ENUM) addEnum(field.setTypeName(own).getTypeName());
+        String declaration = "%s %s = %d"
+                .formatted(
+                        type == FieldDescriptor.Type.ENUM ? own : type.name().toLowerCase(Locale.ROOT), name, number);
+        if (!inOneOf && random.nextInt(type == FieldDescriptor.Type.FLOAT ? 2 : 8) == 0) {
             field.setLabel(Label.LABEL_REPEATED);
-            if (type == Type.FLOAT) mayDeclare(path, FieldType.FLOATS);
+            if (type == FieldDescriptor.Type.FLOAT) mayDeclare(path, FieldType.FLOATS);
             return "repeated " + declaration + ";\n";
         }
         mayDeclare(path, fieldType(type));
@@ -110,7 +117,7 @@ final class RandomProtobuf extends RandomSchema {
         otherTypes.append("enum %s { %1$s_A = %2$d; %1$s_B = -7; }\n".formatted(name, first));
     }
 
-    private static FieldType fieldType(Type type) {
+    private static FieldType fieldType(FieldDescriptor.Type type) {
         return switch (type) {
             case BOOL -> FieldType.BOOLEAN;
             case FLOAT, DOUBLE -> FieldType.DOUBLE;
@@ -121,8 +128,8 @@ final class RandomProtobuf extends RandomSchema {
     }
 
     /** Gives the descriptor a default, and returns one of the ways in which a .proto file can spell that. */
-    private String declareDefault(FieldDescriptorProto.Builder field, Type type) {
-        Object value = type == Type.ENUM ? field.getTypeName() + "_B" : plain(type, scalar(type));
+    private String declareDefault(FieldDescriptorProto.Builder field, FieldDescriptor.Type type) {
+        Object value = type == FieldDescriptor.Type.ENUM ? field.getTypeName() + "_B" : plain(type, scalar(type));
         String usual = value instanceof byte[] bytes ? TextFormat.escapeBytes(bytes) : value.toString();
         field.setDefaultValue(usual);
         return switch (type) {
@@ -143,7 +150,7 @@ final class RandomProtobuf extends RandomSchema {
         };
     }
 
-    private Object scalar(Type type) {
+    private Object scalar(FieldDescriptor.Type type) {
         return switch (type.getJavaType()) {
             case BOOLEAN -> random.nextBoolean();
             case INT -> (int) number();
@@ -188,7 +195,8 @@ final class RandomProtobuf extends RandomSchema {
     }
 
     private static boolean hasDefault(FieldDescriptor field) {
-        return field.hasDefaultValue() || (field.getType() == Type.ENUM && field.getContainingOneof() == null);
+        return field.hasDefaultValue()
+                || (field.getType() == FieldDescriptor.Type.ENUM && field.getContainingOneof() == null);
     }
 
     private static void collect(String prefix, Message message, Map<String, Object> found) {
@@ -204,7 +212,7 @@ final class RandomProtobuf extends RandomSchema {
         }
     }
 
-    private static Object plain(Type type, Object value) {
+    private static Object plain(FieldDescriptor.Type type, Object value) {
         return switch (type) {
             case UINT32, FIXED32 -> Integer.toUnsignedLong((Integer) value);
             case UINT64, FIXED64 -> Long.toUnsignedString((Long) value);

@@ -20,12 +20,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A whole cluster in this process, for laptops and tests: the real protocol, engine and storage, with one node and one copy of the
  * data. It listens on loopback only.
  */
 public final class DevServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DevServer.class);
     private static final String NODE = "dev";
     private static final Duration PATIENCE = Duration.ofMinutes(3);
 
@@ -96,6 +99,7 @@ public final class DevServer implements AutoCloseable {
             folder.save(Settings.NONE);
             folder.save(List.of(node));
             if (used) dev.deploy(founding.job(), settings.get("job").isPresent());
+            if (!founding.job().parameters().isEmpty()) dev.awaitStarts();
             return dev;
         } catch (IOException | RuntimeException e) {
             dev.close();
@@ -145,6 +149,12 @@ public final class DevServer implements AutoCloseable {
         if (!Await.until(PATIENCE, () -> server.ready() || ended.isDone()))
             throw new IOException("the server did not serve within " + PATIENCE.toSeconds() + " s");
         if (ended.isDone()) awaitEnd();
+    }
+
+    private void awaitStarts() throws IOException {
+        try (Tidetable client = connect()) {
+            client.admin().awaitStarts().forEach(LOG::warn);
+        }
     }
 
     private void deploy(JobSpec wanted, boolean namesJar) throws IOException {

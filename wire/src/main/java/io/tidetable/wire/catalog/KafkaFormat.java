@@ -5,6 +5,8 @@ import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Partitioning;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Names the way in which a job has a source's Kafka records turned into events. A node leaves out of an event what the source
@@ -13,14 +15,16 @@ import java.util.List;
 public final class KafkaFormat {
     private KafkaFormat() {}
 
-    /** A hash of the source's fields and Kafka parameters. Never 0. */
-    public static long of(Catalog.Source source, List<JobSpec.Parameter> parameters) {
+    /** A hash of the source's fields, of which of them are dropped, and of its Kafka parameters. Never 0. */
+    public static long of(Catalog catalog, int sourceNumber, List<JobSpec.Parameter> parameters) {
+        Catalog.Source source = catalog.sources().get(sourceNumber);
+        Set<String> dropped = new TreeSet<>(DroppedFields.of(catalog, source.name()));
         List<String> own = parameters.stream()
                 .filter(parameter -> parameter.name().startsWith("kafka." + source.name() + "."))
                 .map(JobSpec.Parameter::toString)
                 .sorted()
                 .toList();
-        byte[] text = (source.fields() + " " + own).getBytes(StandardCharsets.UTF_8);
+        byte[] text = (source.fields() + " " + own + String.join(",", dropped)).getBytes(StandardCharsets.UTF_8);
         return Partitioning.hash(text, 0, text.length) | 1;
     }
 }

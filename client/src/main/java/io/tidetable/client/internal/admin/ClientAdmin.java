@@ -5,6 +5,7 @@ import io.tidetable.client.Futures;
 import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.TidetableException;
 import io.tidetable.client.Where;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.net.NodeCall;
@@ -34,6 +35,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
@@ -43,6 +45,7 @@ public final class ClientAdmin implements Admin {
     /** Every node loads a jar before the switch, which takes longer than other calls. */
     private static final Duration DEPLOY_TIMEOUT = Duration.ofMinutes(1);
 
+    private static final Duration START_WAIT = Duration.ofSeconds(15), START_POLL = Duration.ofMillis(200);
     private static final int MAX_TICKETS = 3;
 
     private final Tidetable client;
@@ -57,6 +60,22 @@ public final class ClientAdmin implements Admin {
     public void deploy(Deployment deployment) {
         checkSize(deployment.job());
         change(id -> new AdminRequest.Deploy(id, deployment), DEPLOY_TIMEOUT);
+        awaitStarts();
+    }
+
+    @Override
+    public List<String> awaitStarts() {
+        long beganNanos = System.nanoTime();
+        try {
+            while (true) {
+                List<String> open = job().openStarts();
+                if (open.isEmpty() || System.nanoTime() - beganNanos > START_WAIT.toNanos()) return open;
+                LockSupport.parkNanos(START_POLL.toNanos());
+            }
+        } catch (TidetableException e) {
+            // The deploy has taken effect, and must not seem to have failed.
+            return List.of("where the job's Kafka sources start may still be open: " + e.getMessage());
+        }
     }
 
     static void checkSize(JobSpec job) {
@@ -67,6 +86,11 @@ public final class ClientAdmin implements Admin {
 
     @Override
     public void rollBack(Collection<Duty> dropped) {
+        switchBack(dropped);
+        awaitStarts();
+    }
+
+    private void switchBack(Collection<Duty> dropped) {
         Reply.CurrentJob from = job(DEPLOY_TIMEOUT);
         // A job that crashes loses answers. Running the command again would undo the rollback, so the outcome is
         // settled here.

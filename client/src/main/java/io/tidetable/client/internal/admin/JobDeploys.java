@@ -76,6 +76,7 @@ public final class JobDeploys implements Jobs {
         if (listed.isEmpty()) add(name, deployment, resources);
         else replace(listed.get(), deployment, resources);
         awaitServing(name);
+        if (listed.isEmpty()) reach(name).admin().awaitStarts();
     }
 
     @Override

@@ -34,6 +34,6 @@ public record StoredBatch(StreamId stream, long offset, int events, int applied)
     }
 
     private long format(JobSpec job, Catalog catalog) {
-        return KafkaFormat.of(catalog.sources().get(stream.source()), job.parameters());
+        return KafkaFormat.of(catalog, stream.source(), job.parameters());
     }
 }
