@@ -2,6 +2,7 @@ package io.tidetable.simulator;
 
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.world.Server;
@@ -97,6 +98,28 @@ class UnloadableJobTest extends Script {
         assertThat(state.nodes().fenced())
                 .as("the nodes that were the last to try again")
                 .isEmpty();
+    }
+
+    @Test
+    void expectedToFailARollbackIsAWayOnFromAVersionThatHasChangedRows() {
+        deploy(2);
+        commitAnEvent();
+        world.timeline.runFor(SECOND);
+        world.servers.forEach(server -> server.handicaps.unloadableJobs.add(2));
+        restartUnserved();
+        deploy(1);
+        world.timeline.runFor(30 * SECOND);
+        assertThatThrownBy(() -> assertThat(world.servers).allMatch(Server::ready))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void expectedToFailTheOthersGoOnWithoutANodeThatCannotLoadANewJob() {
+        deployUnloadableOn(List.of(follower()));
+        long committed = state.committed();
+        world.timeline.runFor(60 * SECOND);
+        assertThatThrownBy(() -> assertThat(state.committed()).isGreaterThan(committed))
+                .isInstanceOf(AssertionError.class);
     }
 
     private void deployUnloadableOn(List<Server> servers) {
