@@ -11,7 +11,7 @@ A connection keeps them once it has had two requests open at once, or while its 
 
 Rejected: one session for each connection, since a proxy's clients would wait for one another. Passing on whole tokens, since their filters would make other rows wait. Serving only the requests that are decoded when the answer leaves, since the port decodes no further while one request waits.
 
-**Elsewhere:** `POST /v1/read`, ordered queries and reads behind a post had the same fault, and share the fix. A page of an output still takes no least epoch; its cursor skips nothing.
+**Elsewhere:** `POST /v1/read`, ordered queries and reads behind a post had the same fault, and share the fix. So do [pages of outputs](clients-output-ignores-session.md).
 
 **Cost:** A pipelined read of an updated row waits for the next epoch.
 

@@ -26,7 +26,9 @@ public final class OutputCursor {
     /** 0 for a cursor that has not been used yet, and so fits any output. */
     private final long cluster;
 
+    /** If it is unused: one more than the number of the job whose "now" it is, or else 0. */
     private final int table;
+
     private final long fromEpoch;
     private final long completeEpoch;
     private final long[] offsets;
@@ -57,11 +59,13 @@ public final class OutputCursor {
 
     /**
      * The place that a user names: "oldest", an epoch, or "now", which is after all that has been acknowledged so far.
+     * "now" fits only the outputs of the session's own job, so take the session from {@link Tidetable#job} for a named job's.
      *
      * @throws RefusedException INVALID for any other text
      */
     public static CompletableFuture<OutputCursor> from(String place, Session session) {
-        if (place.equals("now")) return session.syncAsync().thenApply(epoch -> fromEpoch(epoch + 1));
+        if (place.equals("now"))
+            return session.syncAsync().thenApply(epoch -> fromEpoch(epoch + 1).onlyFor(session.jobId()));
         if (place.equals("oldest")) return CompletableFuture.completedFuture(oldest());
         if (!place.matches("[0-9]{1,18}")) throw RefusedException.invalid("from is oldest, now or an epoch");
         return CompletableFuture.completedFuture(fromEpoch(Long.parseLong(place)));
@@ -115,6 +119,18 @@ public final class OutputCursor {
                     Refusal.OTHER_CLUSTER,
                     "this cursor is of another cluster; after a restore, start again at the oldest record");
         if (cluster != 0 && table != readTable) throw RefusedException.invalid("this cursor is of another output");
+    }
+
+    /** @throws RefusedException if it starts at another job's "now", whose epoch means nothing in this job */
+    public void requireOf(JobId job) {
+        if (cluster == 0 && table != 0 && table != job.number() + 1)
+            throw RefusedException.invalid(
+                    "this cursor starts at another job's \"now\": make it with client.job(\"%s\").session()"
+                            .formatted(job.name()));
+    }
+
+    private OutputCursor onlyFor(JobId job) {
+        return new OutputCursor(0, Math.toIntExact(job.number() + 1), fromEpoch, completeEpoch, offsets);
     }
 
     public OutputCursor movedTo(long readCluster, int readTable, long complete, long[] nextOffsets) {

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Each job has its own epochs, so a session has a position in each job.
  */
 public interface Session {
+    /** The job whose epochs {@link #sync} gives and {@link #advanceTo} takes. */
+    JobId jobId();
+
     CompletableFuture<ReadResult> getAsync(RowKey key);
 
     /** The row has only these fields, in the table's order. Its owner sends no others. An unknown field is refused. */
@@ -79,6 +82,9 @@ public interface Session {
      * @throws RefusedException BUSY if too many queries scan at once; EPOCH_GONE if a cursor has gone unused for a minute, or a node has been lost
      */
     Listing query(Query query);
+
+    /** As {@link Tidetable#readOutputAsync}, but one of this session's reads: it waits for the epoch of the session's own updates. */
+    CompletableFuture<OutputPage> readOutputAsync(String output, OutputCursor cursor, int limit, Duration wait);
 
     /**
      * Makes later reads show this committed epoch or a newer one, such as the epoch that a producer was given. It must be an epoch

@@ -42,11 +42,9 @@ import io.tidetable.client.internal.produce.SendCall;
 import io.tidetable.client.internal.produce.StreamBatch;
 import io.tidetable.client.internal.produce.StreamProducer;
 import io.tidetable.client.internal.read.ReadLists;
-import io.tidetable.client.internal.scan.OutputRead;
 import io.tidetable.client.internal.scan.PinnedSnapshot;
 import io.tidetable.client.internal.update.ClientSession;
 import io.tidetable.client.internal.update.Routing;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
@@ -63,7 +61,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -244,7 +241,7 @@ public final class Client implements Tidetable {
 
     @Override
     public Producer producer(ProducerOptions options) {
-        if (closed.get()) throw Dispatcher.closedRefusal();
+        if (closed.get()) throw dispatcher.closedRefusal();
         // A producer stays with its job, and the source may have moved since the last map.
         if (mayWaitForMap()) Futures.await(tryCurrentMap());
         if (isAnotherJobs(options.source()) && !dispatcher.loop().inEventLoop()) {
@@ -333,14 +330,7 @@ public final class Client implements Tidetable {
 
     @Override
     public CompletableFuture<OutputPage> readOutputAsync(String output, OutputCursor cursor, int limit, Duration wait) {
-        String log = Outputs.PREFIX + output;
-        Function<Tidetable, CompletableFuture<OutputPage>> read =
-                job -> OutputRead.start(job, ((Client) job).dispatcher, output, cursor, limit, wait);
-        return jobOfAsync(log)
-                .thenCompose(job -> read.apply(job)
-                        .exceptionallyCompose(failure -> new Routing(job, jobs).hasLost(List.of(log))
-                                ? jobOfAsync(log).thenCompose(read)
-                                : CompletableFuture.failedFuture(failure)));
+        return session().readOutputAsync(output, cursor, limit, wait);
     }
 
     @Override

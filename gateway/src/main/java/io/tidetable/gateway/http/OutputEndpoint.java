@@ -43,16 +43,14 @@ final class OutputEndpoint {
                 output, from.orElse("oldest"), cursor.map(OutputCursor::parse), (int) limit, Duration.ofSeconds(wait));
     }
 
-    /** The session moves on to the last record's epoch, so that a row which is read next shows what the record told of. */
     static CompletableFuture<Response> read(Tidetable client, Exchange request, Route.ReadOutput read, HeavyWork work) {
         Session session = request.openSession(client);
+        request.writes().showAllTo(session, client.jobId());
         return read.cursor()
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> start(client, read.from(), session))
-                .thenCompose(cursor -> page(client, read, cursor, read.limit()))
+                .thenCompose(cursor -> page(session, read, cursor, read.limit()))
                 .thenCompose(page -> {
-                    if (!page.records().isEmpty())
-                        session.advanceTo(page.records().getLast().epoch());
                     List<@Nullable Row> rows = new ArrayList<>();
                     page.records().forEach(record -> rows.add(record.fields()));
                     return work.format(rows, () -> Response.json(200, out -> OutputJson.page(out, page)));
@@ -70,13 +68,13 @@ final class OutputEndpoint {
 
     /** A page that is too large for a reply is read again with a lower limit, since its cursor must follow its last record. */
     private static CompletableFuture<OutputPage> page(
-            Tidetable client, Route.ReadOutput read, OutputCursor cursor, int limit) {
-        return client.readOutputAsync(read.output(), cursor, limit, read.longestWait())
+            Session session, Route.ReadOutput read, OutputCursor cursor, int limit) {
+        return session.readOutputAsync(read.output(), cursor, limit, read.longestWait())
                 .thenCompose(page -> {
                     int fitting = fitting(page.records());
                     return fitting == page.records().size()
                             ? CompletableFuture.completedFuture(page)
-                            : page(client, read, cursor, fitting);
+                            : page(session, read, cursor, fitting);
                 });
     }
 

@@ -8,6 +8,8 @@ import io.tidetable.client.DatedKey;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Listing;
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputRecord;
 import io.tidetable.client.Producer;
 import io.tidetable.client.Query;
 import io.tidetable.client.ReadSet;
@@ -49,6 +51,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
+import tools.jackson.databind.json.JsonMapper;
 
 /** One client's sessions, batches and keys, between main with the table "home" and the named job "red". */
 @Timeout(300)
@@ -77,7 +80,7 @@ class ClientsAcrossJobsTest {
     static void start() throws IOException {
         teams = Teams.start(folder.resolve("cluster"), options -> options.with("interval", "250ms"));
         deployMain("home");
-        teams.deploy("red", "--param", "source=red_in").json();
+        deployRed();
         client = teams.connect();
     }
 
@@ -139,6 +142,44 @@ class ClientsAcrossJobsTest {
 
             assertThat(session.get("red", "sent").row()).hasToString("{\"sum\":" + sent + "}");
             assertThat(session.get("home", "sent").row()).isNull();
+        }
+    }
+
+    @Test
+    void aCursorAtNowFitsOnlyItsSessionsJob() {
+        OutputCursor ofMain = OutputCursor.parse(
+                Futures.await(OutputCursor.from("now", client.session())).toString());
+        OutputCursor ofRed =
+                Futures.await(OutputCursor.from("now", client.job("red").session()));
+        Futures.await(client.job("red").send("now", 0, batch(client.source("red_in"), "after now")));
+
+        assertThatThrownBy(() -> client.readOutput("red_seen", ofMain, 10, Duration.ZERO))
+                .hasMessageContaining("client.job(\"red\")");
+        assertThat(client.readOutput("red_seen", ofRed, 10, Teams.PATIENCE).records())
+                .map(OutputRecord::key)
+                .containsExactly("after now");
+    }
+
+    @Test
+    void anOutputsPageOverHttpHasTheEpochOfItsTokensUpdate() throws Exception {
+        var target = URI.create(
+                "http://" + teams.cluster().nodes().getFirst().address().http() + "/v1/outputs/red_seen");
+        try (HttpClient http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            for (int round = 0; round < 4; round++) {
+                Session session = client.session();
+                long stamp = session.update(Update.of("red", "followed").set("sum", 1))
+                        .stamp();
+                String page = http.send(
+                                HttpRequest.newBuilder(target)
+                                        .header("Tidetable-Session", session.token())
+                                        .build(),
+                                HttpResponse.BodyHandlers.ofString())
+                        .body();
+
+                assertThat(JsonMapper.shared().readTree(page).get("epoch").asLong())
+                        .isGreaterThanOrEqualTo(stamp);
+            }
         }
     }
 
@@ -232,6 +273,33 @@ class ClientsAcrossJobsTest {
 
     @Test
     @Order(Order.DEFAULT + 2)
+    void oldClientsGoOnWithAJobThatIsMadeAnewButItsBatchesAndKeysDoNot() throws IOException {
+        try (Tidetable querying = teams.connect();
+                Tidetable following = teams.connect()) {
+            Tidetable removed = querying.job("red");
+            EventBatch batch = batch(following.job("red").source("red_in"), "late");
+            String key = Futures.await(removed.newKey()).toString();
+            teams.run("job", "remove", "red").json();
+            deployRed();
+
+            assertThat(querying.session().query(Query.of("red")).rows()).isEmpty();
+            assertThat(following
+                            .readOutput("red_seen", OutputCursor.oldest(), 1, Duration.ZERO)
+                            .records())
+                    .isEmpty();
+            assertThatThrownBy(() -> Futures.await(removed.send("s", 0, batch)))
+                    .hasMessageContaining("job 'red' has been removed");
+            assertRefused(
+                    Refusal.INVALID, () -> Futures.await(following.job("red").send("s", 0, batch)));
+            assertRefused(
+                    Refusal.OTHER_CLUSTER,
+                    () -> querying.session()
+                            .update(Update.of("red", "late").add("sum", 1).withKey(key)));
+        }
+    }
+
+    @Test
+    @Order(Order.DEFAULT + 3)
     void theFirstCallOfEveryOldClientFindsWhatHasMovedFromMain() throws Exception {
         List<Tidetable> old = new ArrayList<>();
         try (Jedis redis = redis(3);
@@ -244,18 +312,7 @@ class ClientsAcrossJobsTest {
             assertThat(post(http, "before")).isEqualTo(200);
             deployMain("spare", "--drop", "writers:home");
             teams.run("table", "drop", "home").json();
-            teams.run(
-                            "job",
-                            "deploy",
-                            "--name",
-                            "red",
-                            "--param",
-                            "table=home",
-                            "--param",
-                            "source=home_in",
-                            "--drop",
-                            "writers:red")
-                    .json();
+            teams.deploy("home", "--param", "source=home_in").json();
 
             assertThat(post(http, "after")).isEqualTo(200);
             assertThat(Futures.await(old.get(0).position("home_in", "after"))).isOne();
@@ -289,6 +346,11 @@ class ClientsAcrossJobsTest {
                                         "source=" + table + "_in"),
                                 Stream.of(more))
                         .toArray())
+                .json();
+    }
+
+    private static void deployRed() {
+        teams.deploy("red", "--param", "source=red_in", "--param", "reports=600")
                 .json();
     }
 

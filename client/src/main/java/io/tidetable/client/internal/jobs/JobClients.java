@@ -57,9 +57,10 @@ public final class JobClients {
         return main.map().jobs();
     }
 
-    /** Call when the client of main hands out a named job's producer, whose user need not know of that job. */
+    /** Call when the client of main hands out a named job's producer or output, whose user need not know of that job. */
     public void mixEpochs() {
-        mixesEpochs = true;
+        // A node's ports always know the job.
+        mixesEpochs = dispatcher.options().home() == null;
     }
 
     /** Whether an epoch's number that the user gives to main may be another job's. */
@@ -213,7 +214,7 @@ public final class JobClients {
     }
 
     private synchronized CompletableFuture<Tidetable> connectTo(NamedJob job) {
-        if (dispatcher.closed()) return CompletableFuture.failedFuture(Dispatcher.closedRefusal());
+        if (dispatcher.closed()) return CompletableFuture.failedFuture(dispatcher.closedRefusal());
         dropRemoved();
         CompletableFuture<Tidetable> client = byNumber.get(job.number());
         if (client == null || client.isCompletedExceptionally()) {

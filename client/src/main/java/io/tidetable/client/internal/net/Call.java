@@ -141,7 +141,7 @@ public abstract class Call<T> implements Exchange {
     public final void attempt(long now) {
         awaitsMap = false;
         if (ended) return;
-        if (dispatcher.closed()) fail(Dispatcher.closedRefusal());
+        if (dispatcher.closed()) fail(dispatcher.closedRefusal());
         else if (heldFailure != null) fail(heldFailure);
         else if (deadlineNanos - now <= (lastFailure == null ? 0 : MIN_RETRY_NANOS)) fail(timedOut());
         else {
@@ -341,7 +341,7 @@ public abstract class Call<T> implements Exchange {
 
     private void retry(boolean fetchMap) {
         long now = System.nanoTime();
-        if (dispatcher.closed()) fail(Dispatcher.closedRefusal());
+        if (dispatcher.closed()) fail(dispatcher.closedRefusal());
         else if (now - deadlineNanos >= 0) fail(timedOut());
         else {
             dueNanos =

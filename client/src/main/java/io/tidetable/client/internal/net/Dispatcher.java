@@ -53,7 +53,13 @@ public final class Dispatcher {
         outbox = new Outbox(loop, packets, options.gather());
     }
 
-    public static RefusedException closedRefusal() {
+    /** A named job's dispatcher is also closed when that job has been removed. */
+    public RefusedException closedRefusal() {
+        if (!view.job().isMain() && view.mainMap().jobs().wasRemoved(view.job().number()))
+            return new RefusedException(
+                    Refusal.UNAVAILABLE,
+                    "job '" + view.job().name()
+                            + "' has been removed; if it was deployed again, ask for its client or producer again");
         return new RefusedException(Refusal.UNAVAILABLE, "the client is closed");
     }
 

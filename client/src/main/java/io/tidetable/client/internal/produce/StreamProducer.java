@@ -76,7 +76,7 @@ public final class StreamProducer implements Producer {
         CompletableFuture<Long> committed = new CompletableFuture<>();
         last = committed.whenComplete((epoch, failure) -> room.release(charge));
         nextOffset = to;
-        if (closed) committed.completeExceptionally(Dispatcher.closedRefusal());
+        if (closed) committed.completeExceptionally(dispatcher.closedRefusal());
         else dispatcher.loop().execute(() -> pipeline.add(packed, committed, givenNanos));
         return last.copy();
     }

@@ -37,6 +37,7 @@ final class ShardCall extends Call<Reply.OutputSlice> {
     public String route(long now) {
         Topology topology = dispatcher.view().topology();
         table = topology.output(output).number();
+        cursor.requireOf(dispatcher.view().job());
         cursor.requireOf(topology.cluster(), table);
         partition = Outputs.partitionOf(shard, topology.partitions());
         waitNanos = Math.min(remainingNanos(now), WAIT_INTERVALS * topology.intervalNanos());

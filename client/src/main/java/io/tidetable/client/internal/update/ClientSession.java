@@ -1,8 +1,11 @@
 package io.tidetable.client.internal.update;
 
 import io.tidetable.client.Futures;
+import io.tidetable.client.JobId;
 import io.tidetable.client.Listing;
 import io.tidetable.client.MultiReadResult;
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputPage;
 import io.tidetable.client.Query;
 import io.tidetable.client.ReadResult;
 import io.tidetable.client.ReadSet;
@@ -23,9 +26,11 @@ import io.tidetable.client.internal.read.MultiRead;
 import io.tidetable.client.internal.read.NewestEpoch;
 import io.tidetable.client.internal.read.ReadCall;
 import io.tidetable.client.internal.read.ReadLists;
+import io.tidetable.client.internal.scan.OutputRead;
 import io.tidetable.client.internal.scan.QueryCalls;
 import io.tidetable.client.internal.scan.QueryRunner;
 import io.tidetable.wire.Limits;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -196,7 +201,7 @@ public final class ClientSession implements Session {
 
     /** A pool catches up in each job by itself. Otherwise each new connection would hold up the others' reads. */
     private long oweOtherJobs(long epoch) {
-        if (!options.pooled()) positions.onSyncedIn(dispatcher.view().job().number());
+        if (!options.pooled()) positions.onSyncedIn(jobId().number());
         return epoch;
     }
 
@@ -238,15 +243,34 @@ public final class ClientSession implements Session {
         Query asked = options.updates() == ReadOptions.Updates.ANY ? query : query.sync();
         boolean needsLease = options.pooled() || options.updates() == ReadOptions.Updates.OWN;
         Listing page = QueryRunner.answer(
-                new QueryCalls(dispatcher, () -> deadline, needsLease), asked, keep, state.leastEpoch(query.table()));
+                new QueryCalls(dispatcher, () -> deadline, needsLease),
+                asked,
+                keep,
+                state.leastEpoch(query.table()::equals));
         var unused = observe(page.epoch());
         return page;
     }
 
     @Override
+    public CompletableFuture<OutputPage> readOutputAsync(String output, OutputCursor cursor, int limit, Duration wait) {
+        return read(List.of(Outputs.PREFIX + output), (there, deadline) -> {
+            if (jobId().isMain() && !there.jobId().isMain()) routing.jobs().mixEpochs();
+            // An update of any table may have made a record.
+            var reader = new OutputRead.Reader(
+                    there.dispatcher, there.state.leastEpoch(table -> true), deadline, there.state::onRead);
+            return OutputRead.start(there.routing.client(), reader, output, cursor, limit, wait);
+        });
+    }
+
+    @Override
+    public JobId jobId() {
+        return dispatcher.view().job();
+    }
+
+    @Override
     public void advanceTo(long epoch) {
         // A sync in every job reaches the epoch, whichever job's it is.
-        if (dispatcher.view().job().isMain() && routing.jobs().mixesEpochs()) positions.oweAll();
+        if (jobId().isMain() && routing.jobs().mixesEpochs()) positions.oweAll();
         else state.onRead(epoch);
     }
 

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public record Routing(Tidetable client, JobClients jobs) {
     /** Whether this job has been removed or has given up one of the tables, so that another job may have them by now. */
-    public boolean hasLost(List<String> tables) {
+    boolean hasLost(List<String> tables) {
         return jobs.directory().wasRemoved(client.jobId().number()) || !hasAll(tables);
     }
 

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** What a session's reads must respect (P4): exact for its own updates, and by filter for those that tokens told of. */
 final class SessionState {
@@ -50,10 +51,10 @@ final class SessionState {
         return least;
     }
 
-    /** The least epoch for a read of any of the table's rows. A token does not say which tables its updates are of. */
-    synchronized long leastEpoch(String table) {
+    /** The least epoch for a read of any rows of those tables. A token does not say which tables its updates are of. */
+    synchronized long leastEpoch(Predicate<String> tables) {
         long least = Math.max(known.read(), known.stamp());
-        for (Own update : own) if (update.row.table().equals(table)) least = Math.max(least, update.saved.stamp());
+        for (Own update : own) if (tables.test(update.row.table())) least = Math.max(least, update.saved.stamp());
         return least;
     }
 
