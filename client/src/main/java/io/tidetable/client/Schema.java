@@ -1,8 +1,13 @@
 package io.tidetable.client;
 
+import java.util.function.Predicate;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.jobs.OutputFields;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Projection;
+import io.tidetable.wire.catalog.DroppedFields;
+import io.tidetable.wire.catalog.Rename;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -10,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +27,7 @@ public final class Schema {
     private final String name;
     private final int number;
     private final int firstWidth;
+    private final Dropped dropped;
     private final long declaredBytes;
     private final long vectorBytes;
     private final Projection projection;
@@ -33,6 +40,23 @@ public final class Schema {
     /** Most reads repeat the last one's choice, whose names then need no hashing. Threads may race for it. */
     private @Nullable Chosen lastChosen;
 
+    /**
+     * The fields that a source or an output keeps, although the running job does not declare them.
+     *
+     * @param lapses for an output: the epochs whose records lack some fields
+     */
+    public record Dropped(Set<String> names, List<Rename> renames, List<OutputFields.Lapse> lapses) {
+        public static final Dropped NONE = new Dropped(Set.of(), List.of(), List.of());
+
+        public Dropped keepingRenames(Predicate<Rename> kept) {
+return new Dropped(names, renames.stream().filter(kept).toList(), lapses);
+}
+
+public static Dropped in(Catalog catalog, Catalog.Source source) {
+            return new Dropped(DroppedFields.of(catalog, source.name()), Rename.allIn(catalog, source), OutputFields.lapses(catalog).stream().filter(lapse -> source.name().equals(Outputs.PREFIX + lapse.output())).toList());
+        }
+    }
+
     private record Chosen(List<String> names, Schema schema) {}
 
     public Schema(String name, int number, List<Catalog.Field> fields) {
@@ -41,7 +65,7 @@ public final class Schema {
 
     /** @param firstWidth as in {@link Catalog#firstWidth} */
     public Schema(String name, int number, List<Catalog.Field> fields, int firstWidth) {
-        this(null, name, number, fields, firstWidth, Projection.ALL, null);
+        this(null, name, number, fields, firstWidth, Dropped.NONE, Projection.ALL, null);
     }
 
     private Schema(
@@ -50,9 +74,11 @@ public final class Schema {
             int number,
             List<Catalog.Field> fields,
             int firstWidth,
+            Dropped dropped,
             Projection projection,
             @Nullable Schema whole) {
         this.job = job;
+        this.dropped = dropped;
         this.projection = projection;
         this.whole = whole;
         this.firstWidth = firstWidth;
@@ -78,7 +104,19 @@ public final class Schema {
 
     /** The same schema, whose {@link #number} counts in that job alone. */
     public Schema inJob(JobId owner) {
-        return new Schema(owner, name, number, fields, firstWidth, projection, whole);
+        return new Schema(owner, name, number, fields, firstWidth, dropped, projection, whole);
+    }
+
+    public Schema with(Dropped other) {
+        return new Schema(job, name, number, fields, firstWidth, other, projection, whole);
+    }
+
+    public Dropped dropped() {
+        return dropped;
+    }
+
+    public boolean isDropped(int field) {
+        return dropped.names.contains(fields.get(field).name());
     }
 
     /** The job of a source that a client gave. */
@@ -132,7 +170,7 @@ public final class Schema {
         BitSet numbers = new BitSet();
         for (String field : names) numbers.set(field(field));
         List<Catalog.Field> chosen = numbers.stream().mapToObj(fields::get).toList();
-        selected = new Schema(job, name, number, chosen, chosen.size(), Projection.of(numbers), this);
+        selected = new Schema(job, name, number, chosen, chosen.size(), Dropped.NONE, Projection.of(numbers), this);
         if (selections.size() >= CACHED_SELECTIONS) selections.clear();
         if (names.size() == chosen.size()) selections.put(List.copyOf(names), selected);
         return selected;
@@ -148,7 +186,7 @@ public final class Schema {
         return whole == null ? this : whole;
     }
 
-    /** As it may have been before a deploy: from those numbers on, no field is required, and none has a lower bound. */
+    /** As it may have been before a deploy: from those numbers on, no field is required, and none has a lower bound. None counts as renamed. */
     public Schema withoutRules(int requiredFrom, int boundsFrom) {
         List<Catalog.Field> eased = new ArrayList<>();
         for (Catalog.Field field : fields)
@@ -161,7 +199,8 @@ public final class Schema {
                     eased.size() < requiredFrom && field.required(),
                     field.mostItems(),
                     field.mostItemBytes()));
-        return new Schema(job, name, number, eased, firstWidth, Projection.ALL, null);
+        return new Schema(
+                job, name, number, eased, firstWidth, dropped.keepingRenames(rename -> false), Projection.ALL, null);
     }
 
     /** The field's number, or -1. */

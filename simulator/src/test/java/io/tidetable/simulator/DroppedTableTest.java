@@ -2,6 +2,7 @@ package io.tidetable.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Deployment;
@@ -9,6 +10,7 @@ import io.tidetable.wire.Duty;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +45,22 @@ class DroppedTableTest extends Script {
         assertThat(answer(leader(), DROP)).isInstanceOf(Reply.Done.class);
         within(5, () -> !waiting.isEmpty());
         assertThat(waiting.getFirst()).isInstanceOf(Reply.Refused.class);
+    }
+
+    @Test
+    void itTakesOnlyTheDeletesOfASenderThatKnowsOfTheDrop() {
+        var key = new Ledger.Key(state.job().catalog().tableIndex("lately"), "a");
+        assertThat(answer(leader(), DROP)).isInstanceOf(Reply.Done.class);
+        Server owner = owner(partition(key));
+
+        assertThat(answer(owner, update(key, true))).isInstanceOf(Reply.Refused.class);
+        assertThat(answer(owner, new Request.DeleteDropped(update(key, false)))).isInstanceOf(Reply.Refused.class);
+        assertThat(answer(owner, new Request.DeleteDropped(update(key, true)))).isInstanceOf(Reply.Saved.class);
+    }
+
+    private static Request.Update update(Ledger.Key key, boolean deletes) {
+        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(key.table(), key.bytes(), deletes, List.of()));
+        return new Request.Update(0, 0, 1, 1, Request.Update.CALLER_KEY, body);
     }
 
     private Request.Produce row(long offset) {

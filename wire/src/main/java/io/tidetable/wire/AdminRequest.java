@@ -26,9 +26,9 @@ public sealed interface AdminRequest extends Request.ForController {
     record RestoreJob(long id, JobSpec job, Catalog catalog) implements AdminRequest {}
 
     /**
-     * Takes its name from a table that the job does not declare, as a new version of the same job. The caller deletes the rows.
+     * Takes its name from a table that the job does not declare, as a new version of the same job. The caller then deletes the rows.
      *
-     * @param onlyCheck whether it only asks if the table may be dropped
+     * @param onlyCheck set only by 0.7.0, which deleted the rows first. It is refused.
      */
     @Tag(0x71e9)
     record DropTable(long id, String table, boolean onlyCheck) implements AdminRequest {}

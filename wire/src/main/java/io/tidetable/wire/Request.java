@@ -491,6 +491,18 @@ public sealed interface Request {
         }
     }
 
+    /**
+     * A delete whose sender knows that its table has been dropped or replaced. Such a table takes no other write, because any other
+     * sender means the table that has the name now.
+     */
+    @Tag(0x71ea)
+    record DeleteDropped(Update update) implements Request {
+        @Override
+        public long id() {
+            return update.id();
+        }
+    }
+
     /** Answered by {@link Reply.ErasureParts}. It needs the admin right. */
     @Tag(0x6a15)
     record GetJointErasure(long id, long number) implements ForController {}

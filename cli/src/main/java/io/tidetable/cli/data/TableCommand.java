@@ -1,18 +1,22 @@
 package io.tidetable.cli.data;
 
 import io.tidetable.cli.command.DataCommand;
+import io.tidetable.cli.command.OneJobCommand;
 import io.tidetable.cli.command.OneTableCommand;
 import io.tidetable.client.Futures;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.UnknownNameException;
 import io.tidetable.client.Where;
 import io.tidetable.tools.text.JsonObjects;
 import io.tidetable.tools.text.Progress;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.catalog.DroppedTables;
 import io.tidetable.wire.jobs.JobStatus;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -94,13 +98,27 @@ public final class TableCommand {
             name = "drop",
             description =
                     "Deletes a table that the job no longer declares, with its rows. If it is interrupted, run it again.")
-    static final class Drop extends OneTableCommand {
+    static final class Drop extends OneJobCommand {
         @Parameters(paramLabel = "NAME")
         private String table = "";
 
+        /** A run that was interrupted may have taken the name from its job already. */
         @Override
-        protected String table() {
-            return table;
+        protected Tidetable impliedJob(Tidetable main) {
+            try {
+                return main.jobOf(table);
+            } catch (UnknownNameException unknown) {
+                List<Tidetable> former = Stream.concat(
+                                Stream.of(main),
+                                main.map().jobs().jobs().stream().map(job -> main.job(job.name())))
+                        .filter(job -> !DroppedTables.remainsOf(job.map().catalog(), table)
+                                .isEmpty())
+                        .toList();
+                if (former.size() > 1)
+                    throw RefusedException.invalid(
+                            "several jobs have had a table '" + table + "': name one with --job");
+                return former.stream().findAny().orElseThrow(() -> unknown);
+            }
         }
 
         @Override

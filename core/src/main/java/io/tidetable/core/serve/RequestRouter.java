@@ -65,7 +65,7 @@ public final class RequestRouter {
         releasedScans = new ReleasedScans(queries);
         outputs = new OutputReads(context, reads);
         this.updates = updates;
-        updateCheck = new UpdateCheck(reads, ingest.gatedTables());
+        updateCheck = new UpdateCheck(reads, ingest.gatedTables(), false);
         this.ingest = ingest;
         keys = new KeyTransfers(context, reads, updates);
         maps = new ClusterMaps(context.state(), reads);
@@ -90,6 +90,7 @@ public final class RequestRouter {
             case Request.ReadRows read -> read.cluster();
             case Request.ReadOutput read -> read.cluster();
             case Request.Update update -> update.cluster();
+            case Request.DeleteDropped delete -> delete.update().cluster();
             case Request.Produce produce -> produce.cluster();
             case Request.RestoreStream restore -> restore.cluster();
             case Request.ProgressReport mark -> mark.cluster();
@@ -115,6 +116,8 @@ public final class RequestRouter {
                 outputs.read(read, caller);
             } else if (request instanceof Request.Update update) {
                 updates.submit(update, caller, updateCheck);
+            } else if (request instanceof Request.DeleteDropped delete) {
+                updates.submit(delete.update(), caller, new UpdateCheck(reads, updateCheck.gated(), true));
             } else if (request instanceof Request.Produce || request instanceof Request.ProgressReport) {
                 // Producers send hundreds of these a second, and each only waits for the next tick.
                 context.host().executeSoon(checked(request, view, caller));
@@ -226,6 +229,7 @@ public final class RequestRouter {
                     Request.ReadOutput _,
                     Request.Query _,
                     Request.Update _,
+                    Request.DeleteDropped _,
                     Request.ForController _ ->
                 throw new MalformedException("unexpected " + request.getClass().getSimpleName());
         };

@@ -7,7 +7,6 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Restoring;
-import io.tidetable.wire.catalog.DroppedTables;
 import io.tidetable.wire.jobs.Feed;
 
 /** Keeps writes out while a restore loads the tables, and keeps clients off the tables that a restore has replaced. */
@@ -35,10 +34,9 @@ final class RestoreGate {
             throw new Closed(Refusal.NOT_OWNER, "this table has been dropped, or a restore has replaced this table");
     }
 
-    /** The restore would write over an update. A dropped table takes deletes, by which its last rows are freed. */
-    static void passUpdate(int table, boolean isDelete, View view) {
-        if (!isDelete || (view.replaced(table) && DroppedTables.hasSuccessor(view.catalog(), table)))
-            passTable(table, view);
+    /** The restore would write over an update. A dropped table takes only the deletes that are meant to free its rows. */
+    static void passUpdate(int table, boolean freesDropped, View view) {
+        if (!freesDropped) passTable(table, view);
         if (view.beingRestored()) throw unfinished();
     }
 

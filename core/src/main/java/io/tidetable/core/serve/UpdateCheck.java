@@ -15,8 +15,12 @@ import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.frame.UpdateFrame;
 import java.util.List;
 
-/** Holds a client's update to the limits, the catalog and the client's rights. */
-record UpdateCheck(Reads reads, GatedTables gated) implements Updates.Check {
+/**
+ * Holds a client's update to the limits, the catalog and the client's rights.
+ *
+ * @param deletesDropped whether a delete may be for a table that has been dropped or replaced
+ */
+record UpdateCheck(Reads reads, GatedTables gated, boolean deletesDropped) implements Updates.Check {
     /** Adds from this size on soon reach an integer's limit, and their verdicts then tell the integer's value. */
     private static final double TESTING_AMOUNT = 0x1p48;
 
@@ -50,7 +54,7 @@ record UpdateCheck(Reads reads, GatedTables gated) implements Updates.Check {
         return false;
     }
 
-    private static RowUpdateReader checkedBody(IncomingUpdate update, View view) {
+    private RowUpdateReader checkedBody(IncomingUpdate update, View view) {
         UpdateFrame request = update.request();
         RequestChecks.require(
                 request.bodyLength() <= Limits.UPDATE_BYTES,
@@ -61,7 +65,7 @@ record UpdateCheck(Reads reads, GatedTables gated) implements Updates.Check {
         RequestChecks.require(request.requestHigh() != RestoredKeys.CARRIER, "this request id is kept for restores");
         RowUpdateReader body = update.openBody();
         body.check(view.catalog());
-        RestoreGate.passUpdate(body.table(), body.delete(), view);
+        RestoreGate.passUpdate(body.table(), deletesDropped && body.delete(), view);
         if (!request.erases())
             RequestChecks.notACopy(view.catalog().tables().get(body.table()).name(), view.catalog());
         return body;

@@ -16,8 +16,7 @@ final class AdminActions {
         return switch (request) {
             case AdminRequest.Deploy deploy -> describe(deploy.deployment());
             case AdminRequest.RestoreJob _ -> "replace the job and the tables with a backup's";
-            case AdminRequest.DropTable drop ->
-                (drop.onlyCheck() ? "begin to drop table " : "drop table ") + printable(drop.table());
+            case AdminRequest.DropTable drop -> "drop table " + printable(drop.table());
             case AdminRequest.Drain drain -> (drain.draining() ? "drain " : "undrain ") + printable(drain.node());
             case AdminRequest.HandOver handOver -> "hand over the partitions of " + printable(handOver.node());
             case AdminRequest.Retire retire -> "retire " + printable(retire.node());

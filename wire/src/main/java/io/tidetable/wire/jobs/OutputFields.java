@@ -49,7 +49,7 @@ public final class OutputFields {
     }
 
     /** Whether an earlier version of the job sent records to the output, and the current one sends none. */
-    static boolean isDropped(Catalog catalog, String output) {
+    public static boolean isDropped(Catalog catalog, String output) {
         String log = Outputs.PREFIX + output;
         List<String> stages = catalog.declarations().order();
         return catalog.sourceIndex(Catalog.RETRY_PREFIX + log) >= 0
@@ -94,7 +94,7 @@ public final class OutputFields {
         return DroppedFields.of(catalog, Outputs.PREFIX + output);
     }
 
-    private static List<Lapse> lapses(Catalog catalog) {
+    public static List<Lapse> lapses(Catalog catalog) {
         List<Lapse> lapses = new ArrayList<>();
         catalog.declarations().undeclared().forEach((name, fields) -> {
             Matcher parts = LAPSE.matcher(name);

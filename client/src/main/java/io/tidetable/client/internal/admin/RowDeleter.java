@@ -6,6 +6,7 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.RowPage;
 import io.tidetable.client.Saved;
+import io.tidetable.client.Schema;
 import io.tidetable.client.UnmetConditionException;
 import io.tidetable.client.Update;
 import io.tidetable.client.Where;
@@ -25,6 +26,7 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
@@ -47,6 +49,7 @@ public final class RowDeleter {
     private final LongConsumer progress;
     private final BitSet partitionsDone = new BitSet();
     private final Deque<CompletableFuture<Saved>> underWay = new ArrayDeque<>();
+    private OptionalInt tableNumber = OptionalInt.empty();
     private long deleted;
     private long deadlineNanos;
 
@@ -86,6 +89,7 @@ public final class RowDeleter {
     /** The owners take turns. */
     private void deleteInPartitionsLeft(long epoch) {
         Topology topology = dispatcher.view().topology();
+        requireSame(topology.table(query.table()));
         ResolvedQuery keys = ResolvedQuery.of(query, topology);
         Deque<PartStream> owners = new ArrayDeque<>();
         topology.byOwner(partition -> !partitionsDone.get(partition))
@@ -102,11 +106,24 @@ public final class RowDeleter {
         }
     }
 
+    /** The name may go to a new table while the rows of the old one are deleted. */
+    private void requireSame(Schema table) {
+        if (tableNumber.isEmpty()) tableNumber = OptionalInt.of(table.number());
+        else if (tableNumber.getAsInt() != table.number())
+            throw RefusedException.invalid(
+                    "table '" + table.name() + "' has been made anew meanwhile. No row of the new table was deleted");
+    }
+
     private void delete(byte[] key) {
         awaitDeletes(DELETES_AT_ONCE - 1);
         Update update = Update.of(new RowKey(query.table(), key)).delete();
         for (Where test : query.where()) update = update.onlyIf(test);
         UpdateCall call = new UpdateCall(dispatcher, update) {
+            @Override
+            public void requireMeant(Schema table) {
+                requireSame(table);
+            }
+
             @Override
             public void onSaved(RowUpdate body, Saved saved) {}
 

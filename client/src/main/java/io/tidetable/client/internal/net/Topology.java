@@ -51,6 +51,7 @@ public final class Topology {
                                     sources.size(),
                                     source.fields(),
                                     map.catalog().firstWidth(source.name()))
+                            .with(Schema.Dropped.in(map.catalog(), source))
                             .inJob(job));
     }
 
@@ -162,7 +163,8 @@ public final class Topology {
     public Schema output(String name) {
         Schema log = tables.get(Outputs.PREFIX + name);
         if (log == null) throw new UnknownNameException("output", name, Outputs.names(map.catalog()));
-        return new Schema(name, log.number(), source(log.name()).fields());
+        return new Schema(name, log.number(), source(log.name()).fields())
+                .with(source(log.name()).dropped());
     }
 
     private static Schema find(Map<String, Schema> schemas, String kind, String name) {

@@ -9,6 +9,7 @@ import io.tidetable.client.Update;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.net.RowCall;
 import io.tidetable.client.internal.net.Topology;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -59,6 +60,9 @@ public abstract class UpdateCall extends RowCall<Saved> {
         return false;
     }
 
+    /** @throws RefusedException if the update is not meant for the table that has its name now */
+    public void requireMeant(Schema table) {}
+
     /** A verdict waits for the next epoch to open, and then to commit. */
     @Override
     public final boolean late(long waitedNanos) {
@@ -71,6 +75,7 @@ public abstract class UpdateCall extends RowCall<Saved> {
     public final @Nullable String route(long now) {
         Topology topology = dispatcher.view().topology();
         Schema table = topology.table(row.table());
+        requireMeant(table);
         // A restore may have given the table another number since the last try.
         if (resolved == null || resolved.table() != table.number()) resolved = checked(update.resolve(table), topology);
         if (!update.suits(topology.cluster()))
@@ -101,11 +106,19 @@ public abstract class UpdateCall extends RowCall<Saved> {
     @Override
     public final Request request(long id, RemoteClock nodeClock) {
         if (!nodeClock.known()) return request(id);
-        return request(id).before(nodeClock.surelyAt(limitTry(TRY_NANOS)));
+        return addressed(plain(id).before(nodeClock.surelyAt(limitTry(TRY_NANOS))));
     }
 
     @Override
-    public final Request.Update request(long id) {
+    public final Request request(long id) {
+        return addressed(plain(id));
+    }
+
+    private Request addressed(Request.Update request) {
+        return Catalog.isReplaced(row.table()) ? new Request.DeleteDropped(request) : request;
+    }
+
+    private Request.Update plain(long id) {
         Update.Identity same = Objects.requireNonNull(identity);
         byte[] body = RowUpdate.CODEC.encode(Objects.requireNonNull(resolved));
         Request.Update request = new Request.Update(
