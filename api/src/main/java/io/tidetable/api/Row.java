@@ -8,6 +8,6 @@ public interface Row extends RowView, MutableTuple {
     /** Sets the timer, or moves it, to a time above 0 in milliseconds since 1970. One that has passed is due at once. */
     void setTimer(Timer timer, long timeMillis);
 
-    /** Does nothing if it is not set. Deleting the row cancels its timers too. */
+    /** If it is not set, this only renews an existing row's TTL. Deleting the row cancels its timers too. */
     void cancelTimer(Timer timer);
 }

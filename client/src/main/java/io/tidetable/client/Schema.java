@@ -1,13 +1,12 @@
 package io.tidetable.client;
 
-import java.util.function.Predicate;
-import io.tidetable.wire.Outputs;
-import io.tidetable.wire.jobs.OutputFields;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Projection;
 import io.tidetable.wire.catalog.DroppedFields;
 import io.tidetable.wire.catalog.Rename;
+import io.tidetable.wire.jobs.OutputFields;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A table's or a source's fields, by name and by number. */
@@ -49,11 +49,16 @@ public final class Schema {
         public static final Dropped NONE = new Dropped(Set.of(), List.of(), List.of());
 
         public Dropped keepingRenames(Predicate<Rename> kept) {
-return new Dropped(names, renames.stream().filter(kept).toList(), lapses);
-}
+            return new Dropped(names, renames.stream().filter(kept).toList(), lapses);
+        }
 
-public static Dropped in(Catalog catalog, Catalog.Source source) {
-            return new Dropped(DroppedFields.of(catalog, source.name()), Rename.allIn(catalog, source), OutputFields.lapses(catalog).stream().filter(lapse -> source.name().equals(Outputs.PREFIX + lapse.output())).toList());
+        public static Dropped in(Catalog catalog, Catalog.Source source) {
+            return new Dropped(
+                    DroppedFields.of(catalog, source.name()),
+                    Rename.allIn(catalog, source),
+                    OutputFields.lapses(catalog).stream()
+                            .filter(lapse -> source.name().equals(Outputs.PREFIX + lapse.output()))
+                            .toList());
         }
     }
 

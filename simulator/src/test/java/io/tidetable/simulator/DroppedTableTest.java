@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.LedgerJob;
+import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Duty;

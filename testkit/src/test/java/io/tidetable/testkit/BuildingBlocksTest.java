@@ -9,9 +9,12 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidetable.api.Job;
 import io.tidetable.client.Row;
 import io.tidetable.client.Update;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BuildingBlocksTest {
     private static final Job JOB = job -> {
@@ -44,6 +47,37 @@ class BuildingBlocksTest {
             assertThat(row.getLong("distinct"))
                     .isEqualTo(Math.round(estimator.getDistinctCountEstimate()))
                     .isEqualTo(20_344);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"count, 16", "count, 4096", "remove, 16", "cancel, 16"})
+    void aCallThatChangesNothingRenewsTheRow(String call, int sketchBytes) {
+        Job idle = job -> {
+            var events = job.source("events");
+            var table = job.table("rows").expireAfter(Duration.ofSeconds(10));
+            var born = table.integer("born");
+            var distinct = table.distinctCount("distinct", sketchBytes);
+            var last = table.cappedList("last", 3, 8);
+            var due = table.timer("due");
+            due.onFire("fire", (_, _, _) -> {});
+            events.keyBy(events.key("key")).fold("call", table, (_, row, context) -> {
+                if (!row.exists()) row.set(born, context.epoch());
+                switch (call) {
+                    case "count" -> distinct.add(row, 7);
+                    case "remove" -> last.remove(row, "absent");
+                    default -> row.cancelTimer(due);
+                }
+            });
+        };
+        try (var job = new JobTester(idle)) {
+            for (int turn = 0; turn < 5; turn++)
+                job.advance(Duration.ofSeconds(6))
+                        .send("events", Map.of("key", "k"))
+                        .runEpoch();
+            assertThat(job.row("rows", "k").getLong("born")).isOne();
+            assertThat(job.advance(Duration.ofSeconds(10)).runEpoch().rows("rows"))
+                    .isEmpty();
         }
     }
 

@@ -1,5 +1,7 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.jobs.Feeds;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,8 @@ import java.util.TreeMap;
  * @param waitingOrder by table of waiting records: the key and the time under which the records wait
  * @param unnamedChanges by table: the first epoch of its {@code UnnamedChanges}
  * @param ranked by table: the fields by which the current job ranks it
+ * @param everyCallWrites whether a fold's call to change a row renews the row even if it changes no byte. Up to 0.7.0 some such
+ *     calls did not, and the lineage of those releases replays only by their rule.
  */
 public record Declarations(
         List<String> order,
@@ -30,15 +34,17 @@ public record Declarations(
         Map<String, List<Catalog.Field>> waitingOrder,
         Map<String, Long> unnamedChanges,
         Map<String, List<String>> ranked,
-        Feeds feeds) {
+        Feeds feeds,
+        @Since(Format.V7) boolean everyCallWrites) {
     public static final Declarations NONE = new Declarations(
-            List.of(), 0, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Feeds.NONE);
+            List.of(), 0, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Feeds.NONE, false);
 
     /** A copy that may be changed; see {@link Catalog#declaring}. */
     public static final class Draft {
         public List<String> order;
         public int sharedRoundsFrom;
         public Feeds feeds;
+        public boolean everyCallWrites;
         public final Map<String, Integer> firstWidths;
         public final Map<String, List<String>> everDropped;
         public final Map<String, List<String>> undeclared;
@@ -50,6 +56,7 @@ public record Declarations(
         Draft(Declarations from) {
             order = from.order;
             feeds = from.feeds;
+            everyCallWrites = from.everyCallWrites;
             sharedRoundsFrom = from.sharedRoundsFrom;
             firstWidths = new TreeMap<>(from.firstWidths);
             everDropped = new TreeMap<>(from.everDropped);
@@ -71,7 +78,8 @@ public record Declarations(
                     waitingOrder,
                     unnamedChanges,
                     ranked,
-                    feeds);
+                    feeds,
+                    everyCallWrites);
         }
     }
 }

@@ -17,6 +17,9 @@ public record TimerDates(Kind kind, Map<String, Long> byTimer, long allMillis, l
 
     public static final TimerDates NONE = new TimerDates(Kind.NONE, Map.of(), 0, 0, Gap.NONE);
 
+    /** Stands among the timers' names for all event timers of a job that 0.6.0 or an earlier release deployed. */
+    private static final String EVENT_TIMERS = "*";
+
     public enum Kind {
         /** No job has had timers, or a release before 0.6.0 deployed it. Its timers keep no row until it is {@link #upgraded}. */
         NONE,
@@ -43,9 +46,19 @@ public record TimerDates(Kind kind, Map<String, Long> byTimer, long allMillis, l
         return in(catalog).byTimer;
     }
 
-    /** The date of the job's timer of that name. */
-    public static long since(Catalog catalog, String timer) {
-        return of(catalog).getOrDefault(timer, ofAll(catalog));
+    /** The date of the event timers that the catalog does not name. {@link #UNDATED} unless the catalog is an upgraded one. */
+    public static long ofEventTimers(Catalog catalog) {
+        return of(catalog).getOrDefault(EVENT_TIMERS, UNDATED);
+    }
+
+    /** Up to 0.6.0, which recorded no duties, an event timer kept no row, and so had no date. This gives them one. */
+    public static Catalog withEventTimers(Catalog catalog) {
+        if (!areIn(catalog) || !catalog.duties().isEmpty()) return catalog;
+        TimerDates before = in(catalog);
+        Map<String, Long> dates = new TreeMap<>(before.byTimer);
+        dates.putIfAbsent(EVENT_TIMERS, UNDATED);
+        return new TimerDates(before.kind, dates, before.allMillis, before.deployedMillis, before.restoreGap)
+                .into(catalog);
     }
 
     /** {@link #UNDATED} unless the catalog is an upgraded one. */

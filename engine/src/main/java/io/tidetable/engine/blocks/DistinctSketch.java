@@ -7,6 +7,7 @@ import io.tidetable.api.BytesField;
 import io.tidetable.api.DistinctCount;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Row;
+import io.tidetable.engine.store.RowEditor;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -46,7 +47,10 @@ public record DistinctSketch(IntegerField count, BytesField sketch, int register
         byte before = row.byteAt(sketch, HEADER_BYTES + register);
         state[register] = before;
         scratch.add(hash);
-        if (state[register] == before) return;
+        if (state[register] == before) {
+            ((RowEditor) row).renew();
+            return;
+        }
 
         double chance = first ? 1 : getDouble(row, CHANCE_AT);
         double estimate = getDouble(row, ESTIMATE_AT) + 1 / chance;

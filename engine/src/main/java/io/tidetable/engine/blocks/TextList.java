@@ -4,6 +4,7 @@ import io.tidetable.api.CappedList;
 import io.tidetable.api.Row;
 import io.tidetable.api.RowView;
 import io.tidetable.api.StringField;
+import io.tidetable.engine.store.RowEditor;
 import io.tidetable.wire.ListText;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -24,6 +25,7 @@ public record TextList(StringField field, int maxItems, int maxItemBytes) implem
         byte[] before = read(row);
         byte[] after = ListText.without(item, before);
         if (after.length < before.length) write(row, after);
+        else ((RowEditor) row).renew();
         return after.length < before.length;
     }
 

@@ -43,7 +43,13 @@ public final class DeclaredOrder {
         List<String> order =
                 Stream.concat(stageEntries(job).stream(), fields.distinct()).toList();
         return job.timing.withDates(
-                FirstWidths.record(catalog.declaring(draft -> draft.order = order), previous), previous);
+                FirstWidths.record(
+                        catalog.declaring(draft -> {
+                            draft.order = order;
+                            draft.everyCallWrites = true;
+                        }),
+                        previous),
+                previous);
     }
 
     /** Fields that are new go last. */

@@ -142,11 +142,11 @@ final class DeclaredTiming {
     /** An upgraded catalog knows a timer only by its stage. */
     private static long firstDate(DeclaredTimer timer, @Nullable Catalog previous) {
         if (previous == null) return 0;
-        if (timer.inEventTime) return TimerDates.UNDATED;
+
         int source = previous.sourceIndex(
                 Catalog.TIMER_PREFIX + timer.table.job.stages.get(timer.stage).name());
         boolean wasTimer = source >= 0 && previous.sources().get(source).live();
-        return wasTimer ? TimerDates.ofAll(previous) : TimerDates.UNDATED;
+        return wasTimer ? unnamedDate(timer, previous) : TimerDates.UNDATED;
     }
 
     /** @param firstReportStage the id from which the stages of the clocks' reports will lie, clock by clock */
@@ -179,11 +179,12 @@ final class DeclaredTiming {
                 dropped(catalog));
     }
 
-    /** A timer in event time kept no row under 0.6.0, so it has no date until a deploy names it. */
     private static long since(DeclaredTimer timer, Catalog catalog) {
-        return timer.inEventTime
-                ? TimerDates.of(catalog).getOrDefault(timer.name(), TimerDates.UNDATED)
-                : TimerDates.since(catalog, timer.name());
+        return TimerDates.of(catalog).getOrDefault(timer.name(), unnamedDate(timer, catalog));
+    }
+
+    private static long unnamedDate(DeclaredTimer timer, Catalog catalog) {
+        return timer.inEventTime ? TimerDates.ofEventTimers(catalog) : TimerDates.ofAll(catalog);
     }
 
     private List<Timing.Dropped> dropped(Catalog catalog) {

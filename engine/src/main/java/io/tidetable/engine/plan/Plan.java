@@ -54,9 +54,9 @@ public record Plan(
     }
 
     /** @param floorMillis of an output: see {@link io.tidetable.wire.catalog.OutputFloors} */
-    public record Target(Shape shape, long expiryMillis, long floorMillis) {
+    public record Target(Shape shape, long expiryMillis, long floorMillis, boolean everyCallRenews) {
         public Target(Shape shape, long expiryMillis) {
-            this(shape, expiryMillis, 0);
+            this(shape, expiryMillis, 0, false);
         }
     }
 

@@ -84,7 +84,11 @@ public final class Planner {
         for (DeclaredTable table : job.all(DeclaredTable.class))
             tables.set(
                     catalog.tableIndex(table.name),
-                    new Plan.Target(shape(table), table.expiryMillis, OutputFloors.of(catalog, table.name)));
+                    new Plan.Target(
+                            shape(table),
+                            table.expiryMillis,
+                            OutputFloors.of(catalog, table.name),
+                            catalog.declarations().everyCallWrites() && catalog.rowsMayExpire()));
         for (Catalog.Source source : catalog.sources())
             inlets.add(new Plan.Inlet(source.name(), new Shape(source.name(), source.fields()), List.of()));
 

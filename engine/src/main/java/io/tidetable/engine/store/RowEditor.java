@@ -39,10 +39,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowEditor extends RowDraft implements RawTuple, Row {
     private static final int DELETION = -1;
+    private static final int RENEWAL = -2;
 
     private final int table;
     private final Shape shape;
     private final long expiryMillis;
+    private final boolean everyCallRenews;
     private final Sums sums;
     private final LargeIntegers largeIntegers;
     private final int firstId;
@@ -58,8 +60,16 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     private long committedDigest;
 
     /** @param shape the table's fields as the job knows them */
-    public RowEditor(Store store, int table, Shape shape, long expiryMillis, Sums sums, WriterSpill spill) {
+    public RowEditor(
+            Store store,
+            int table,
+            Shape shape,
+            long expiryMillis,
+            boolean everyCallRenews,
+            Sums sums,
+            WriterSpill spill) {
         super(spill);
+        this.everyCallRenews = everyCallRenews;
         this.sums = sums;
         largeIntegers = store.largeIntegers;
         this.table = table;
@@ -175,6 +185,14 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     @Override
     public void cancelTimer(Timer timer) {
         if (timer(timer) != 0) set(((TimerField) timer).field(), 0);
+        else renew();
+    }
+
+    /** For a call that found nothing to change. It starts the row's TTL again, but makes no row. */
+    public void renew() {
+        if (!everyCallRenews || !exists) return;
+        writable(0, 0);
+        note(RENEWAL, 0);
     }
 
     /** The integer at that position among the table's fields. */

@@ -79,6 +79,7 @@ public final class Editors {
     }
 
     private void add(Plan.Target table) {
-        editors.add(new RowEditor(store, editors.size(), table.shape(), table.expiryMillis(), sums, spill));
+        editors.add(new RowEditor(
+                store, editors.size(), table.shape(), table.expiryMillis(), table.everyCallRenews(), sums, spill));
     }
 }

@@ -12,6 +12,7 @@ import io.tidetable.client.json.OutputJson;
 import io.tidetable.system.support.Run;
 import io.tidetable.tools.cluster.LocalCluster;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.upgrade.EarlierExpiry;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -45,6 +46,9 @@ class ReleasedTimedDataTest {
         try (var cluster = LocalCluster.start(folder, LocalCluster.Options.DEFAULTS)) {
             Run.on(cluster, "get", "sessions", "p1", "--sync").json();
             assertTheRowsAreTheReleases(cluster);
+            try (Tidetable client = cluster.connect()) {
+                assertThat(EarlierExpiry.holdsIn(client.map().catalog())).isFalse();
+            }
             assertThat(leavers(cluster)).isEqualTo(Files.readString(folder.resolve("leavers.jsonl")));
             assertTheWaitingRecordsAreFolded(cluster);
 

@@ -52,7 +52,8 @@ class ReleasedCatalogTest {
                         Map.of("t:held:x", List.of(entry("key", 0))),
                         Map.of("t", 7L),
                         Map.of(),
-                        Feeds.NONE));
+                        Feeds.NONE,
+                        false));
         var timers = new TimerDates(TimerDates.Kind.NAMED, Map.of("t.due", 10L), 0, 13, new TimerDates.Gap(11, 12));
         assertThat(catalog.times()).isEqualTo(new DeployTimes(timers, Map.of("t", 14L), Map.of("output:o", 15L), 9000));
     }
@@ -71,7 +72,7 @@ class ReleasedCatalogTest {
     void theOneDateOfUnnamedTimersIsKept() {
         var released = new Catalog(2, List.of(), List.of(fake("declared:timers", entry(":all", 5))));
 
-        assertThat(TimerDates.since(ReleasedCatalog.converted(released), "any")).isEqualTo(5);
+        assertThat(TimerDates.ofAll(ReleasedCatalog.converted(released))).isEqualTo(5);
     }
 
     private static Catalog.Source fake(String name, Catalog.Field... entries) {

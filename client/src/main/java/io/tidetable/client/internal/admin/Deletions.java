@@ -17,6 +17,7 @@ import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.catalog.DroppedTables;
 import io.tidetable.wire.erasure.KeyField;
 import io.tidetable.wire.erasure.KeyHolder;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ final class Deletions {
      */
     Done erase(List<RowKey> named, List<KeyField> keyFields, Function<Snapshot, List<KeyHolder>> search) {
         Set<RowKey> rows = new LinkedHashSet<>(heldFor(named));
+        rows.addAll(inDroppedTables(named));
         rows.addAll(named);
         session.sync();
         int existed = existing(List.copyOf(rows)).size();
@@ -201,6 +203,15 @@ final class Deletions {
                 .flatMap(table -> rows.stream()
                         .filter(row -> table.name().startsWith(row.table() + Catalog.HELD_INFIX))
                         .map(row -> new RowKey(table.name(), row.key())))
+                .toList();
+    }
+
+    /** A drop that was cut short leaves rows in the table that had the name before. */
+    private List<RowKey> inDroppedTables(List<RowKey> rows) {
+        Catalog catalog = client.map().catalog();
+        return rows.stream()
+                .flatMap(row -> DroppedTables.remainsOf(catalog, row.table()).stream()
+                        .map(table -> new RowKey(table, row.key())))
                 .toList();
     }
 

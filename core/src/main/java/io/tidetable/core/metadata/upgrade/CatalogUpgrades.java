@@ -8,6 +8,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Restoring;
 import io.tidetable.wire.TimerDates;
+import io.tidetable.wire.upgrade.EarlierExpiry;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -25,13 +26,16 @@ public final class CatalogUpgrades {
         this.engine = engine;
     }
 
-    /** The deploy that gives the running job its {@link TimerDates} and judges its {@link UndatedWatches}, if it needs either. */
+    /** The deploy that brings the running job up to this release's rules, if it needs one. No epoch opens before it. */
     public Optional<Decision> due() {
         JobVersion running = state.job();
         if (checkedJob == running.number()) return Optional.empty();
         Optional<Catalog> judged = UndatedWatches.judged(state);
         Optional<Catalog> upgraded =
                 TimerDates.upgraded(judged.orElse(running.catalog())).or(() -> judged.map(Catalog::nextVersion));
+        if (EarlierExpiry.holdsIn(running.catalog()))
+            upgraded = Optional.of(
+                    EarlierExpiry.ended(upgraded.orElse(running.catalog().nextVersion())));
         if (upgraded.isEmpty()) checkedJob = running.number();
         return upgraded.map(catalog -> new Decision.Deploy(running.spec(), catalog));
     }
