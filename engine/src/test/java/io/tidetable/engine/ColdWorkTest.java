@@ -114,8 +114,9 @@ class ColdWorkTest {
         assertThat(rig.scan("changed", rig.committed).values()).hasSize(ROWS).containsOnly(List.of(3L));
     }
 
-    @Test
-    void aCheckpointWhoseRowsUnpackToFarMoreFits() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCheckpointWhoseRowsUnpackToFarMoreFits(boolean diskIsFullAtFirst) {
         start(job -> job.table("rows").integer("count"));
         for (String key : keys()) rig.update("rows", key, new RowUpdate.Edit(COUNT, true, Packing.pack(7L)));
         List<byte[]> chunks = Rig.drain(rig.rows[0].checkpoint(0, rig.commit()), 1 << 20);
@@ -126,7 +127,15 @@ class ColdWorkTest {
         });
 
         Rows loaded = replaceRows();
-        for (byte[] chunk : chunks) loaded.restore(rig.catalog, rig.committed, chunk);
+        for (byte[] chunk : chunks) {
+            rig.spillFile.full = diskIsFullAtFirst;
+            int reached = loaded.restore(
+                    rig.catalog, rig.committed, chunk, 0, () -> rig.engine.memoryBytes() < 2 * SHORT_BYTES);
+            assertThat(reached < chunk.length).as("it has paused").isEqualTo(diskIsFullAtFirst);
+            rig.spillFile.full = false;
+            rig.spill(Long.MAX_VALUE, 0);
+            loaded.restore(rig.catalog, rig.committed, chunk, reached, () -> true);
+        }
 
         assertThat(measure()).isLessThan(MEMORY_BYTES);
         assertThat(rig.scan("rows", rig.committed).values())

@@ -6,7 +6,6 @@ import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.storage.ChunkId;
 import io.tidetable.core.spi.storage.HistoryChunk;
-import io.tidetable.wire.Catalog;
 import io.tidetable.wire.frame.FingerprintPage;
 import java.io.ByteArrayOutputStream;
 import java.util.Iterator;
@@ -79,8 +78,7 @@ final class CheckpointWriter {
         replica.idempotency.restore(sections.get(0));
     }
 
-    static void restoreRows(HistoryChunk part, Replica replica, Catalog catalog) {
-        byte[] chunk = part.sections().get(1);
-        if (chunk.length > 0) replica.rows.restore(catalog, part.id().to(), chunk);
+    static byte[] rowsOf(HistoryChunk part) {
+        return part.sections().get(1);
     }
 }

@@ -85,7 +85,7 @@ final class Load {
         this.replicator = replicator;
         this.width = width;
         sections = new Sections(context.ports().spillFiles(), context.tuning().shuffleBytes());
-        tasks = new LoadTasks(replica, replay, expired, width, sections);
+        tasks = new LoadTasks(replica, replay, expired, width, sections, room::isLeft);
         this.replica = replica;
         head = context.state().head(replica.partition());
         recorded = context.state().checkpoints(replica.partition());
@@ -194,8 +194,8 @@ final class Load {
         context.workers()
                 .run(
                         owned ? Workers.Urgency.RECOVERY : Workers.Urgency.BACKGROUND,
-                        () -> room.isLeft() ? Optional.of(task.get()) : Optional.<LoadTasks.Outcome>empty(),
-                        outcome -> outcome.ifPresentOrElse(this::applied, () -> putOff(task)));
+                        task,
+                        outcome -> applied(task, outcome));
     }
 
     private void putOff(Supplier<LoadTasks.Outcome> task) {
@@ -206,8 +206,7 @@ final class Load {
         });
     }
 
-    private void applied(LoadTasks.Outcome outcome) {
-        applying--;
+    private void applied(Supplier<LoadTasks.Outcome> task, LoadTasks.Outcome outcome) {
         broken |= outcome.broken();
         cost = cost.plus(outcome.cost());
         replica.debt.follow(recorded.newest());
@@ -217,6 +216,11 @@ final class Load {
             replica.differedAt = outcome.differing().get().epoch();
             replica.problem = outcome.differing().get().divergence();
         }
+        if (outcome.paused()) {
+            putOff(task);
+            return;
+        }
+        applying--;
         advance();
     }
 }

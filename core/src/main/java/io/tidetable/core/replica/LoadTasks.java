@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -20,8 +21,66 @@ final class LoadTasks {
     /**
      * @param differing the first epoch whose digests differ
      * @param broken whether spilled lineage could not be read, so that the rows are half made
+     * @param paused whether the task has stopped for lack of memory. It goes on from there when it is run again.
      */
-    record Outcome(Load.Cost cost, Optional<Replay.Folded> differing, boolean broken) {}
+    record Outcome(Load.Cost cost, Optional<Replay.Folded> differing, boolean broken, boolean paused) {}
+
+    /** Applies some chunks in order, for as long as memory is left. */
+    private final class Share {
+        private final List<HistoryChunk> chunks;
+        private List<HistoryChunk> withIds;
+        private int next;
+
+        /** Where the rows of the next chunk go on. */
+        private int position;
+
+        Share(List<HistoryChunk> chunks, List<HistoryChunk> withIds) {
+            this.chunks = chunks;
+            this.withIds = withIds;
+        }
+
+        Outcome apply() {
+            Load.Cost spent = Load.Cost.NONE;
+            Optional<Replay.Folded> differing = Optional.empty();
+            while (next < chunks.size() && hasRoom.getAsBoolean()) {
+                restoreRequestIds();
+                HistoryChunk chunk = chunks.get(next);
+                if (chunk.id().kind() == ChunkId.Kind.CHECKPOINT) {
+                    spent = spent.plus(restoreRows(chunk));
+                    continue;
+                }
+                next++;
+                sections.add(chunk);
+                if (!chunk.id().last()) continue;
+                Replay.Folded folded = fold(chunk);
+                spent = spent.plus(new Load.Cost(0, 0, folded.bytes(), folded.nanos()));
+                if (differing.isEmpty() && !folded.divergence().isEmpty()) differing = Optional.of(folded);
+            }
+            return new Outcome(spent, differing, false, next < chunks.size());
+        }
+
+        private void restoreRequestIds() {
+            for (HistoryChunk chunk : withIds) {
+                if (chunk.id().kind() == ChunkId.Kind.CHECKPOINT)
+                    CheckpointWriter.restoreRequestIds(
+                            chunk, replica, replay.host().wallMillis());
+            }
+            withIds = List.of();
+        }
+
+        private Load.Cost restoreRows(HistoryChunk chunk) {
+            long start = replay.host().nanos();
+            byte[] rows = CheckpointWriter.rowsOf(chunk);
+            if (rows.length > 0)
+                position = replica.rows.restore(replay.catalog(), chunk.id().to(), rows, position, hasRoom);
+            boolean whole = position == rows.length;
+            if (whole) {
+                next++;
+                position = 0;
+            }
+            return new Load.Cost(whole ? chunk.bytes() : 0, replay.host().nanos() - start, 0, 0);
+        }
+    }
 
     private final Replica replica;
     private final Replay replay;
@@ -31,12 +90,20 @@ final class LoadTasks {
     private final boolean continues;
 
     private final Sections sections;
+    private final BooleanSupplier hasRoom;
 
     /** What is still to be freed. That must come before the rows have readers or older versions. */
     private Optional<Expired> expired;
 
     /** @param width the most workers to use */
-    LoadTasks(Replica replica, Replay replay, Optional<Expired> expired, int width, Sections sections) {
+    LoadTasks(
+            Replica replica,
+            Replay replay,
+            Optional<Expired> expired,
+            int width,
+            Sections sections,
+            BooleanSupplier hasRoom) {
+        this.hasRoom = hasRoom;
         this.sections = sections;
         this.replica = replica;
         this.replay = replay;
@@ -61,13 +128,13 @@ final class LoadTasks {
         var unfinished = new AtomicInteger(count);
         List<Supplier<Outcome>> tasks = new ArrayList<>(count);
         for (int i = 0; i < count; i++) {
-            List<HistoryChunk> share = taken.subList(i * taken.size() / count, (i + 1) * taken.size() / count);
+            List<HistoryChunk> some = taken.subList(i * taken.size() / count, (i + 1) * taken.size() / count);
             // The idempotency table has one writer, and takes request ids in their order.
-            List<HistoryChunk> withIds = i == 0 ? taken : List.of();
+            var share = new Share(some, i == 0 ? taken : List.of());
             tasks.add(() -> {
-                Outcome outcome = Spill.tryReading(() -> apply(share, withIds)).orElse(null);
-                if (outcome == null) return new Outcome(Load.Cost.NONE, Optional.empty(), true);
-                if (last && unfinished.decrementAndGet() == 0) freeExpired();
+                Outcome outcome = Spill.tryReading(share::apply).orElse(null);
+                if (outcome == null) return new Outcome(Load.Cost.NONE, Optional.empty(), true, false);
+                if (last && !outcome.paused && unfinished.decrementAndGet() == 0) freeExpired();
                 return outcome;
             });
         }
@@ -79,30 +146,12 @@ final class LoadTasks {
         expired = Optional.empty();
     }
 
-    private Outcome apply(List<HistoryChunk> chunks, List<HistoryChunk> withIds) {
-        for (HistoryChunk chunk : withIds) {
-            if (chunk.id().kind() == ChunkId.Kind.CHECKPOINT)
-                CheckpointWriter.restoreRequestIds(chunk, replica, replay.host().wallMillis());
-        }
-        Load.Cost spent = Load.Cost.NONE;
-        Optional<Replay.Folded> differing = Optional.empty();
-        for (HistoryChunk chunk : chunks) {
-            if (chunk.id().kind() == ChunkId.Kind.CHECKPOINT) {
-                long start = replay.host().nanos();
-                CheckpointWriter.restoreRows(chunk, replica, replay.catalog());
-                spent = spent.plus(new Load.Cost(chunk.bytes(), replay.host().nanos() - start, 0, 0));
-                continue;
-            }
-            sections.add(chunk);
-            if (!chunk.id().last()) continue;
-            boolean keepVersions = continues || chunk.id().to() > replay.wholeEpoch();
-            if (keepVersions) freeExpired();
-            Replay.Folded folded = replay.fold(replica, chunk, sections.all(), keepVersions);
-            sections.clear();
-            replica.idempotency.add(folded.requestIds());
-            spent = spent.plus(new Load.Cost(0, 0, folded.bytes(), folded.nanos()));
-            if (differing.isEmpty() && !folded.divergence().isEmpty()) differing = Optional.of(folded);
-        }
-        return new Outcome(spent, differing, false);
+    private Replay.Folded fold(HistoryChunk last) {
+        boolean keepVersions = continues || last.id().to() > replay.wholeEpoch();
+        if (keepVersions) freeExpired();
+        Replay.Folded folded = replay.fold(replica, last, sections.all(), keepVersions);
+        sections.clear();
+        replica.idempotency.add(folded.requestIds());
+        return folded;
     }
 }

@@ -10,6 +10,7 @@ import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.codec.MalformedException;
+import java.util.function.BooleanSupplier;
 
 /**
  * Applies a chunk that a {@link CheckpointCursor} made. A checkpoint has each key once, so several threads may load its
@@ -46,20 +47,26 @@ final class ChunkLoader {
         spill = new WriterSpill(partition.store);
     }
 
-    /** @throws MalformedException if it is of another format, or does not fit the catalog */
-    void load(byte[] chunk) {
-        if (chunk.length == 0) return;
+    /**
+     * Returns where it has stopped.
+     *
+     * @throws MalformedException if it is of another format, or does not fit the catalog
+     */
+    int load(byte[] chunk, int start, BooleanSupplier hasRoom) {
+        if (chunk.length == 0) return 0;
         PackedReader in = new PackedReader(chunk, 0, chunk.length);
         long format = in.varint();
         if (format != CheckpointCursor.FORMAT)
             throw new MalformedException(
                     "a checkpoint has format " + format + ", but this version reads " + CheckpointCursor.FORMAT);
         copy = scratch.out.fill(chunk, 0, chunk.length);
-        for (int from = in.position(); from < chunk.length; ) from = loadTable(chunk, from);
+        int from = Math.max(start, in.position());
+        while (from < chunk.length && hasRoom.getAsBoolean()) from = loadTable(chunk, from, hasRoom);
+        return from;
     }
 
-    /** Loads rows for as long as they are of one table, and returns where the rest begins. */
-    private int loadTable(byte[] chunk, int from) {
+    /** Loads rows for as long as they are of one table and there is room, and returns where the rest begins. */
+    private int loadTable(byte[] chunk, int from, BooleanSupplier hasRoom) {
         int table = (int) (new PackedReader(chunk, from, chunk.length).varint() / CheckpointCursor.KINDS);
         RowLayout layout = partition.store.layout(table);
         var filling = new RowFilling(layout, layout.shape, 0);
@@ -71,7 +78,9 @@ final class ChunkLoader {
             if (head / CheckpointCursor.KINDS != table) break;
             decode(in, (int) (head % CheckpointCursor.KINDS), at(fields, slots, count, filling), filling);
             batchBytes += sizes[count];
-            if (++count == BATCH_ROWS || batchBytes >= BATCH_BYTES) store(table, fields, slots, filling);
+            if (++count < BATCH_ROWS && batchBytes < BATCH_BYTES) continue;
+            store(table, fields, slots, filling);
+            if (!hasRoom.getAsBoolean()) return in.position();
         }
         store(table, fields, slots, filling);
         return from;

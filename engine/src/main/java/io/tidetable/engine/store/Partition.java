@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
@@ -138,12 +139,12 @@ public final class Partition implements Rows {
     }
 
     @Override
-    public void restore(Catalog catalog, long epoch, byte[] chunk) {
+    public int restore(Catalog catalog, long epoch, byte[] chunk, int from, BooleanSupplier hasRoom) {
         store.learn(catalog);
         long ticket = gate.enterToWrite();
         if (ticket == Gate.REFUSED) throw new GoneException();
         try {
-            new ChunkLoader(this, epoch).load(chunk);
+            return new ChunkLoader(this, epoch).load(chunk, from, hasRoom);
         } finally {
             gate.leave(ticket);
         }

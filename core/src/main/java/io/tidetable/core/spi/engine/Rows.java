@@ -3,6 +3,7 @@ package io.tidetable.core.spi.engine;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Selection;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +88,17 @@ public interface Rows {
     Cursor checkpoint(long since, long epoch);
 
     /** Applies one chunk of a checkpoint made at that epoch: the base's chunks first, then each delta's. Those of one checkpoint may be applied on several threads at once. */
-    void restore(Catalog catalog, long epoch, byte[] chunk);
+    default void restore(Catalog catalog, long epoch, byte[] chunk) {
+        restore(catalog, epoch, chunk, 0, () -> true);
+    }
+
+    /**
+     * The same, for as long as there is room for the unpacked rows.
+     *
+     * @param from 0, or what the last call for this chunk returned
+     * @return where it has stopped, which is the chunk's length at the end
+     */
+    int restore(Catalog catalog, long epoch, byte[] chunk, int from, BooleanSupplier hasRoom);
 
     /**
      * Says what must stay readable: every epoch from {@code oldest} on, and the pinned ones. No checkpoint will ask for
