@@ -6,7 +6,7 @@ import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Projection;
 import io.tidetable.wire.catalog.DroppedFields;
 import io.tidetable.wire.catalog.Rename;
-import io.tidetable.wire.jobs.OutputFields;
+import io.tidetable.wire.jobs.Lapse;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -45,7 +45,7 @@ public final class Schema {
      *
      * @param lapses for an output: the epochs whose records lack some fields
      */
-    public record Dropped(Set<String> names, List<Rename> renames, List<OutputFields.Lapse> lapses) {
+    public record Dropped(Set<String> names, List<Rename> renames, List<Lapse> lapses) {
         public static final Dropped NONE = new Dropped(Set.of(), List.of(), List.of());
 
         public Dropped keepingRenames(Predicate<Rename> kept) {
@@ -56,7 +56,7 @@ public final class Schema {
             return new Dropped(
                     DroppedFields.of(catalog, source.name()),
                     Rename.allIn(catalog, source),
-                    OutputFields.lapses(catalog).stream()
+                    catalog.feeds().lapses().stream()
                             .filter(lapse -> source.name().equals(Outputs.PREFIX + lapse.output()))
                             .toList());
         }

@@ -24,6 +24,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +34,8 @@ class FeedGateTest extends Script {
     private static final String MEMBERS = "feed:members";
     private static final String BANS = "feed:bans";
     private static final String PLAYS = "plays";
+
+    private static final int WITH_STAFF = 5;
 
     private int updates;
 
@@ -74,6 +77,17 @@ class FeedGateTest extends Script {
         plays.keyBy(viewer)
                 .inEventTime(plays.eventTime(at, Duration.ofMillis(1)).waitForStreams(Duration.ZERO), at)
                 .fold("see", seen, (_, row, _) -> row.add(count, 1));
+
+        if (job.intParameter("version", 1) != WITH_STAFF) return;
+        var staff = job.copyOf("their_staff", "staff");
+        staff.integer("level");
+        notes.changes()
+                .keyBy(notes.changes().key())
+                .lookUp("check_staff", staff, (record, row, context) -> {
+                    if (!row.exists()) context.emit(record);
+                })
+                .keyBy(notes.changes().key())
+                .fold("miss_staff", missed, (_, row, _) -> row.add(misses, 1));
     }
 
     @BeforeEach
@@ -151,6 +165,21 @@ class FeedGateTest extends Script {
         assertThat(answer(follower(), batch(BANS, false, new byte[0]))).isInstanceOf(Reply.Refused.class);
         feed(PLAYS, true, "ann", 4);
         assertThat(answer(follower(), batch(BANS, false, new byte[0]))).isInstanceOf(Reply.Committed.class);
+    }
+
+    /** Shows an open bug: the update was saved before the gate closed, and the new job's first epoch applies it. */
+    @Test
+    void expectedToFailAnUpdateJustBeforeADeployDoesNotLookUpTheNewCopy() {
+        load();
+        long epoch = state.committed();
+        within(10, () -> state.committed() > epoch);
+        assertThat(update("notes", "ann")).isInstanceOf(Reply.Saved.class);
+        assertThat(answer(leader(), new AdminRequest.Deploy(0, LedgerJob.deployment(LedgerJob.version(WITH_STAFF)))))
+                .isInstanceOf(Reply.Done.class);
+        world.timeline.runFor(2 * Timeline.SECOND);
+
+        boolean missed = has("missed", "ann");
+        Assertions.assertThatThrownBy(() -> assertThat(missed).isFalse()).isInstanceOf(AssertionError.class);
     }
 
     private void load() {

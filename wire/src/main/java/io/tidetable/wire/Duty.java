@@ -18,7 +18,9 @@ public record Duty(Kind kind, String name) {
         /** A stage in event time, named {@code TABLE.STAGE}. */
         STAGE(true, "acknowledged records wait for stage '%s', and would not be folded"),
         /** A Kafka sink, named as its output. */
-        SINK(true, "the sink of output '%s' has records that it would never write");
+        SINK(true, "the sink of output '%s' has records that it would never write"),
+        /** What another job's feed takes, named as the output that the feed reads. No catalog lists it. */
+        FEED(false, "other jobs' feeds of '%s' would stop");
 
         private final boolean onlyWithBacklog;
         private final String loss;

@@ -15,6 +15,7 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.FeedFit;
 import io.tidetable.wire.jobs.FeedPosition;
+import io.tidetable.wire.jobs.Lapse;
 import io.tidetable.wire.jobs.OutputFields;
 import io.tidetable.wire.view.Problem;
 import java.time.Duration;
@@ -155,7 +156,7 @@ final class FeedPump implements AutoCloseable {
                 throw new Stuck("it has fallen behind for longer than its records are kept");
             Reply.ClusterMap map = upstream.map();
             if (!originOf(map).equals(at.origin())) throw new Stuck("its job now publishes other fields");
-            List<OutputFields.Lapse> lapses = OutputFields.lapses(map.catalog(), feed);
+            List<Lapse> lapses = OutputFields.lapses(map.catalog(), feed);
             int good = (int) page.records().stream()
                     .takeWhile(record -> lapseOf(record, lapses).isEmpty())
                     .count();
@@ -183,8 +184,8 @@ final class FeedPump implements AutoCloseable {
         }
     }
 
-    private static Optional<OutputFields.Lapse> lapseOf(OutputRecord record, List<OutputFields.Lapse> lapses) {
-        for (OutputFields.Lapse lapse : lapses) if (lapse.covers(record.epoch())) return Optional.of(lapse);
+    private static Optional<Lapse> lapseOf(OutputRecord record, List<Lapse> lapses) {
+        for (Lapse lapse : lapses) if (lapse.covers(record.epoch())) return Optional.of(lapse);
         return Optional.empty();
     }
 
@@ -197,7 +198,7 @@ final class FeedPump implements AutoCloseable {
     }
 
     /** Where the feed goes on after a lapse that has ended, if the operator has accepted the loss. */
-    private OutputCursor skip(OutputFields.Lapse lapse, FeedStream stream) {
+    private OutputCursor skip(Lapse lapse, FeedStream stream) {
         stream.awaitCommits();
         requireSkip(
                 "the records of epochs %d to %d lack %s"

@@ -12,6 +12,7 @@ import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.FeedFit;
 import io.tidetable.wire.view.Problem;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -54,7 +55,7 @@ public final class FeedSources implements Sources, AutoCloseable {
         for (Feed feed : feeds) {
             Optional<String> misfit;
             try (Tidetable client = Tidetable.connect(cluster.withTimeout(PROBE_TIMEOUT))) {
-                misfit = Repacker.misfit(
+                misfit = FeedFit.problem(
                         feed, client.jobOf(Outputs.PREFIX + feed.output()).map().catalog(), follower);
             } catch (UnknownNameException _) {
                 misfit = Optional.of(feed.fillsCopy() ? "no job publishes such a table" : "no job has such an output");
@@ -70,13 +71,15 @@ public final class FeedSources implements Sources, AutoCloseable {
     @Override
     public void probe(NextVersion next) {
         Catalog catalog = next.catalog();
-        if (next.kind() != NextVersion.Kind.RESTORE)
-            requireUpstreams(
-                    catalog.feeds().followed().stream()
-                            .filter(feed -> !running.contains(feed))
-                            .toList(),
-                    catalog,
-                    cluster);
+        if (next.kind() == NextVersion.Kind.RESTORE) return;
+        FollowerCheck.require(next, cluster.withTimeout(PROBE_TIMEOUT));
+
+        requireUpstreams(
+                catalog.feeds().followed().stream()
+                        .filter(feed -> !running.contains(feed))
+                        .toList(),
+                catalog,
+                cluster);
     }
 
     @Override

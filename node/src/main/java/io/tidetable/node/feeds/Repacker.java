@@ -6,11 +6,9 @@ import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.codec.Varint;
 import io.tidetable.wire.jobs.Feed;
-import io.tidetable.wire.jobs.FeedFit;
 import io.tidetable.wire.jobs.Feeds;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +39,6 @@ public final class Repacker {
                 .mapToInt(name -> taken.test(name) ? names.indexOf(name) : ABSENT)
                 .toArray();
         starts = new int[from.size() + 1];
-    }
-
-    static Optional<String> misfit(Feed feed, Catalog upstream, Catalog follower) {
-        return FeedFit.problem(feed, upstream, follower);
     }
 
     public byte[] ofRecord(byte[] record) {

@@ -80,7 +80,8 @@ final class TableRights {
                                             .toList(),
                                     feeds.followed().stream()
                                             .filter(feed -> shown.test(feed.copy()))
-                                            .toList());
+                                            .toList(),
+                                    List.of());
                         }),
                 withheld);
     }

@@ -3,12 +3,17 @@ package io.tidetable.system.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.client.Futures;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.RowKey;
 import io.tidetable.client.Tidetable;
 import io.tidetable.system.support.BansJob;
 import io.tidetable.system.support.LedgerJob;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,6 +35,9 @@ class FeedChangesTest {
         onCluster("first", 8, this::backsUpWithRecordsOnTheirWay);
         onCluster("second", 12, () -> {
             restoresIntoJobsThatAlreadyRun();
+            stopsAtADroppedOutput();
+            neverTakesADroppedFieldsDefault();
+            keepsAKeyThatIsWrittenAgainDuringAnErasure();
         });
     }
 
@@ -71,6 +79,63 @@ class FeedChangesTest {
         awaitSums("levels_copy", Map.of("same", 1L, "raised", 3L));
         assertThat(Teams.sums(client, "changed")).isEqualTo(Map.of("same", 1L, "raised", 2L, "gone", 2L));
         assertThat(Teams.sums(client, "banned")).isEqualTo(Map.of("same", 1L, "raised", 3L));
+    }
+
+    private void stopsAtADroppedOutput() {
+        assertThat(teams.run("job", "deploy", "--param", "output=other").error())
+                .contains("in job 'down'", "--drop feed:bans");
+        teams.run("job", "deploy", "--param", "output=other", "--drop", "feed:bans")
+                .json();
+        Awaitility.await()
+                .atMost(Teams.PATIENCE)
+                .until(() -> teams.run("status").out().contains("no longer gives the output"));
+        awaitStale(true);
+        teams.run("job", "rollback", "main").json();
+        awaitStale(false);
+        assertThat(teams.run("job", "rollback", "main").err()).contains("--drop feed:bans");
+    }
+
+    /** The follower is paused for the whole lapse, so only the upstream's catalog can tell of it. */
+    private void neverTakesADroppedFieldsDefault() {
+        teams.run("job", "pause", "down").json();
+        Teams.add(client, "before", 1);
+        assertThat(teams.run("job", "deploy", "--param", "field=hours").error()).contains("no field 'days'");
+        teams.run("job", "deploy", "--param", "field=hours", "--drop", "feed:bans")
+                .json();
+        Teams.add(client, "during", 1);
+        teams.run("job", "rollback", "main").json();
+        Teams.add(client, "after", 1);
+        teams.run("job", "resume", "down").json();
+
+        String skip = teams.awaitSkipAdvice("bans");
+        assertThat(Teams.sums(client, "banned")).containsOnlyKeys("same", "raised", "before");
+        awaitStale(true);
+        teams.run("job", "deploy", "--name", "down", "--param", skip).json();
+        awaitSums("banned", Map.of("same", 1L, "raised", 3L, "before", 1L, "after", 1L));
+    }
+
+    private void keepsAKeyThatIsWrittenAgainDuringAnErasure() {
+        client.jobs().pause("down");
+        long startEpoch = client.session().sync();
+        var erasure = CompletableFuture.supplyAsync(() -> client.erase(List.of(RowKey.of("levels", "same"))));
+        Awaitility.await()
+                .atMost(Teams.PATIENCE)
+                .until(() -> LongStream.rangeClosed(startEpoch, client.session().sync())
+                        .anyMatch(this::isPendingErasure));
+        Teams.add(client, "same", 5);
+        client.jobs().resume("down");
+        Futures.await(erasure);
+
+        assertThat(Teams.sums(client, "levels")).containsEntry("same", 5L);
+        awaitSums("levels_copy", Teams.sums(client, "levels"));
+    }
+
+    private boolean isPendingErasure(long epoch) {
+        try {
+            return !client.erasure(epoch).waitsFor().isEmpty();
+        } catch (RefusedException _) {
+            return false;
+        }
     }
 
     private void awaitStale(boolean stale) {

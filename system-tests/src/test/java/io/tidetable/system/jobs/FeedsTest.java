@@ -3,9 +3,11 @@ package io.tidetable.system.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
+import io.tidetable.wire.jobs.Feed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +46,51 @@ class FeedsTest {
             reloadsOrWaitsAfterAGap();
             isStaleWithoutItsUpstream();
         }
+    }
+
+    @Test
+    void noRestoreOfAnUpstreamRepeatsARecord() throws IOException {
+        try (Teams started = Teams.start(folder.resolve("cluster"), options -> options);
+                Tidetable connected = started.connect()) {
+            teams = started;
+            client = connected;
+            Path backups = folder.resolve("backups");
+            teams.deploy("lead", "--param", "reports=3600").json();
+            teams.deploy("next", "--param", "follows=lead", "--param", "tidetable.paused=true")
+                    .json();
+            teams.run("backup", folder.resolve("before-any-feed")).json();
+            teams.run("job", "resume", "next").json();
+            Teams.add(client.job("lead"), "ann", 1);
+            awaitSum("next_heard", "ann", 1);
+            teams.run("job", "pause", "next").json();
+            Teams.add(client.job("lead"), "ann", 1);
+            teams.run("backup", backups).json();
+            teams.run("job", "remove", "next").json();
+            for (int restores = 0; restores < 2; restores++) {
+                removeLead();
+                teams.run("restore", backups).json();
+            }
+            teams.run("job", "resume", "next").json();
+
+            removeLead();
+            teams.deploy("lead", "--param", "reports=3600").json();
+            String skip = teams.awaitSkipAdvice("lead_seen");
+            teams.run("job", "deploy", "--name", "next", "--param", skip).json();
+            Futures.await(client.refresh());
+            await("the parameter is used up")
+                    .atMost(Teams.PATIENCE)
+                    .until(() -> !skip.endsWith(
+                            "=" + Futures.await(client.job("next").position("lead_seen", Feed.STREAM))));
+            teams.run("restore", backups, "--job", "lead").json();
+            Teams.add(client.job("lead"), "bob", 1);
+            awaitSum("next_heard", "bob", 1);
+            assertThat(Teams.sums(client, "next_heard")).containsEntry("ann", 2L);
+        }
+    }
+
+    private void removeLead() {
+        teams.run("job", "remove", "lead", "--drop", "feed:lead_seen", "--drop", "feed:lead_feed")
+                .json();
     }
 
     /** The rows take more than one batch. */
@@ -115,7 +162,10 @@ class FeedsTest {
     private void isStaleWithoutItsUpstream() throws IOException {
         List<ProcessHandle> processes = teams.processesOf("lead");
         assertThat(processes).hasSize(5);
-        teams.run("job", "remove", "lead").json();
+        assertThat(teams.run("job", "remove", "lead", "--drop", "feed:lead_seen")
+                        .error())
+                .contains("with --drop feed:lead_feed");
+        removeLead();
         Teams.awaitEnd(processes);
         assertThat(teams.filesWith("")).noneMatch(file -> file.toString().contains("-lead/"));
         await().atMost(Teams.PATIENCE)

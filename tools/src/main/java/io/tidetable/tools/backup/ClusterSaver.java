@@ -68,6 +68,7 @@ public record ClusterSaver(ClientOptions options, Crew crew) {
             manifests.put(job.jobId().name(), saved.manifest());
             saved.parts().all().forEach(parts::add);
         }
+        feeds.values().removeIf(Optional::isEmpty);
         remarkOnLostRecords(feeds.keySet());
         series.requireFilesOf(parts);
 

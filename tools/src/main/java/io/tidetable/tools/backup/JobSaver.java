@@ -126,9 +126,9 @@ public final class JobSaver {
         for (var entry : feeds.entrySet()) {
             Feed feed = entry.getKey().feed();
             if (!job.hasTable(Outputs.PREFIX + feed.output())) continue;
-            FeedPosition from = entry.getValue()
-                    .orElseThrow(() -> new IOException(feed.describe() + " has not started yet; run this again"));
-            entry.getKey().write(job, from, snapshot.epoch());
+            // A feed that has not started will begin at the upstream's restored records.
+            if (entry.getValue().isPresent())
+                entry.getKey().write(job, entry.getValue().get(), snapshot.epoch());
         }
         for (UnfedRecords own : UnfedRecords.of(job, snapshot.catalog(), folder))
             feeds.put(own, snapshot.positionOf(own.feed()));

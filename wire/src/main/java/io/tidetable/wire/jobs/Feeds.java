@@ -1,21 +1,33 @@
 package io.tidetable.wire.jobs;
 
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
  * What a job publishes for other jobs, and what it follows of theirs.
  *
  * @param published none while the job is being restored, since a restore makes no changes
+ * @param lapses those of its outputs, which only a deploy's taking effect can date
  */
-public record Feeds(List<Published> published, List<Feed> followed) {
-    public static final Feeds NONE = new Feeds(List.of(), List.of());
+public record Feeds(
+        List<Published> published,
+        List<Feed> followed,
+        @Since(Format.V7) List<Lapse> lapses) {
+    public static final Feeds NONE = new Feeds(List.of(), List.of(), List.of());
 
     /** The field of a published change that says whether there is a row afterwards. */
     public static final String EXISTS = "row_exists";
 
     /** @param since the job version from which every change to these fields has been published */
     public record Published(String table, List<String> fields, int since) {}
+
+    /** The JSON of a backup of 0.7.0 has no lapses. */
+    public Feeds {
+        lapses = Objects.requireNonNullElse(lapses, List.of());
+    }
 
     /** The name of the output that holds a published table's changes. */
     public static String outputOf(String table) {
@@ -48,6 +60,7 @@ public record Feeds(List<Published> published, List<Feed> followed) {
                                 .filter(old -> old.equals(now.since(old.since())))
                                 .findFirst()
                                 .orElse(now.since(unused)))
-                        .toList());
+                        .toList(),
+                earlier.lapses);
     }
 }

@@ -89,6 +89,16 @@ public record JobDirectory(long revision, long lastNumber, List<NamedJob> jobs) 
         }
     }
 
+    /** The names of the jobs that have a feed of that output. */
+    public List<String> followersOf(String output, JobNames ofMain) {
+        return Stream.concat(
+                        Stream.of(MAIN).filter(main -> ofMain.follows().contains(output)),
+                        jobs.stream()
+                                .filter(job -> job.names().follows().contains(output))
+                                .map(NamedJob::name))
+                .toList();
+    }
+
     /** Why such a job cannot be added, if it cannot. */
     public Optional<String> objectionToAdding(NewJob job, long roomBytes, JobNames ofMain) {
         if (job.name().equals(MAIN) || named(job.name()).isPresent())

@@ -17,6 +17,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.catalog.DroppedTables;
 import io.tidetable.wire.catalog.OutputFloors;
+import io.tidetable.wire.jobs.OutputFields;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -169,8 +170,10 @@ final class Deploys {
     Decision.Deploy takingEffect(Decision.Deploy deploy) {
         return new Decision.Deploy(
                 new Sinks(context.state()).withFixedStarts(deploy.job()),
-                OutputFloors.raised(
-                        context.state().job().catalog(), deploy.catalog(), coordinator::lastOutputDeadline));
+                OutputFields.dated(
+                        OutputFloors.raised(
+                                context.state().job().catalog(), deploy.catalog(), coordinator::lastOutputDeadline),
+                        context.state().committed() + 1));
     }
 
     void findKeyFields(AdminRequest.GetKeyFields get, Consumer<Reply> answer) {
