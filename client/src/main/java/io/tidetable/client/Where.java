@@ -19,7 +19,7 @@ public record Where(String field, Comparison comparison, String value) {
     private static final Pattern MISTYPED_BOUND = Pattern.compile("^[<>=!:'\"\\p{Pi}\\h\\v]|[\\h\\v]$");
 
     private static final Pattern SECOND_TEST = Pattern.compile(
-            "(\\s(and|or)\\s|&&|\\|\\|).*([<>:=]|\\s(is|in|like|between)\\s)|[\\s,;&|][a-z_][\\w.]*\\s*[<>:]",
+            "\\s(and|or)\\s|&&|\\|\\||[\\s,;&|][a-z_][\\w.]*\\s*([<>:=]|!=)",
             Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
     /**

@@ -23,7 +23,10 @@ class WhereTest {
                 "note>a&&sum:1",
                 "note>a,sum>100",
                 "note>a sum<3",
-                "note>a&sum>1"
+                "note>a&sum>1",
+                "note>a,sum=100",
+                "note>a sum!=1",
+                "note>a and banned"
             })
     void aTestThatMayMeanSomethingElseIsRefused(String test) {
         assertThatThrownBy(() -> Where.parse(test))
@@ -37,9 +40,9 @@ class WhereTest {
                 "note:<b> and x>1 ",
                 "note>",
                 "sum>=-5",
-                "note<salt and pepper",
+                "note<green tea, hot",
                 "day>2027-01-09 10:00:00",
-                "url>=https://example.org/?a=1&b=2",
+                "url>=https://example.org/?a=1",
                 "blob<AAE="
             })
     void anyOtherKeepsItsValue(String test) {

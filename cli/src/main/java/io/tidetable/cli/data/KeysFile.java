@@ -30,7 +30,7 @@ record KeysFile(Path file, List<String> keys) {
     /**
      * The keys that none of the tables has.
      *
-     * @throws IllegalArgumentException if such a key, without its padding, names a row that the file does not name
+     * @throws IllegalArgumentException if such a key, without its padding and further cells, names a row that the file does not name
      */
     List<String> unmatched(Session session, List<String> tables) {
         session.sync();
@@ -48,8 +48,10 @@ record KeysFile(Path file, List<String> keys) {
         return unmatched;
     }
 
-    private static String bare(String key) {
-        return PADDING.matcher(key).replaceAll("");
+    /** The text of the line's first cell. */
+    private static String bare(String line) {
+        String cell = PADDING.matcher(line).replaceAll("").split("[,;\t]", 2)[0];
+        return PADDING.matcher(cell).replaceAll("").replace("\"\"", "\"");
     }
 
     private static List<String> withoutRow(Session session, List<String> tables, List<String> keys) {

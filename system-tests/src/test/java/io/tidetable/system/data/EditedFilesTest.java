@@ -165,6 +165,30 @@ class EditedFilesTest extends LedgerCluster {
     }
 
     @Test
+    void aFlagCanBeRepeatedOnAFileThatHasBeenCopied() throws IOException {
+        Path file = file(csv("copied", 1, 2));
+        String stream = streamOf(run("ingest", file, "--apply-whole"));
+        assertThat(applied(file(csv("copied", 1, 2)), "--same-as", stream)).isZero();
+        assertThat(applied(file, "--apply-whole")).isZero();
+    }
+
+    @Test
+    void anAppendedFileIsKnownDespiteItsByteOrderMark() throws IOException {
+        String marked = "\uFEFF" + payment("marked", 2) + payment("marked", 3);
+        run("ingest", file(marked)).json();
+        assertThat(run("ingest", file(payment("marked", 1) + marked)).error()).contains("holds all 2 events");
+    }
+
+    @Test
+    void aLineThatWasHeldBackDoesNotReopenTheSkippedLineAboveIt() throws IOException {
+        Path log = file((csv("above", 1, 1) + "above,100,caf\u00e9\nabove,1").getBytes(ISO_8859_1));
+        assertThat(applied(log, "--stream", "above", "--skip-bad-lines")).isOne();
+        run("ingest", Files.writeString(log, "0,\n", APPEND), "--stream", "above", "--encoding", "latin1")
+                .error();
+        assertThat(sum("above")).isEqualTo(11);
+    }
+
+    @Test
     void eventsThatMerelyRepeatNeedNoFlag() throws IOException {
         String one = rows("repeat", 1, 1);
         String two = rows("repeat", 2, 2);

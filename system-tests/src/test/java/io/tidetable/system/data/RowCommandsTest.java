@@ -43,7 +43,7 @@ class RowCommandsTest extends LedgerCluster {
     @Test
     void aFileOfKeysIsReadAsItWasMeantOrRefusedBeforeAnythingIsErased() throws IOException {
         run("ingest", file(payment("listed1", 1) + payment("listed2", 1))).json();
-        for (String padded : List.of("\"listed2\"", "listed2 ", "listed2;;"))
+        for (String padded : List.of("\"listed2\"", "listed2 ", "listed2;;", "listed2,2027-01-05"))
             assertThat(run("erase", "totals", "--keys", file("listed1\n" + padded))
                             .error())
                     .contains("[" + padded + "]", "Nothing was erased");

@@ -224,8 +224,9 @@ public final class FileStreams {
         return new Resumption(client, source, input, stream, committed).find(trust);
     }
 
+    /** Once a stream has moved away, a longer file at its old path may be the next one of a rotated log. */
     private boolean hasPath(Survey survey) {
-        return byPath.isNewest(survey.stream) && survey.state.path().hash() == path.hash();
+        return byPath.isNewest(survey.stream) && (survey.state.path().hash() == path.hash() || !survey.isLonger());
     }
 
     private boolean hadPath(Survey survey) {

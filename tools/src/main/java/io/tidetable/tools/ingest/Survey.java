@@ -18,6 +18,7 @@ public final class Survey {
     final String stream;
     final FileState state;
     private boolean sameBytes;
+    private boolean longer;
     private boolean lastLineGrew;
     private long linesWithLastEvent;
 
@@ -52,6 +53,7 @@ public final class Survey {
         });
         for (Survey survey : surveys) {
             survey.sameBytes = survey.state.sha256().equals(print.starts().get(survey.state.bytes()));
+            survey.longer = print.bytes() > survey.state.bytes();
             survey.lastLineGrew = survey.sameBytes && print.withinLines().contains(survey.state.bytes());
         }
     }
@@ -73,12 +75,18 @@ public final class Survey {
     /** Where the stream goes on in its own file. A line that was skipped while it was half written is read again. */
     public Start start() {
         Start start = Start.of(stream, state, Objects.requireNonNull(inLastLine));
-        return lastLineGrew ? start.with(state.skips().withoutLast()) : start;
+        return lastLineGrew && state.skips().endedInput()
+                ? start.with(state.skips().withoutLast())
+                : start;
     }
 
     /** Whether the file begins with the bytes that the stream remembers. Their last line may have grown. */
     boolean hasSameBytes() {
         return sameBytes;
+    }
+
+    boolean isLonger() {
+        return longer;
     }
 
     boolean holdsLastEvent() {
