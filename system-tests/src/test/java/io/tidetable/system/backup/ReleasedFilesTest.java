@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +27,9 @@ class ReleasedFilesTest {
     @TempDir
     Path folder;
 
+    /** Since 0.7.0 a stream remembers its file's path, so the first run on each of these is refused. */
+    private final Set<String> moved = ConcurrentHashMap.newKeySet();
+
     static List<Path> archives() throws IOException {
         return Fixtures.archives("src/test/fixtures/files");
     }
@@ -32,9 +37,8 @@ class ReleasedFilesTest {
     @ParameterizedTest
     @MethodSource("archives")
     void theNodesFoldersRememberThem(Path archive) throws Exception {
-        unpack(archive, folder);
+        open(archive);
         try (var cluster = LocalCluster.start(folder, LocalCluster.Options.DEFAULTS)) {
-            if (!archive.endsWith("8692ae8.tar.xz")) declareMoved(cluster);
             assertNoFileIsAppliedTwice(cluster);
             assertNoLetterIsAppliedTwice(cluster);
         }
@@ -43,25 +47,20 @@ class ReleasedFilesTest {
     @ParameterizedTest
     @MethodSource("archives")
     void theBackupRemembersThem(Path archive) throws Exception {
-        unpack(archive, folder);
+        open(archive);
         try (var cluster =
                 LocalCluster.start(folder.resolve("new"), LocalCluster.Options.DEFAULTS.with("partitions", 7))) {
             Run.on(cluster, "restore", folder.resolve("backup")).json();
-            if (!archive.endsWith("8692ae8.tar.xz")) declareMoved(cluster);
             assertNoFileIsAppliedTwice(cluster);
             assertNoLetterIsAppliedTwice(cluster);
         }
     }
 
-    /** Since 0.7.0 a stream remembers its file's path, and the archive was unpacked elsewhere. */
-    private void declareMoved(LocalCluster cluster) {
-        Stream.of("plain.jsonl", "table.csv", "zipped.jsonl.gz", "skips.csv", "grown.jsonl", "lone.csv")
-                .parallel()
-                .forEach(name -> {
-                    String refusal = Run.on(cluster, "ingest", input(name)).error();
-                    assertThat(refusal).contains("begins with the whole of");
-                    assertThat(applied(cluster, name + refusal.replaceAll("(?s).*( --same-as \\S+).*", "$1"))).containsOnly(0);
-                });
+    private void open(Path archive) throws Exception {
+        unpack(archive, folder);
+        if (!archive.endsWith("8692ae8.tar.xz"))
+            moved.addAll(
+                    List.of("plain.jsonl", "table.csv", "zipped.jsonl.gz", "skips.csv", "grown.jsonl", "lone.csv"));
     }
 
     private void assertNoFileIsAppliedTwice(LocalCluster cluster) throws IOException {
@@ -102,9 +101,16 @@ class ReleasedFilesTest {
     private List<Integer> applied(LocalCluster cluster, String... calls) {
         return Stream.of(calls)
                 .parallel()
-                .map(call -> Run.on(cluster, (Object[]) ("ingest " + input(call)).split(" ")))
+                .map(call -> ingest(cluster, call))
                 .map(run -> run.json().get("applied").asInt())
                 .toList();
+    }
+
+    private Run ingest(LocalCluster cluster, String call) {
+        Run run = Run.on(cluster, (Object[]) ("ingest " + input(call)).split(" "));
+        if (!moved.remove(call.split(" ", 2)[0])) return run;
+        assertThat(run.error()).contains("begins with the whole of");
+        return ingest(cluster, call + run.error().replaceAll("(?s).*( --same-as \\S+).*", "$1"));
     }
 
     private static int total(LocalCluster cluster, String user, String field) {
