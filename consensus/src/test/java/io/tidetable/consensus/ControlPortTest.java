@@ -73,8 +73,8 @@ final class ControlPortTest {
         try (TestCluster cluster = new TestCluster(root, 5)) {
             cluster.start(0);
             int port = Sockets.controlPort(cluster.address(0)).getPort();
-            Map<String, byte[]> frames =
-                    Map.of("0.6.0 or earlier", new byte[] {0x54, 1}, "0.8.0 or later", new byte[] {0x54, 2, 3, 0x20});
+            Map<String, byte[]> frames = Map.of(
+                    "0.6.0 or earlier", new byte[] {0x54, 1}, "0.9.0 or later", new byte[] {0x54, 2, 3, (byte) 0x84});
             for (var frame : frames.entrySet()) {
                 try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
                     socket.getOutputStream().write(frame.getValue());
