@@ -4,6 +4,7 @@ import io.tidetable.client.EventBatch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 
 /** Which names a record's value has. A JSON value has its members, also those that are null. Any other has those of its schema. */
 public final class RecordShape {
@@ -47,5 +48,10 @@ public final class RecordShape {
 
     public void addUnread(String path) {
         if (path.startsWith(format.envelope())) format.unreadName(path).ifPresent(unread::add);
+    }
+
+    /** What two spellings of one name have in common, such as unit_price and unitPrice. */
+    public static String letters(String name) {
+        return name.replace("_", "").replace("-", "").replace(" ", "").toLowerCase(Locale.ROOT);
     }
 }

@@ -45,6 +45,7 @@ public final class RecordDecoder {
     private static final int CAUSE_CHARS = 2048;
 
     private final RecordFormat format;
+    private final Watch usualWatch;
     private final int rawField;
     private final List<RecordPart> parts;
     private final boolean ignoresValue;
@@ -61,6 +62,11 @@ public final class RecordDecoder {
 
     /** @param kafkaFormat the one that a job must have to get the records */
     public RecordDecoder(RecordFormat format, FieldCensus fields, long kafkaFormat) {
+        this(format, fields, kafkaFormat, (_, _) -> true);
+    }
+
+    private RecordDecoder(RecordFormat format, FieldCensus fields, long kafkaFormat, Watch usualWatch) {
+        this.usualWatch = usualWatch;
         this.format = format;
         this.fields = fields;
         rawField = format.rawField();
@@ -83,7 +89,24 @@ public final class RecordDecoder {
                 .filter(settings -> settings.source().name().equals(source))
                 .findFirst()
                 .map(settings -> new RecordDecoder(
-                        settings.format(), new FieldCensus(settings.source().fields())));
+                        settings.format(),
+                        new FieldCensus(settings.source().fields()),
+                        0,
+                        refusingOtherSpellings(settings)));
+    }
+
+    /** Such a record has become a dead letter so that it is not applied with a default, which a resend must not do either. */
+    private static Watch refusingOtherSpellings(SourceSettings settings) {
+        return (_, shape) -> {
+            for (int number : shape.lacking().stream().toArray()) {
+                String field = settings.source().fields().get(number).name();
+                for (String name : shape.unread())
+                    if (RecordShape.letters(name).equals(RecordShape.letters(field))
+                            && !settings.missing().contains(field))
+                        throw RefusedException.invalid(settings.misspelt(field, name));
+            }
+            return true;
+        };
     }
 
     /** What has been added since the last {@link #clear}. */
@@ -118,7 +141,7 @@ public final class RecordDecoder {
      * @throws org.apache.kafka.common.KafkaException if the record must wait for the schema registry
      */
     public boolean add(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
-        return add(record, (_, _) -> true) == Outcome.EVENT;
+        return add(record, usualWatch) == Outcome.EVENT;
     }
 
     /** The same, but the batch stays as it was if the watch does not admit the record. */

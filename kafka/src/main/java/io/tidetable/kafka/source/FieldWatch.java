@@ -9,8 +9,8 @@ import io.tidetable.wire.Catalog;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -68,7 +68,7 @@ final class FieldWatch implements RecordDecoder.Watch {
         absences = Stream.generate(Absence::new).limit(fields.size()).toList();
         for (int field = 0; field < fields.size(); field++)
             spellings
-                    .computeIfAbsent(letters(fields.get(field).name()), _ -> new BitSet())
+                    .computeIfAbsent(RecordShape.letters(fields.get(field).name()), _ -> new BitSet())
                     .set(field);
     }
 
@@ -103,8 +103,8 @@ final class FieldWatch implements RecordDecoder.Watch {
             if ((spelling == null && optional)
                     || settings.missing().contains(fields.get(field).name())) continue;
             if (confirmed.get(field))
-                throw RefusedException.invalid("the record lacks the field '%s', and the job does not read its '%s'. %s"
-                        .formatted(fields.get(field).name(), spelling, advice(field)));
+                throw RefusedException.invalid(
+                        settings.misspelt(fields.get(field).name(), Objects.requireNonNull(spelling)));
             List<String> strangers = spelling == null ? strangers(field, shape) : List.of(spelling);
             if (!strangers.isEmpty()) signs.put(field, new FieldDoubt.Sign(strangers, spelling != null));
         }
@@ -170,14 +170,9 @@ final class FieldWatch implements RecordDecoder.Watch {
     private Name about(String name) {
         Name known = names.get(name);
         if (known != null) return known;
-        known = new Name(new BitSet(), spellings.getOrDefault(letters(name), new BitSet()));
+        known = new Name(new BitSet(), spellings.getOrDefault(RecordShape.letters(name), new BitSet()));
         if (names.size() < MAX_NAMES && name.length() <= MAX_NAME_CHARS) names.put(name, known);
         return known;
-    }
-
-    /** What unit_price and unitPrice have in common. */
-    private static String letters(String name) {
-        return name.replace("_", "").replace("-", "").replace(" ", "").toLowerCase(Locale.ROOT);
     }
 
     private String advice(int field) {

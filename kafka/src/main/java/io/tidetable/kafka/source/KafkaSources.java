@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -77,9 +76,12 @@ public final class KafkaSources implements Sources, AutoCloseable {
 
     @Override
     public void probe(NextVersion next) {
+        List<SourceSettings> sources = SourceSettings.parseAll(next.job().parameters(), next.catalog());
+        if (sources.isEmpty()) return;
+        Positions known = positions;
+        if (known == null) throw new IllegalArgumentException("the controller's node is still starting: try again");
         var past = new CompletableFuture<Past>();
-        Objects.requireNonNull(positions, "a controller follows its job before it judges another")
-                .past(past::complete);
+        known.past(past::complete);
         TopicProbe.Job job = restoring
                 ? TopicProbe.Job.RESTORING
                 : past.join().hadInput() ? TopicProbe.Job.WITH_INPUT : TopicProbe.Job.WITHOUT_INPUT;
@@ -89,7 +91,7 @@ public final class KafkaSources implements Sources, AutoCloseable {
                         new FormerReadings(
                                 FormerReadings.sourcesIn(next.catalog()),
                                 past.join().kafkaStreams()))
-                .require(SourceSettings.parseAll(next.job().parameters(), next.catalog()));
+                .require(sources);
     }
 
     @Override

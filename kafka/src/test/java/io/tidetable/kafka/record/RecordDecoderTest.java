@@ -126,6 +126,12 @@ class RecordDecoderTest {
         assertThat(KafkaFormat.of(dropped, 0, List.of())).isNotEqualTo(KafkaFormat.of(both, 0, List.of()));
     }
 
+    @Test
+    void aResendDoesNotApplyARecordThatSpellsAFieldInAnotherWay() {
+        useAsDeployed(new Catalog(2, List.of(), List.of(new Catalog.Source("events", List.of(NUMBER, TEXT), true))));
+        assertThat(letter("{\"X\": 5}").cause()).contains("missing=x");
+    }
+
     private void useAsDeployed(Catalog catalog) {
         var parameters = List.of(
                 new JobSpec.Parameter("kafka.events.topic", "clicks"),

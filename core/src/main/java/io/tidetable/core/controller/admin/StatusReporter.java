@@ -84,6 +84,7 @@ public final class StatusReporter {
         all.addAll(otherProblems);
         JobView view = job.view(
                 heartbeats.values().stream().map(ToController.Heartbeat::job),
+                state.nodes().fetchers().size(),
                 state.job().number(),
                 state.intervalNanos(),
                 context.now());

@@ -5,6 +5,7 @@ import io.tidetable.core.spi.engine.StageWork;
 import io.tidetable.wire.view.JobView;
 import io.tidetable.wire.view.Problem;
 import io.tidetable.wire.view.TopicProgress;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -30,17 +31,30 @@ public final class JobMonitor {
         reads.add(activity.reads(), now);
     }
 
-    /** @param latest of each member */
-    public JobView view(Stream<JobActivity> latest, int jobVersion, long intervalNanos, long now) {
-        Map<TopicProgress, TopicProgress> topics = new TreeMap<>(BY_NAME);
+    /**
+     * @param latest of each member
+     * @param fetchers how many nodes share each topic. Until all have reported on a topic, its lag is unknown.
+     */
+    public JobView view(Stream<JobActivity> latest, int fetchers, int jobVersion, long intervalNanos, long now) {
+        Map<TopicProgress, List<TopicProgress>> topics = new TreeMap<>(BY_NAME);
         latest.flatMap(activity -> activity.topics().stream())
-                .forEach(share -> topics.merge(share, share, TopicProgress::plus));
+                .forEach(share ->
+                        topics.computeIfAbsent(share, _ -> new ArrayList<>()).add(share));
         return new JobView(
                 stages.values().stream()
                         .map(stage -> stage.view(stage.isFailing(jobVersion, intervalNanos, now)))
                         .toList(),
-                List.copyOf(topics.values()),
+                topics.values().stream().map(shares -> sum(shares, fetchers)).toList(),
                 reads.view(now));
+    }
+
+    private static TopicProgress sum(List<TopicProgress> shares, int fetchers) {
+        TopicProgress any = shares.getFirst();
+        long unreported = shares.size() < fetchers ? TopicProgress.UNKNOWN : 0;
+        return shares.stream()
+                .reduce(
+                        new TopicProgress(any.source(), any.topic(), unreported, 0, TopicProgress.Backfill.NONE),
+                        TopicProgress::plus);
     }
 
     public static List<Problem> problems(JobView view) {

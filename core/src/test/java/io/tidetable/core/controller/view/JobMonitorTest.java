@@ -64,8 +64,19 @@ class JobMonitorTest {
                         new TopicProgress("s", "t", 300, 0, Backfill.of(2, 700, 300, 100)),
                         new TopicProgress("s", "t", 4, 30, Backfill.of(0, 500, 0, 0)))
                 .map(share -> new JobActivity(List.of(), List.of(), List.of(share)));
-        assertThat(monitor.view(shares, 1, SECOND, 0).topics())
+        assertThat(monitor.view(shares, 2, 1, SECOND, 0).topics())
                 .containsExactly(new TopicProgress("s", "t", 304, 30, new Backfill(2, 1200, 300, 100, 3000)));
+    }
+
+    @Test
+    void aTopicIsNotLiveUntilEveryNodeHasReportedItsShare() {
+        var done = new JobActivity(List.of(), List.of(), List.of(new TopicProgress("s", "t", 0, 0, Backfill.NONE)));
+        assertThat(monitor.view(Stream.of(done), 2, 1, SECOND, 0).topics())
+                .singleElement()
+                .matches(topic -> !topic.isLive());
+        assertThat(monitor.view(Stream.of(done, done), 2, 1, SECOND, 0).topics())
+                .singleElement()
+                .matches(TopicProgress::isLive);
     }
 
     private void report(int version, long records, long deadLetters, int second) {
@@ -76,7 +87,7 @@ class JobMonitorTest {
     }
 
     private JobView view(int version, int second) {
-        return monitor.view(Stream.of(), version, SECOND / 2, second * SECOND);
+        return monitor.view(Stream.of(), 0, version, SECOND / 2, second * SECOND);
     }
 
     private boolean isFailing(int version, int second) {
