@@ -7,6 +7,7 @@ import io.tidetable.client.EventBatch;
 import io.tidetable.client.ResendStream;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.Where;
 import io.tidetable.kafka.record.RecordDecoder;
 import io.tidetable.kafka.sink.SinkResends;
 import io.tidetable.tools.deadletter.DeadLetter;
@@ -53,8 +54,12 @@ public final class ResendCommand extends OneJobCommand {
 
     private static final int KEYS_NAMED = 10;
 
-    /** @param letters in the order of their events */
-    private record Pending(List<DeadLetter> letters, ResendMarks marks, ResendStream stream) {}
+    /**
+     * @param letters in the order of their events
+     * @param outdated the letters that only say that a firing was sent too late
+     */
+    private record Pending(
+            List<DeadLetter> letters, List<DeadLetter> outdated, ResendMarks marks, ResendStream stream) {}
 
     @Option(names = "--stage", paramLabel = "NAME", description = "Only those of this stage.")
     private @Nullable String stage;
@@ -85,6 +90,7 @@ public final class ResendCommand extends OneJobCommand {
         }
         if (!keys.isEmpty() && left.stream.isOpen()) left.stream.toggle(client);
         advanceMarks(client, first.letters, left);
+        discardOutdated(client, left.outdated);
 
         List<String> refusals = new ArrayList<>();
         for (List<DeadLetter> kept : byOrigin(left.letters)) {
@@ -105,24 +111,43 @@ public final class ResendCommand extends OneJobCommand {
                     + " --stream and a new name."));
         report(
                 summary + (kept == 0 ? "" : ", and kept " + kept + " that cannot be sent"),
-                JsonObjects.object().put("resent", resent).put("kept", kept));
+                JsonObjects.object().put("resent", resent).put("kept", kept).put("outdated", left.outdated.size()));
+    }
+
+    private void discardOutdated(Tidetable client, List<DeadLetter> outdated) {
+        if (outdated.isEmpty()) return;
+        for (List<DeadLetter> firings : byOrigin(outdated))
+            remark(
+                    "%d firings of stage '%s' did nothing, because their timers have been set anew or their rows are gone"
+                            .formatted(firings.size(), firings.getFirst().stage()));
+        List<Where> tests = new ArrayList<>(List.of(Where.parse("cause:" + Resent.OUTDATED_FIRING)));
+        if (stage != null) tests.add(Where.parse("stage:" + stage));
+        client.admin().deleteRows(Catalog.DEAD_LETTERS, tests, _ -> {});
     }
 
     private Pending scan(Snapshot snapshot) {
         List<DeadLetter> letters = new ArrayList<>();
-        DeadLetter.scan(snapshot, stage, letters::add);
+        List<DeadLetter> outdated = new ArrayList<>();
+        DeadLetter.scan(
+                snapshot,
+                stage,
+                letter -> (letter.cause().equals(Resent.OUTDATED_FIRING) ? outdated : letters).add(letter));
         letters.sort(DeadLetter.OLDEST_FIRST);
-        return new Pending(letters, new ResendMarks(snapshot, marksName), ResendStream.in(snapshot));
+        return new Pending(letters, outdated, new ResendMarks(snapshot, marksName), ResendStream.in(snapshot));
     }
 
     /** Returns false if another run or an erasure got in between. */
     private boolean send(Tidetable client, Pending pending) {
+        List<DeadLetter> due = pending.letters.stream()
+                .filter(letter -> holdsAnEvent(letter) && !pending.marks.mayHaveBeenSent(letter))
+                .toList();
+        for (List<DeadLetter> ofOrigin : byOrigin(due))
+            if (!pending.marks.announce(client, ofOrigin.getLast())) return false;
+
         var batch = new EventBatch(client.source(Catalog.LETTER_SOURCE), BatchKind.RESENT_LETTERS);
         ResendStream stream = pending.stream;
-        for (var letters = pending.letters.iterator(); letters.hasNext(); ) {
-            DeadLetter letter = letters.next();
-            if (!pending.marks.mayHaveBeenSent(letter))
-                pack(client, letter).ifPresent(event -> batch.addPacked(event, 0, event.length));
+        for (var letters = due.iterator(); letters.hasNext(); ) {
+            pack(client, letters.next()).ifPresent(event -> batch.addPacked(event, 0, event.length));
             boolean full = batch.sizeBytes() >= BATCH_BYTES || batch.count() == BATCH_LETTERS;
             if (batch.count() == 0 || (!full && letters.hasNext())) continue;
             if (!stream.send(client, batch)) return false;
@@ -132,8 +157,11 @@ public final class ResendCommand extends OneJobCommand {
         return true;
     }
 
+    private static boolean holdsAnEvent(DeadLetter letter) {
+        return !letter.taker().isEmpty() && !letter.stage().equals(SinkState.STAGE);
+    }
+
     private Optional<byte[]> pack(Tidetable client, DeadLetter letter) {
-        if (letter.taker().isEmpty() || letter.stage().equals(SinkState.STAGE)) return Optional.empty();
         byte[] key = letter.identity().array();
         if (!letter.undecoded()) {
             ReleasedBatch.Letter held = letter.held();

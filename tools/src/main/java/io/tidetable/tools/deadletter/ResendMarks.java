@@ -9,7 +9,11 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.tools.upgrade.ReleasedResendMarks;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.Restoring;
 import io.tidetable.wire.batch.StreamState;
+import io.tidetable.wire.catalog.SinkState;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.StoredCodec;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,11 +25,22 @@ import java.util.Map;
 public final class ResendMarks {
     private static final StoredCodec<Mark> CODEC = StoredCodec.of(Mark.class);
 
-    record Mark(long sentThroughMillis) {}
+    /**
+     * @param triedThroughMillis some letters up to this time may have been sent too, by a run that kept others or was cut short
+     * @param imports the {@link #imports} when those were tried. Until that changes, any of them that is still there has not been sent.
+     */
+    record Mark(
+            long sentThroughMillis,
+            @Since(Format.V7) long triedThroughMillis,
+            @Since(Format.V7) long imports) {}
 
     private record StreamId(String source, String name) {}
 
     private final String name;
+
+    /** A hash of all streams that have imported letters, with their offsets. */
+    private final long imports;
+
     private final Map<StreamId, Reply.StreamOffset> streams = new HashMap<>();
 
     /** @param name under another name, nothing has been sent */
@@ -36,6 +51,18 @@ public final class ResendMarks {
                     new StreamId(
                             snapshot.catalog().sources().get(stream.source()).name(), stream.stream()),
                     stream);
+        imports = streams.entrySet().stream()
+                .filter(stream -> importsLetters(stream.getKey()))
+                .mapToLong(stream -> (31L * stream.getKey().name.hashCode() | 1)
+                        * stream.getValue().nextOffset())
+                .sum();
+    }
+
+    private static boolean importsLetters(StreamId stream) {
+        return stream.source.equals(Catalog.LETTER_SOURCE)
+                && !stream.name.startsWith(Catalog.RESEND_STREAM)
+                && !stream.name.startsWith(Restoring.STREAM_PREFIX)
+                && !SinkState.isStream(stream.name);
     }
 
     /**
@@ -51,22 +78,47 @@ public final class ResendMarks {
 
     /** Notes that all letters of this one's stage and source have been sent, up to and including its time. */
     public void advanceTo(Tidetable client, DeadLetter letter) {
-        Reply.StreamOffset mark = stream(Catalog.LETTER_SOURCE, streamOf(letter));
-        if (passes(mark, letter)) return;
-        var state = new StreamState(CODEC.encode(new Mark(letter.timeMillis())));
+        Reply.StreamOffset stream = stream(Catalog.LETTER_SOURCE, streamOf(letter));
+        if (!passes(stream, letter))
+            replace(client, stream, new Mark(letter.timeMillis(), markIn(stream).triedThroughMillis, imports));
+    }
+
+    /** Call before any letter of this one's stage and source is sent, up to its time. Returns false if another run got in between. */
+    public boolean announce(Tidetable client, DeadLetter letter) {
+        Reply.StreamOffset stream = stream(Catalog.LETTER_SOURCE, streamOf(letter));
+        Mark mark = markIn(stream);
+        return letter.timeMillis() <= mark.triedThroughMillis
+                || replace(client, stream, new Mark(mark.sentThroughMillis, letter.timeMillis(), imports));
+    }
+
+    /** Returns false if another run has moved the mark meanwhile. */
+    private static boolean replace(Tidetable client, Reply.StreamOffset stream, Mark mark) {
         var none = new EventBatch(client.source(Catalog.LETTER_SOURCE));
         try {
-            Futures.await(client.send(mark.stream(), mark.nextOffset(), mark.nextOffset() + 1, none, state));
+            Futures.await(client.send(
+                    stream.stream(),
+                    stream.nextOffset(),
+                    stream.nextOffset() + 1,
+                    none,
+                    new StreamState(CODEC.encode(mark))));
+            return true;
         } catch (ConflictException | OverlapException _) {
-            // Another run has moved the mark meanwhile.
+            return false;
         }
     }
 
-    private static boolean passes(Reply.StreamOffset mark, DeadLetter letter) {
-        long sentThroughMillis = mark.state().isEmpty()
-                ? ReleasedResendMarks.sentThroughMillis(mark).orElse(Long.MIN_VALUE)
-                : CODEC.decode(mark.state().bytes()).sentThroughMillis();
-        return letter.timeMillis() <= sentThroughMillis;
+    private boolean passes(Reply.StreamOffset stream, DeadLetter letter) {
+        return letter.timeMillis() <= markIn(stream).sentThroughMillis;
+    }
+
+    /** An import since the mark was made puts all letters that were tried in doubt. */
+    private Mark markIn(Reply.StreamOffset stream) {
+        if (stream.state().isEmpty())
+            return new Mark(ReleasedResendMarks.sentThroughMillis(stream).orElse(Long.MIN_VALUE), 0, imports);
+        Mark mark = CODEC.decode(stream.state().bytes());
+        return mark.imports == imports
+                ? mark
+                : new Mark(Math.max(mark.sentThroughMillis, mark.triedThroughMillis), 0, imports);
     }
 
     private Reply.StreamOffset stream(String source, String stream) {
