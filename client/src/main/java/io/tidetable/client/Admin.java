@@ -121,7 +121,7 @@ public interface Admin {
     long deleteRows(String table, List<Where> where, LongConsumer progress);
 
     /**
-     * Deletes all rows of a table that the job no longer declares, and then the table. Returns how many rows it had. It needs the
+     * Drops a table that the job no longer declares, and then frees its rows. Returns how many rows it had. It needs the
      * read and update rights too, and is safe to call again after any failure.
      */
     long dropTable(String table, LongConsumer progress);

@@ -28,6 +28,7 @@ import io.tidetable.wire.backup.BackupPlace;
 import io.tidetable.wire.backup.BackupTask;
 import io.tidetable.wire.backup.TaskState;
 import io.tidetable.wire.batch.BatchOptions;
+import io.tidetable.wire.catalog.DroppedTables;
 import io.tidetable.wire.jobs.JobChange;
 import io.tidetable.wire.jobs.JobNames;
 import java.time.Duration;
@@ -204,9 +205,7 @@ public final class ClientAdmin implements Admin {
     @Override
     public void retire(String node) {
         // The node that is asked knows only what main needs.
-        if (dispatcher.await(() -> client.status()
-                .thenApply(status -> isNeededByAJob(node, status))
-                .exceptionally(noStatus -> false)))
+        if (dispatcher.await(() -> client.status().thenApply(status -> isNeededByAJob(node, status))))
             throw RefusedException.invalid(
                     "node '" + node + "' is up, and a job needs its copies or its vote: drain it first");
         // A retirement needs no controller, and is the same however often and late it arrives.
@@ -225,18 +224,41 @@ public final class ClientAdmin implements Admin {
 
     @Override
     public long dropTable(String table, LongConsumer progress) {
+        // An earlier call may have been cut short after its table had lost the name.
+        List<String> earlier = remainsOf(table);
+        long rows = free(earlier, progress);
+        if (!earlier.isEmpty() && (Catalog.isReplaced(table) || !client.hasTable(table))) return rows;
+        String name = client.table(table).name();
+        // The name goes first. From then on no node takes a write to the rows, and no deploy can bring them back.
+        change(id -> new AdminRequest.DropTable(id, name, false), DEPLOY_TIMEOUT);
+        try {
+            return rows
+                    + free(
+                            remainsOf(table).stream()
+                                    .filter(each -> !earlier.contains(each))
+                                    .toList(),
+                            progress);
+        } catch (RefusedException e) {
+            throw new OutcomeUnknownException(
+                    "table '" + table + "' has been dropped, but not all of its rows are freed, so run this again: "
+                            + e.getMessage(),
+                    null);
+        }
+    }
+
+    private List<String> remainsOf(String table) {
         Futures.await(client.refresh());
-        int number = client.table(table).number();
-        change(id -> new AdminRequest.DropTable(id, table, true), DEPLOY_TIMEOUT);
-        // A job that declared the name again would fold the waiting records, and until then erasures would wait for
-        // them.
-        for (Catalog.Table held : client.map().catalog().tables())
-            if (held.name().startsWith(table + Catalog.HELD_INFIX)) deleteRows(held.name(), List.of(), none -> {});
-        long rows = deleteRows(table, List.of(), progress);
-        change(id -> new AdminRequest.DropTable(id, table, false), DEPLOY_TIMEOUT);
-        // Updates and imports could add rows until the table lost its name.
-        Futures.await(client.refresh());
-        return rows + deleteRows(client.map().catalog().tables().get(number).name(), List.of(), progress);
+        return DroppedTables.remainsOf(client.map().catalog(), table);
+    }
+
+    /** Empties dropped tables. The records that waited in event time do not count as rows. */
+    private long free(List<String> dropped, LongConsumer progress) {
+        long rows = 0;
+        for (String table : dropped) {
+            if (table.contains(Catalog.HELD_INFIX)) deleteRows(table, List.of(), none -> {});
+            else rows += deleteRows(table, List.of(), progress);
+        }
+        return rows;
     }
 
     @Override
