@@ -12,6 +12,7 @@ import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.Restoring;
 import io.tidetable.wire.RowUpdate;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,6 +103,22 @@ class CurrentJobTest extends Script {
         assertThat(read.catalogVersion())
                 .as("by which a reader notices the restore")
                 .isGreaterThan(own.version());
+    }
+
+    @Test
+    void aRestoreCannotBeginOnceAnotherHasBegunToLoad() {
+        Catalog own = state.job().catalog();
+        var mark = new Request.Produce(
+                0,
+                0,
+                own.sourceIndex(Catalog.LETTER_SOURCE),
+                Restoring.STREAM_PREFIX + "id-LOADED",
+                0,
+                1,
+                0,
+                new byte[0]);
+        assertThat(answer(leader(), mark)).isInstanceOf(Reply.Committed.class);
+        assertRefused(answer(leader(), new AdminRequest.RestoreJob(0, LedgerJob.version(1), own)), Refusal.INVALID);
     }
 
     @Test

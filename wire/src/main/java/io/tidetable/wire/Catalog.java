@@ -223,6 +223,11 @@ public record Catalog(
                 feeds().followed().stream().map(Feed::output).toList());
     }
 
+    /** The tables that show watermarks. Clients look in main first, so no other job may declare a table with the name of one of main's. */
+    public List<String> clockTables() {
+        return tables.stream().map(Table::name).filter(this::showsAClock).toList();
+    }
+
     /** Such a table is named after its source, and several jobs may have a source of one name. */
     private boolean showsAClock(String table) {
         return table.endsWith("_time") && sourceIndex(TIMER_PREFIX + table.replaceFirst("_time$", TICK_SUFFIX)) >= 0;

@@ -1,5 +1,6 @@
 package io.tidetable.client.json;
 
+import io.tidetable.client.OutputRecord;
 import io.tidetable.client.Row;
 import io.tidetable.client.RowSet;
 import io.tidetable.client.Schema;
@@ -8,6 +9,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.ListText;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.jobs.Lapse;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Base64;
@@ -56,6 +58,24 @@ public final class JsonText {
 
     public JsonText row(@Nullable Row row) {
         return row == null ? raw("null") : row(row.schema(), row.packed(), 0, row.packed().length);
+    }
+
+    /** Leaves out the fields that a deploy had dropped when the record was made, and those that took their place only later. */
+    public JsonText record(OutputRecord record) {
+        Schema output = record.fields().schema();
+        if (output.dropped().lapses().isEmpty()) return row(record.fields());
+        byte[] packed = record.fields().packed();
+        PackedReader in = new PackedReader(packed, 0, packed.length);
+        put('{');
+        for (Catalog.Field field : output.fields()) {
+            if (!in.hasMore()) break;
+            int start = size;
+            name(field.name()).value(field, packed, in);
+            for (Lapse lapse : output.dropped().lapses())
+                if (lapse.covers(record.epoch()) && lapse.fields().contains(field.name())) size = start;
+        }
+        put('}');
+        return this;
     }
 
     public JsonText row(RowSet rows, int place) {

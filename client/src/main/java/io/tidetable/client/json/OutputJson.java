@@ -10,7 +10,7 @@ public final class OutputJson {
     private static JsonText record(JsonText out, OutputRecord record) {
         out.raw("{").name("epoch").number(record.epoch());
         out.name("time").number(record.timeMillis());
-        return out.name("record").row(record.fields()).raw("}");
+        return out.name("record").record(record).raw("}");
     }
 
     private static JsonText missed(JsonText out, OutputPage.Missed missed) {

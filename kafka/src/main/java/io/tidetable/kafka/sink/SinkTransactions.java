@@ -106,7 +106,7 @@ record SinkTransactions(
                 headers = List.of(
                         new RecordHeader(EPOCH_HEADER, Long.toString(epoch).getBytes(StandardCharsets.US_ASCII)));
             }
-            byte[] value = new JsonText(256).row(record.fields()).toBytes();
+            byte[] value = new JsonText(256).record(record).toBytes();
             int index = i;
             var _ = producer.send(
                     new ProducerRecord<>(settings.topic(), null, record.keyBytes(), value, headers), (_, cause) -> {

@@ -37,6 +37,10 @@ public record JobNames(
                 union(follows, other.follows));
     }
 
+    public JobNames withTables(List<String> more) {
+        return new JobNames(version, deployed, union(tables, more), outputs, sources, follows);
+    }
+
     public boolean containsAll(JobNames other) {
         return tables.containsAll(other.tables)
                 && outputs.containsAll(other.outputs)

@@ -4,6 +4,7 @@ import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.spi.cluster.ControlLog;
 import io.tidetable.wire.AdminRequest;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -53,7 +54,14 @@ final class DirectoryChanges {
         return state.namedJobs().directory();
     }
 
+    /** A backup of an earlier release may have a table with the name of a clock of main, and must still be restored. */
     private JobNames namesOfMain() {
-        return state.job().catalog().names();
+        Catalog main = state.job().catalog();
+        List<String> clocks = main.clockTables().stream()
+                .filter(clock -> state.job().spec().restoring().isEmpty()
+                        && directory().jobs().stream()
+                                .noneMatch(job -> job.names().tables().contains(clock)))
+                .toList();
+        return main.names().withTables(clocks);
     }
 }

@@ -1,10 +1,13 @@
 package io.tidetable.core.controller.admin;
 
+import static java.util.function.Predicate.not;
+
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.epoch.EpochCoordinator;
 import io.tidetable.core.ingest.SourcePlanner;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.Sinks;
+import io.tidetable.core.metadata.StreamPosition;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.spi.cluster.NameRegistry;
 import io.tidetable.core.spi.input.NextVersion;
@@ -12,14 +15,17 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Restoring;
 import io.tidetable.wire.catalog.DutyChange;
 import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JobNames;
+import io.tidetable.wire.jobs.OutputFields;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Judges every version that is to replace the running job by what the controller knows, and proposes those that pass. */
@@ -76,7 +82,32 @@ final class VersionJudge {
                 .namedJobs()
                 .directory()
                 .clash(JobDirectory.MAIN_NUMBER, wanted, wanted)
+                .or(() -> hidesATable(next))
+                .or(() -> secondRestore(next))
+                .or(() -> unnamedIdleSinks(next))
                 .or(() -> droppedDuties(next));
+    }
+
+    /** Only main has a list of other jobs. A clash that an earlier release has let in keeps no version out. */
+    private Optional<String> hidesATable(NextVersion next) {
+        List<String> running = context.state().job().catalog().clockTables();
+        JobNames wanted = next.catalog()
+                .names()
+                .withTables(next.catalog().clockTables().stream()
+                        .filter(not(running::contains))
+                        .toList());
+        return context.state().namedJobs().directory().clash(JobDirectory.MAIN_NUMBER, wanted, wanted);
+    }
+
+    /** The command finds the job empty some time before it asks. Another run may have loaded the job since, and even let it go. */
+    private Optional<String> secondRestore(NextVersion next) {
+        int letters = context.state().job().catalog().sourceIndex(Catalog.LETTER_SOURCE);
+        boolean overtaken = next.kind() == NextVersion.Kind.RESTORE
+                && context.state().streams().stream()
+                        .map(StreamPosition::stream)
+                        .anyMatch(stream ->
+                                stream.source() == letters && stream.name().startsWith(Restoring.STREAM_PREFIX));
+        return overtaken ? Optional.of("another restore has begun to load this job meanwhile") : Optional.empty();
     }
 
     /** A cluster's first job is often only the default one. Until it has had input, a different job may take its place. */
@@ -85,10 +116,30 @@ final class VersionJudge {
         List<Duty> before = next.previous().map(Catalog::duties).orElse(List.of());
         var duties = new DutyChange(
                 withSinks(before, state.job().spec(), next.catalog()),
-                withSinks(next.catalog().duties(), next.job(), next.catalog()),
+                withSinks(next.catalog().duties(), next.job(), next.catalog()).stream()
+                        .filter(not(idledSinks(next)::contains))
+                        .toList(),
                 next.dropped());
         if (!SourcePlanner.pastOf(state).hadInput() && duties.isAnotherJob()) return Optional.empty();
         return duties.problem(next.kind() == NextVersion.Kind.ROLLBACK ? "roll back" : "deploy", this::hasBacklog);
+    }
+
+    /** The sinks that keep their parameters, while their outputs get no more records. */
+    private List<Duty> idledSinks(NextVersion next) {
+        return withSinks(List.of(), next.job(), next.catalog()).stream()
+                .filter(sink -> OutputFields.isDropped(next.catalog(), sink.name())
+                        && !OutputFields.isDropped(context.state().job().catalog(), sink.name()))
+                .toList();
+    }
+
+    private Optional<String> unnamedIdleSinks(NextVersion next) {
+        List<Duty> sinks =
+                idledSinks(next).stream().filter(not(next.dropped()::contains)).toList();
+        if (sinks.isEmpty()) return Optional.empty();
+        return Optional.of("the new job lacks the outputs "
+                + sinks.stream().map(Duty::name).toList()
+                + ", so their Kafka topics would get no more records. Nothing has changed. To accept that, add"
+                + sinks.stream().map(sink -> " --drop " + sink).collect(Collectors.joining()));
     }
 
     private static List<Duty> withSinks(List<Duty> duties, JobSpec job, Catalog catalog) {

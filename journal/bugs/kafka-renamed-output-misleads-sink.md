@@ -1,0 +1,16 @@
+# A renamed output or field misled its sink and its readers
+
+Found by a model testing Kafka.
+
+**How it showed.** After a deploy renamed the field `banned`, each ban reached Kafka with `"banned":false`. After a deploy renamed the output, the topic got nothing, and nobody was told.
+
+**Cause.** The catalog keeps dropped outputs and fields, and JSON showed every field of the catalog.
+
+**Fix.** The JSON of a record leaves out the fields that were dropped in the record's epoch, and those that came only later. A deploy that drops an output which has a sink needs `--drop sink:OUTPUT`.
+Leaving out the fields that are dropped now was rejected, since older records have true values in them.
+
+**Cost.** A check for each field, only in outputs that have had a field dropped.
+
+**Still open.** In Java, such a field still gives its default. A backup does not say in which epochs a field was dropped, so its records show the default too.
+
+**Tests.** `ChangingAJobTest.anOutputsRecordShowsOnlyTheFieldsThatItWasGiven` and `IdleSinkTest`.
