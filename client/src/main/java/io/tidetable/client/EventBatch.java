@@ -7,10 +7,14 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.batch.BatchOptions;
 import io.tidetable.wire.batch.KafkaEntry;
+import io.tidetable.wire.batch.Packing;
 import io.tidetable.wire.batch.TimeRules;
+import io.tidetable.wire.catalog.Rename;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Events for one source, packed as they are written, with no object per event. Set fields by their {@link Schema#field}
@@ -31,9 +35,18 @@ public final class EventBatch {
     private final int[] ends;
     private final boolean[] given;
     private final BitSet nulls = new BitSet(0);
+    /** Whether an event since the last {@link #clear} has named the field. */
+    private final boolean[] named;
+
+    private final Rename[] renames;
     private final int mostEventBytes;
     private int count;
     private int mostSourceFields;
+    private int catalogVersion;
+
+    /** Whether a refused value may have left bytes among the values of this event. */
+    private boolean hasStrayBytes;
+
     private boolean acceptsLate;
     private Optional<Boolean> acceptsLeap = Optional.empty();
 
@@ -64,6 +77,8 @@ public final class EventBatch {
         starts = new int[fields.length];
         ends = new int[fields.length];
         given = new boolean[fields.length];
+        named = new boolean[fields.length];
+        renames = source.dropped().renames().toArray(Rename[]::new);
         discardEvent();
     }
 
@@ -93,7 +108,15 @@ public final class EventBatch {
                 ? TimeRules.UNREFUSABLE
                 : new TimeRules(
                         acceptsLate ? TimeRules.Late.ACCEPTED : TimeRules.Late.REFUSED, !acceptsLeap.orElse(bulk));
-        return new BatchOptions(kind, kafkaFormat, mostSourceFields, rules, false, false);
+        // The reader of Kafka has its own rules for misnamed fields, since it cannot refuse a record.
+        List<Integer> namedFields = kind == BatchKind.EVENTS
+                ? IntStream.range(0, named.length)
+                        .filter(field -> named[field])
+                        .boxed()
+                        .toList()
+                : List.of();
+        return new BatchOptions(
+                kind, kafkaFormat, mostSourceFields, rules, false, false, new Packing(catalogVersion, namedFields));
     }
 
     /**
@@ -103,6 +126,12 @@ public final class EventBatch {
      */
     public EventBatch mostSourceFields(int fields) {
         mostSourceFields = fields;
+        return this;
+    }
+
+    /** For Tidetable's own ports. Has the batch refused whole once the job is past the version by whose rules it was checked. */
+    public EventBatch checkedBy(int version) {
+        catalogVersion = version;
         return this;
     }
 
@@ -163,10 +192,26 @@ public final class EventBatch {
         return this;
     }
 
+    /**
+     * For a reader whose value for that field has just been refused. If the job has dropped the field, the value no longer has to fit,
+     * and counts as null.
+     *
+     * @throws RefusedException that refusal, for any other field
+     */
+    public void forgiveIfDropped(int field, RefusedException refusal) {
+        if (!source.isDropped(field)) throw refusal;
+        starts[field] = NULL;
+        hasStrayBytes = true;
+    }
+
     /** Adds the event. Fields that were not set have their defaults, unless they are required. */
     public void endEvent() {
+        for (Rename rename : renames)
+            if (starts[rename.dropped()] != UNSET && starts[rename.successor()] == UNSET)
+                throw RefusedException.invalid(rename.problem(source.fields()));
         boolean inOrder = true;
         for (int i = 0; i < fields.length; i++) {
+            named[i] |= starts[i] != UNSET;
             if (starts[i] == UNSET || starts[i] == NULL) {
                 if (fields[i].required()) throw RefusedException.invalid("field '" + fields[i].name() + "' is missing");
                 starts[i] = values.size();
@@ -178,7 +223,11 @@ public final class EventBatch {
         // A node reads missing fields as their defaults. Leaving them off keeps a resend's bytes the same across a
         // deploy.
         int width = fields.length;
-        int bytes = values.size();
+        int bytes = hasStrayBytes
+                ? IntStream.range(0, fields.length)
+                        .map(i -> ends[i] - starts[i])
+                        .sum()
+                : values.size();
         for (; width > source.firstWidth() && isDefault(width - 1); width--)
             bytes -= ends[width - 1] - starts[width - 1];
         if (kind == BatchKind.KAFKA_RECORDS) {
@@ -205,6 +254,7 @@ public final class EventBatch {
     /** Forgets the fields set since the last event. */
     public void discardEvent() {
         values.clear();
+        hasStrayBytes = false;
         Arrays.fill(starts, UNSET);
     }
 
@@ -220,6 +270,7 @@ public final class EventBatch {
 
     public void clear() {
         events.clear();
+        Arrays.fill(named, false);
         count = 0;
         discardEvent();
     }

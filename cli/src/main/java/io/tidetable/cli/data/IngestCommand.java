@@ -114,7 +114,7 @@ public final class IngestCommand extends OneJobCommand {
             var input = new EventInput(format, file, copy.file(), streamName != null && !finished);
             for (int readings = 1; ; readings++) {
                 try {
-                    ingest(client, client.source(source), input, named);
+                    ingest(client, missing.excusedIn(client.source(source)), input, named);
                     return;
                 } catch (Overtaken | ConflictException | OverlapException e) {
                     if (readings == MAX_READINGS || !copy.canBeReadAgain()) throw cutShort(e, stream);

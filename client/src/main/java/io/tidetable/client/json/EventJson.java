@@ -159,7 +159,7 @@ public final class EventJson {
         for (String name; (name = in.nextName()) != null; ) {
             JsonToken token = in.nextToken();
             String path = prefix + name;
-            boolean isField = names.find(path) >= 0;
+            boolean isField = names.find(path) >= 0 && !hasBecomeAnObject(path, token, names);
             List<Integer> nested = isField ? List.of() : names.fieldsUnder(path);
             if (!nested.isEmpty()) nesting.onObject(path, token == JsonToken.VALUE_NULL);
             if (!nested.isEmpty() && token == JsonToken.VALUE_NULL) {
@@ -170,7 +170,25 @@ public final class EventJson {
             } else if (ignored != null && !isField) {
                 ignored.accept(path);
                 in.skipChildren();
-            } else JsonValues.read(in, names.field(path) + shift, batch);
+            } else readValue(in, names.field(path) + shift, batch);
+        }
+    }
+
+    /** As when the job has dropped "user", and reads "user.id". */
+    private static boolean hasBecomeAnObject(String field, JsonToken value, Schema names) {
+        return value == JsonToken.START_OBJECT
+                && names.isDropped(names.find(field))
+                && !names.fieldsUnder(field).isEmpty();
+    }
+
+    private static void readValue(JsonParser in, int field, EventBatch batch) {
+        int depth =
+                in.streamReadContext().getNestingDepth() - (in.currentToken().isStructStart() ? 1 : 0);
+        try {
+            JsonValues.read(in, field, batch);
+        } catch (RefusedException e) {
+            batch.forgiveIfDropped(field, e);
+            while (in.streamReadContext().getNestingDepth() > depth) in.nextToken();
         }
     }
 }

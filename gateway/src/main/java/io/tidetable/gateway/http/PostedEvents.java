@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 /**
  * Packs the lines of a post.
  *
- * <p>A deploy may raise a field's lower bound, or add a key. Events at offsets that are taken need not meet such rules:
+ * <p>A deploy may raise a field's lower bound, rename it, or add a key. Events at offsets that are taken need not meet such rules:
  * they are only compared, and a refusal would tell the sender of a true resend that its events were never applied.
  *
  * @param packer runs the packing, on whichever thread suits its size
@@ -24,11 +24,13 @@ import java.util.function.Supplier;
 record PostedEvents(
         Route.SendEvents place, byte[] lines, Function<Supplier<EventBatch>, CompletableFuture<EventBatch>> packer) {
     CompletableFuture<EventBatch> pack(Tidetable client) {
+        int version = client.map().catalog().version();
         Schema source = client.source(place.source());
         return packed(() -> all(source))
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof RefusedException
                         ? asResend(client, source, failure)
-                        : CompletableFuture.failedFuture(failure));
+                        : CompletableFuture.failedFuture(failure))
+                .thenApply(batch -> batch.checkedBy(version));
     }
 
     private CompletableFuture<EventBatch> asResend(Tidetable client, Schema source, Throwable refusal) {

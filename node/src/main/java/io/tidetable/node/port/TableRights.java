@@ -9,7 +9,6 @@ import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdateReader;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.jobs.Feeds;
-import io.tidetable.wire.jobs.OutputFields;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -75,14 +74,17 @@ final class TableRights {
                         .withTimes(catalog.times())
                         .declaring(draft -> {
                             draft.firstWidths.putAll(firstWidths);
-                            
+
                             draft.feeds = new Feeds(
                                     feeds.published().stream()
                                             .filter(feed -> shown.test(feed.table()))
                                             .toList(),
                                     feeds.followed().stream()
                                             .filter(feed -> shown.test(feed.copy()))
-                                            .toList(), feeds.lapses().stream().filter(lapse -> shown.test(Outputs.PREFIX + lapse.output())).toList());
+                                            .toList(),
+                                    feeds.lapses().stream()
+                                            .filter(lapse -> shown.test(Outputs.PREFIX + lapse.output()))
+                                            .toList());
                         }),
                 withheld);
     }

@@ -236,8 +236,14 @@ public final class CsvEvents {
         int columns = header.fields().length;
         if (cells.size() < columns || !isBlank(cells, columns))
             throw RefusedException.invalid("it has " + cells.size() + " cells, and the header has " + columns);
-        for (int column = 0; column < columns; column++)
-            if (header.fields()[column] >= 0) set(line, header.fields()[column], cells.get(column), into);
+        for (int column = 0; column < columns; column++) {
+            int field = header.fields()[column];
+            try {
+                if (field >= 0) set(line, field, cells.get(column), into);
+            } catch (RefusedException e) {
+                into.forgiveIfDropped(field, e);
+            }
+        }
         into.endEvent();
     }
 
@@ -281,7 +287,8 @@ public final class CsvEvents {
             absent = false;
         }
         if (!absent) setValue(number, field, text, into);
-        else if (field.type() != FieldType.STRING && !field.required())
+        else into.setNull(number);
+        if (absent && field.type() != FieldType.STRING && !field.required())
             remarks.sayOnce("empty " + field.name(), "empty cells of '" + field.name() + "' have its default");
     }
 

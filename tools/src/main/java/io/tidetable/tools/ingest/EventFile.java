@@ -104,19 +104,23 @@ public final class EventFile {
                 + source.name() + "': " + String.join(", ", fields) + ". --column reads a field from another name");
     }
 
+    private static void rename(List<Catalog.Field> fields, int number, String name) {
+        Catalog.Field field = fields.get(number);
+        fields.set(
+                number,
+                new Catalog.Field(name, field.type(), field.size(), field.choices(), field.least(), field.required()));
+    }
+
     private Schema asNamedInFile(Schema source) {
         List<Catalog.Field> fields = new ArrayList<>(source.fields());
-        columns.forEach((name, column) -> {
-            Catalog.Field field = fields.get(source.field(name));
-            fields.set(
-                    source.field(name),
-                    new Catalog.Field(
-                            column, field.type(), field.size(), field.choices(), field.least(), field.required()));
-        });
+        // A field that the job has dropped gives its column up to the field that is to be read from it.
+        for (String column : columns.values())
+            if (source.dropped().names().contains(column)) rename(fields, source.field(column), column + " (dropped)");
+        columns.forEach((name, column) -> rename(fields, source.field(name), column));
         List<String> names = fields.stream().map(Catalog.Field::name).toList();
         for (String column : columns.values())
             if (names.indexOf(column) != names.lastIndexOf(column))
                 throw new IllegalArgumentException("--column: two fields would be read from '" + column + "'");
-        return new Schema(source.name(), source.number(), fields, source.firstWidth());
+        return new Schema(source.name(), source.number(), fields, source.firstWidth()).with(source.dropped());
     }
 }

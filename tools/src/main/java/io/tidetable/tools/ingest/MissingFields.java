@@ -29,6 +29,13 @@ public final class MissingFields {
             description = "A field that the input lacks on purpose, although the input has names that are no fields.")
     private List<String> onPurpose = new ArrayList<>();
 
+    /** The source, without its rule against events that lack one of these fields and have a dropped one. */
+    public Schema excusedIn(Schema source) {
+        return source.with(source.dropped()
+                .keepingRenames(rename -> !onPurpose.contains(
+                        source.fields().get(rename.successor()).name())));
+    }
+
     /**
      * @param named the numbers of the fields that some record has
      * @param dropped the fields that the running job no longer declares

@@ -1,5 +1,8 @@
 package io.tidetable.wire.batch;
 
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
+
 /**
  * What the sender of a {@link io.tidetable.wire.Request.Produce} says about its batch.
  *
@@ -10,28 +13,34 @@ package io.tidetable.wire.batch;
  *     leaves a checksum of its own, and is not applied at all if its overlap cannot be compared.
  */
 public record BatchOptions(
-        BatchKind kind, long kafkaFormat, int sourceWidth, TimeRules timeRules, boolean finishes, boolean standalone) {
+        BatchKind kind,
+        long kafkaFormat,
+        int sourceWidth,
+        TimeRules timeRules,
+        boolean finishes,
+        boolean standalone,
+        @Since(Format.V7) Packing packing) {
     /** Also those of every batch from a client of 0.6.0. */
     public static final BatchOptions PLAIN =
-            new BatchOptions(BatchKind.EVENTS, 0, 0, TimeRules.UNREFUSABLE, false, false);
+            new BatchOptions(BatchKind.EVENTS, 0, 0, TimeRules.UNREFUSABLE, false, false, Packing.UNKNOWN);
 
     public BatchOptions withKind(BatchKind other) {
-        return new BatchOptions(other, kafkaFormat, sourceWidth, timeRules, finishes, standalone);
+        return new BatchOptions(other, kafkaFormat, sourceWidth, timeRules, finishes, standalone, packing);
     }
 
     public BatchOptions withKafkaFormat(long format) {
-        return new BatchOptions(kind, format, sourceWidth, timeRules, finishes, standalone);
+        return new BatchOptions(kind, format, sourceWidth, timeRules, finishes, standalone, packing);
     }
 
     public BatchOptions withTimeRules(TimeRules rules) {
-        return new BatchOptions(kind, kafkaFormat, sourceWidth, rules, finishes, standalone);
+        return new BatchOptions(kind, kafkaFormat, sourceWidth, rules, finishes, standalone, packing);
     }
 
     public BatchOptions withStandalone(boolean alone) {
-        return new BatchOptions(kind, kafkaFormat, sourceWidth, timeRules, finishes, alone);
+        return new BatchOptions(kind, kafkaFormat, sourceWidth, timeRules, finishes, alone, packing);
     }
 
     public BatchOptions finishing() {
-        return new BatchOptions(kind, kafkaFormat, sourceWidth, timeRules, true, standalone);
+        return new BatchOptions(kind, kafkaFormat, sourceWidth, timeRules, true, standalone, packing);
     }
 }
