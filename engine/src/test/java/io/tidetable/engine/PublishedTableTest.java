@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.api.Job;
 import io.tidetable.core.spi.engine.ShuffleBudget;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.jobs.OutputFields;
@@ -117,6 +118,26 @@ class PublishedTableTest {
         for (int left = 10; left > 0 && isUnfinished(); left--) rig.commit();
         assertThat(isUnfinished()).isFalse();
         assertThat(copy()).isEmpty();
+        assertThat(records())
+                .as("a write and an expiry for each row, and no marks")
+                .hasSize(4000);
+        rig.recoverAll();
+    }
+
+    @Test
+    void theRowsOfOneEpochExpireTogetherAfterADeployToo() {
+        rig.deploy(upstream(New.class, 2, false));
+        rig.send(
+                        "views",
+                        IntStream.range(0, 3000)
+                                .mapToObj(viewer -> Packing.pack("v" + viewer))
+                                .toArray(byte[][]::new))
+                .commit();
+        rig.deploy(upstream(New.class, 2, false));
+        rig.commit();
+        rig.commit();
+
+        assertThat(copy()).isEmpty();
     }
 
     @Test
@@ -150,8 +171,8 @@ class PublishedTableTest {
     }
 
     private boolean isUnfinished() {
-        return recordsFrom(rig.committed).stream()
-                .anyMatch(record -> record.getFirst().equals(""));
+        List<Object> head = rig.read("output:viewers_feed", Integer.toString(Outputs.MARKED_SHARD));
+        return head != null && head.get(1).equals(rig.committed);
     }
 
     private Set<Object> copy() {
@@ -163,16 +184,11 @@ class PublishedTableTest {
         return keys;
     }
 
-    private List<List<Object>> records() {
-        return recordsFrom(1);
-    }
-
     /** Each row of an output's log is an {@code Outputs.Chunk}. */
-    private List<List<Object>> recordsFrom(long epoch) {
+    private List<List<Object>> records() {
         var fields = OutputFields.all(rig.catalog, "viewers_feed");
         List<List<Object>> records = new ArrayList<>();
         rig.scan("output:viewers_feed", rig.committed).values().stream()
-                .filter(chunk -> (long) chunk.get(1) >= epoch)
                 .sorted(Comparator.comparingLong(chunk -> (long) chunk.getFirst()))
                 .map(chunk -> ((String) chunk.get(5)).getBytes(StandardCharsets.ISO_8859_1))
                 .forEach(batch -> {

@@ -37,12 +37,18 @@ public final class Outputs {
     /** An empty chunk with this key says that the records of {@link #RESTORED_EPOCH} are a backup's. It expires with them. */
     public static final String RESTORED_KEY = "has-restored-records";
 
+    /**
+     * In a published table's output, the head of this shard has the last unfinished epoch as its own. Such an epoch has left expiries
+     * unreported, or has loaded only part of the table, so a copy must not stop there.
+     */
+    public static final int MARKED_SHARD = 0;
+
     public static final int RECORD_BYTES = 900_000;
 
     private static final Pattern OWN_KEY = Pattern.compile("(\\d{1,2})(/\\d+)?");
 
     /**
-     * A row of a log. A head is the empty chunk after the last, and its epoch is 0.
+     * A row of a log. A head is the empty chunk after the last, and its epoch is 0, but see {@link #MARKED_SHARD}.
      *
      * @param first the number of its first record
      * @param previousEpoch the epoch of the chunk before it, or 0

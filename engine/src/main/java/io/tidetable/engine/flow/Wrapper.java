@@ -31,7 +31,7 @@ final class Wrapper implements Pipe.Branch {
         if (record.length(KEY) == 0 && needsKeys)
             throw new IllegalArgumentException(
                     "a record of output '" + record.shape().name() + "' needs a key");
-        byte[] shard = SHARDS[Outputs.shardOf(record.hash(KEY))];
+        byte[] shard = SHARDS[record.length(KEY) == 0 ? Outputs.MARKED_SHARD : Outputs.shardOf(record.hash(KEY))];
         packed.truncate(0);
         packed.add(shard, 0, shard.length);
         record.encode(packed);

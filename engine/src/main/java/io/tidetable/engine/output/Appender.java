@@ -51,6 +51,11 @@ public final class Appender {
         Pending shard = pending[place];
         if (shard == null) pending[place] = shard = new Pending();
         int record = wrapped.shape().slot(OutputLog.RECORD);
+        // A record without a key only marks the epoch as unfinished, and no reader gets it.
+        if (wrapped.length(record) == 0 || Memory.getByte(wrapped.address(record)) == 0) {
+            markUnfinished(task, table);
+            return;
+        }
         shard.records.addSized(wrapped.address(record), wrapped.length(record));
         shard.count++;
         waiting.set(place);
@@ -60,6 +65,12 @@ public final class Appender {
     /** Call at the end of each round. */
     public void flush(TaskState task) {
         while (!waiting.isEmpty()) writeChunk(task, waiting.nextSetBit(0));
+    }
+
+    private void markUnfinished(TaskState task, int table) {
+        RowEditor head = open(task, table, Outputs.headKey(Outputs.MARKED_SHARD), Long.MAX_VALUE);
+        head.set(Objects.requireNonNull(logs[table]).epoch(), task.epoch);
+        head.commit();
     }
 
     private static int shardOf(Slots wrapped) {

@@ -18,6 +18,8 @@ import java.util.List;
 public final class ExpiryQueue {
     private static final int SPARE_HINTS = 256;
     private static final int LEAST_STEPS = 256;
+    /** The rows that one epoch wrote share a deadline. An epoch takes this many such groups whole, since a new queue knows no pace yet. */
+    private static final int WHOLE_DEADLINES = 2;
     /** Even if all rows expire at once, as in an outage, they are found in about this many epochs. */
     private static final int EPOCHS_PER_TABLE = 64;
 
@@ -56,7 +58,13 @@ public final class ExpiryQueue {
         taken.trim();
         if (hints.size() > 2 * table.rows() + SPARE_HINTS) build();
         List<byte[]> expired = new ArrayList<>(0);
-        for (long left = steps; left > 0 && hasDue(timeMillis); left--) takeFirst(timeMillis, unfired, expired);
+        long last = 0;
+        for (long step = 0, deadlines = 0; hasDue(timeMillis); step++) {
+            if (hints.firstTime() != last) deadlines++;
+            if (step >= steps && deadlines > WHOLE_DEADLINES) break;
+            last = hints.firstTime();
+            takeFirst(timeMillis, unfired, expired);
+        }
         return expired;
     }
 

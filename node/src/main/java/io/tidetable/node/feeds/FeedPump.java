@@ -5,6 +5,8 @@ import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
+import io.tidetable.client.Row;
+import io.tidetable.client.RowKey;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.core.spi.input.Sources;
@@ -146,7 +148,7 @@ final class FeedPump implements AutoCloseable {
 
     private void follow(Tidetable upstream, FeedStream stream, FeedPosition start) {
         var epochs = new WholeEpochs(OutputCursor.parse(start.cursor()), FeedStream::fills);
-        if (feed.fillsCopy() && !start.whole()) epochs.resumeUnfinished();
+
         FeedPosition at = start;
         while (!closed) {
             stream.check();
@@ -156,6 +158,8 @@ final class FeedPump implements AutoCloseable {
                 throw new Stuck("it has fallen behind for longer than its records are kept");
             Reply.ClusterMap map = upstream.map();
             if (!originOf(map).equals(at.origin())) throw new Stuck("its job now publishes other fields");
+            long unfinished = feed.fillsCopy() ? lastUnfinishedEpoch(upstream, page) : 0;
+            epochs.unfinishedThrough(unfinished);
             List<Lapse> lapses = OutputFields.lapses(map.catalog(), feed);
             int good = (int) page.records().stream()
                     .takeWhile(record -> lapseOf(record, lapses).isEmpty())
@@ -178,10 +182,22 @@ final class FeedPump implements AutoCloseable {
             if (epochs.isEmpty() && at.cursor().equals(OLDEST))
                 at = send(new WholeEpochs.Cut(List.of(), page.next(), true), at, stream);
             problem = Optional.empty();
-            if (page.backlog() == 0 && epochs.isEmpty() && !page.stale()) lag.covered(askedNanos);
+            if (page.backlog() == 0
+                    && epochs.isEmpty()
+                    && !page.stale()
+                    && (unfinished == 0 || unfinished < page.next().completeEpoch())) lag.covered(askedNanos);
             if (page.backlog() == 0 || page.records().isEmpty())
                 LockSupport.parkNanos(task.interval.toNanos() / POLLS_PER_INTERVAL);
         }
+    }
+
+    /** See {@link Outputs#MARKED_SHARD}. */
+    private long lastUnfinishedEpoch(Tidetable upstream, OutputPage page) {
+        Session session = upstream.session();
+        session.advanceTo(page.next().completeEpoch());
+        Row head = session.get(new RowKey(Outputs.PREFIX + feed.output(), Outputs.headKey(Outputs.MARKED_SHARD)))
+                .row();
+        return head == null ? 0 : Outputs.Chunk.of(head.packed()).epoch();
     }
 
     private static Optional<Lapse> lapseOf(OutputRecord record, List<Lapse> lapses) {

@@ -56,13 +56,14 @@ class WholeEpochsTest {
     }
 
     @Test
-    void unfinishedEpochsWaitForAFinishedOneAndTheirMarksAreNotSent() {
-        List<OutputRecord> all = List.of(record(17, "a"), record(17, ""), record(19, ""), record(19, "b"));
+    void unfinishedEpochsWaitForAFinishedOne() {
+        List<OutputRecord> all = List.of(record(17, "a"), record(19, "b"));
         var epochs = new WholeEpochs(cursorAt(0, all), bytes -> bytes >= 10_000);
-        epochs.add(new OutputPage(all.subList(0, 2), Optional.empty(), cursorAt(2, all), 2, false), record -> record);
+        epochs.unfinishedThrough(19);
+        epochs.add(new OutputPage(all.subList(0, 1), Optional.empty(), cursorAt(1, all), 1, false), record -> record);
         assertThat(epochs.takeBatches()).isEmpty();
 
-        epochs.add(new OutputPage(all.subList(2, 4), Optional.empty(), cursorAt(4, all), 0, false), record -> record);
+        epochs.add(new OutputPage(all.subList(1, 2), Optional.empty(), cursorAt(2, all), 0, false), record -> record);
         assertThat(epochs.takeBatches()).singleElement().satisfies(cut -> {
             assertThat(cut.whole()).isTrue();
             assertThat(cut.events()).containsExactly(new byte[] {1, 'a'}, new byte[] {1, 'b'});
