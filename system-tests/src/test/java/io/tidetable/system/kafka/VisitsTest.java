@@ -189,10 +189,9 @@ class VisitsTest extends KafkaFixture {
 
     /** @param other whether it is another job than the running one, all of whose duties it then drops */
     private static void replaceJob(JobSpec job, boolean other) {
-        client.admin()
-                .deploy(Deployment.of(job)
-                        .withoutParameters(Set.of("*"))
-                        .dropping(other ? client.map().catalog().duties() : List.of()));
+        List<Duty> all = new ArrayList<>(client.map().catalog().duties());
+        if (job.parameters().isEmpty()) all.add(new Duty(Duty.Kind.SINK, "flags"));
+        client.admin().deploy(Deployment.of(job).withoutParameters(Set.of("*")).dropping(other ? all : List.of()));
     }
 
     private static boolean runsVisits() {
