@@ -13,4 +13,6 @@ Marking the source as not live was rejected: stored catalogs have it live, and a
 
 **Elsewhere.** The same check covers Java producers, HTTP posts, and tables that a restore has replaced. `erase` now also deletes a key from the dropped tables that had its table's name, and `table drop` frees their rows.
 
+Only the command checked that a restore's target was empty. The controller now refuses to begin a restore once another has begun to load. `retire` skipped its guard for named jobs if it got no status, and now fails.
+
 **Test.** `DroppedTableTest`.

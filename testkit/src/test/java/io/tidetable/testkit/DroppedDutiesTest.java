@@ -61,6 +61,17 @@ class DroppedDutiesTest {
     }
 
     @Test
+    void aTableBecomesACopyOnlyIfItsRowsAreGivenUp() {
+        Job copying = job -> job.copyOf("viewers", "bans").bool("banned");
+        try (var job = new JobTester(own -> own.table("bans").bool("banned"))) {
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> job.deploy(copying, Map.of()))
+                    .withMessageEndingWith("deploy with --drop rows:bans");
+            job.deploy(copying, Map.of(), Set.of("rows:bans")).deploy(copying, Map.of());
+        }
+    }
+
+    @Test
     void aRefusedDeployLosesNoRowThatATimerKeeps() {
         Map<String, String> paused = Map.of("timers.paused", "true");
         try (var job = new JobTester(SHOP, paused)) {

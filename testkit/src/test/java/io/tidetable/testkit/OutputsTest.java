@@ -127,6 +127,24 @@ class OutputsTest {
         }
     }
 
+    /** A row has a value for each field of its schema, and an output's schema keeps every field that it has had. */
+    @Test
+    void expectedToFailARecordHasNoFieldThatItsJobHadDropped() {
+        Job bans = job -> {
+            var verdicts = job.source("verdicts");
+            var viewer = verdicts.key("viewer");
+            var output = job.output("bans", Duration.ofMinutes(1));
+            output.bool(job.parameter("field", "banned"));
+            verdicts.sendTo(output, (verdict, ban) -> ban.set(output.key(), verdict, viewer));
+        };
+        try (var tester = new JobTester(bans)) {
+            tester.deploy(bans, Map.of("field", "is_banned"));
+            tester.send("verdicts", Map.of("viewer", "ann")).runEpoch();
+            int place = tester.output("bans").getFirst().fields().schema().find("banned");
+            assertThatThrownBy(() -> assertThat(place).isNegative()).isInstanceOf(AssertionError.class);
+        }
+    }
+
     @Test
     void onlyTheJobWritesToAnOutput() {
         try (JobTester job = new JobTester(ECHO)) {

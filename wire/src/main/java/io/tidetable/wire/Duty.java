@@ -20,7 +20,9 @@ public record Duty(Kind kind, String name) {
         /** A Kafka sink, named as its output. */
         SINK(true, "the sink of output '%s' has records that it would never write"),
         /** What another job's feed takes, named as the output that the feed reads. No catalog lists it. */
-        FEED(false, "other jobs' feeds of '%s' would stop");
+        FEED(false, "other jobs' feeds of '%s' would stop"),
+        /** A table's own rows, which go when the table becomes a copy. No catalog lists it. */
+        ROWS(false, "table '%s' would become a copy, which deletes all rows that it has");
 
         private final boolean onlyWithBacklog;
         private final String loss;

@@ -210,8 +210,9 @@ public final class JobCommand {
                 names = "--drop",
                 paramLabel = "KIND:NAME",
                 converter = DutyConverter.class,
-                description = "Accept that the new job lacks this: writers:TABLE, timer:TABLE.FIELD, changes:TABLE,"
-                        + " stage:TABLE.STAGE or sink:OUTPUT. A refused deploy lists the ones that it needs.")
+                description =
+                        "Accept that the new job lacks this: writers:TABLE, timer:TABLE.FIELD, changes:TABLE,"
+                                + " stage:TABLE.STAGE, sink:OUTPUT, feed:OUTPUT or rows:TABLE. A refused deploy lists the ones that it needs.")
         private Set<Duty> droppedDuties = new LinkedHashSet<>();
 
         @Option(

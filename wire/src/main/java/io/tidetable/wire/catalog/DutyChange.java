@@ -1,5 +1,6 @@
 package io.tidetable.wire.catalog;
 
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Duty;
 import java.util.Collections;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a deploy makes of the running job's duties.
@@ -20,6 +22,16 @@ public record DutyChange(List<Duty> running, List<Duty> next, List<Duty> named) 
     /** The flags at the end of a {@link #problem}, each with a space before it. Any other text has none. */
     public static Optional<String> flagsAskedBy(String refusal) {
         return FLAGS.matcher(refusal).results().map(MatchResult::group).findFirst();
+    }
+
+    /** Also counts as dropped the rows of each table that turns into a copy between those catalogs. */
+    public DutyChange withNewCopies(Catalog before, Catalog after) {
+        Stream<Duty> rows = before.tables().stream()
+                .map(Catalog.Table::name)
+                .filter(table -> before.feeds().filling(table).isEmpty()
+                        && after.feeds().filling(table).isPresent())
+                .map(table -> new Duty(Duty.Kind.ROWS, table));
+        return new DutyChange(Stream.concat(running.stream(), rows).toList(), next, named);
     }
 
     /** Whether the new job has duties, and none of the running job's. */

@@ -113,13 +113,14 @@ final class VersionJudge {
     /** A cluster's first job is often only the default one. Until it has had input, a different job may take its place. */
     private Optional<String> droppedDuties(NextVersion next) {
         ClusterState state = context.state();
-        List<Duty> before = next.previous().map(Catalog::duties).orElse(List.of());
+        Catalog before = next.previous().orElseThrow();
         var duties = new DutyChange(
-                withSinks(before, state.job().spec(), next.catalog()),
-                withSinks(next.catalog().duties(), next.job(), next.catalog()).stream()
-                        .filter(not(idledSinks(next)::contains))
-                        .toList(),
-                next.dropped());
+                        withSinks(before.duties(), state.job().spec(), next.catalog()),
+                        withSinks(next.catalog().duties(), next.job(), next.catalog()).stream()
+                                .filter(not(idledSinks(next)::contains))
+                                .toList(),
+                        next.dropped())
+                .withNewCopies(before, next.catalog());
         if (!SourcePlanner.pastOf(state).hadInput() && duties.isAnotherJob()) return Optional.empty();
         return duties.problem(next.kind() == NextVersion.Kind.ROLLBACK ? "roll back" : "deploy", this::hasBacklog);
     }
