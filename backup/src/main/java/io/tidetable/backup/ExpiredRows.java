@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Finds the rows of a backup that were gone at its batch time. One that an unfired timer kept past its deadline was not.
+ * Finds the rows of a backup that were gone at a batch time. One that an unfired timer kept past its deadline was not.
  *
  * @param timers the {@link TimerDates} of the table's fields
  */
@@ -36,22 +36,39 @@ public record ExpiredRows(Schema table, Map<String, Long> timers, long timeMilli
 
     /** Empty if the backup holds no such rows of that table. */
     public static Optional<ExpiredRows> in(Catalog catalog, String name, long batchMillis) {
+        if (batchMillis == 0 || !catalog.isWatched(catalog.tableIndex(name))) return Optional.empty();
+        return Optional.of(at(catalog, name, batchMillis));
+    }
+
+    /** The rows that a restored job has lost by that time. Its timers keep rows only while they are paused, and otherwise fire at once. */
+    public static ExpiredRows afterRestore(Catalog catalog, String name, long batchMillis, boolean timersPaused) {
+        ExpiredRows rows = at(catalog, name, batchMillis);
+        return timersPaused ? rows : new ExpiredRows(rows.table, Map.of(), batchMillis);
+    }
+
+    static ExpiredRows at(Catalog catalog, String name, long batchMillis) {
         int number = catalog.tableIndex(name);
-        if (batchMillis == 0 || !catalog.isWatched(number)) return Optional.empty();
         var table = new Schema(name, number, catalog.tables().get(number).fields());
         Map<String, Long> dates = TimerDates.of(catalog);
         Map<String, Long> timers = new LinkedHashMap<>();
         for (Catalog.Field field : table.fields())
             Optional.ofNullable(dates.get(name + "." + field.name()))
                     .ifPresent(since -> timers.put(field.name(), since));
-        return Optional.of(new ExpiredRows(table, timers, batchMillis));
+        return new ExpiredRows(table, timers, batchMillis);
     }
 
     @Override
     public boolean hasPassed(long deadline, byte[] bytes, int from, int to) {
-        if (deadline == Deadlines.NEVER || deadline > timeMillis) return false;
-        var row = new Row(table, Arrays.copyOfRange(bytes, from, to));
-        return timers.entrySet().stream()
-                .noneMatch(timer -> TimerDates.keeps(row.getLong(timer.getKey()), timer.getValue(), deadline));
+        return isPast(deadline) && hasPassed(deadline, new Row(table, Arrays.copyOfRange(bytes, from, to)));
+    }
+
+    public boolean hasPassed(long deadline, Row row) {
+        return isPast(deadline)
+                && timers.entrySet().stream()
+                        .noneMatch(timer -> TimerDates.keeps(row.getLong(timer.getKey()), timer.getValue(), deadline));
+    }
+
+    private boolean isPast(long deadline) {
+        return deadline != Deadlines.NEVER && deadline <= timeMillis;
     }
 }

@@ -14,6 +14,7 @@ import io.tidetable.wire.backup.BackupTask;
 import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.catalog.Deadlines;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +31,9 @@ final class RowLoader {
     private final LongConsumer progress;
 
     /** Null if all rows keep their deadlines. */
-    private final @Nullable ExpiredRows notRenewed;
+    private final @Nullable Renewal renewal;
 
-    private final long nowMillis;
+    private final ExpiredRows counted;
     private byte[] event = new byte[0];
     private long toSkip;
     private long expired;
@@ -43,10 +44,10 @@ final class RowLoader {
         this.progress = progress;
         batch = new EventBatch(producer.newBatch().source(), BatchKind.DATED_ROWS);
         toSkip = producer.nextOffset();
-        notRenewed = lifetimes instanceof BackupTask.RestartedLifetimes restarted
-                ? new ExpiredRows(table, restarted.timers(), restarted.backupMillis())
-                : null;
-        nowMillis = lifetimes instanceof BackupTask.KeptLifetimes kept ? kept.nowMillis() : 0;
+        renewal = lifetimes instanceof BackupTask.RestartedLifetimes restarted ? Renewal.of(table, restarted) : null;
+        counted = lifetimes instanceof BackupTask.KeptLifetimes kept
+                ? new ExpiredRows(table, kept.pausedTimers(), kept.nowMillis())
+                : new ExpiredRows(table, Map.of(), 0);
     }
 
     /** Returns how many of the rows have expired, once all are committed. */
@@ -73,10 +74,10 @@ final class RowLoader {
     private void add(PartReader.Entry row) {
         var value = new PackedReader(row.bytes(), row.valueFrom(), row.to());
         long deadline = Packed.unzigzag(value.varint());
-        if (deadline != Deadlines.NEVER && deadline <= nowMillis) expired++;
+        if (counted.hasPassed(deadline, row.bytes(), value.position(), row.to())) expired++;
         if (toSkip > 0) {
             toSkip--;
-        } else if (notRenewed == null || notRenewed.hasPassed(deadline, row.bytes(), value.position(), row.to())) {
+        } else if (renewal == null || renewal.keeps(deadline, row.bytes(), value.position(), row.to())) {
             addDated(row);
         } else {
             byte[] renewed = Deadlines.renewed(row.bytes(), row.from(), row.keyTo(), value.position(), row.to());

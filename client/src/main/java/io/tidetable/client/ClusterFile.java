@@ -17,8 +17,7 @@ public record ClusterFile(List<Member> nodes) {
     /** @throws IllegalArgumentException if the folder holds no cluster */
     public static ClusterFile read(Path dir) {
         Path file = dir.resolve(FILE);
-        if (!Files.isRegularFile(file))
-            throw new IllegalArgumentException("no cluster in " + dir + ": it has no " + FILE);
+        if (Files.notExists(file)) throw new IllegalArgumentException("no cluster in " + dir + ": it has no " + FILE);
         try {
             return JsonMapper.shared()
                     .readerFor(ClusterFile.class)

@@ -1,6 +1,7 @@
 package io.tidetable.node;
 
 import io.tidetable.node.security.PrivateFiles;
+import io.tidetable.storage.io.Presence;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -32,13 +33,13 @@ public record DataFolder(Path root, boolean mayBeInMemory) {
     }
 
     /** Whether a node has run on it before. */
-    public boolean isUsed() {
-        return Files.isDirectory(store());
+    public boolean isUsed() throws IOException {
+        return Presence.exists(store());
     }
 
     /** Whether it is a development server's. */
-    public boolean isForDev() {
-        return Files.exists(root.resolve(DEV_MARK));
+    public boolean isForDev() throws IOException {
+        return Presence.exists(root.resolve(DEV_MARK));
     }
 
     public void markForDev() throws IOException {

@@ -1,12 +1,14 @@
 package io.tidetable.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -49,5 +51,16 @@ class DataFolderTest {
                 .hasMessageContainingAll("in memory (tmpfs)", "data-in-memory");
 
         new DataFolder(folder, true).lock().close();
+    }
+
+    @Test
+    void aFailureToLookIsNotTakenForAMissingFile(@TempDir Path unreadable) throws IOException {
+        // Every call fails on a link to itself.
+        for (String name : List.of("store", "one-copy"))
+            Files.createSymbolicLink(unreadable.resolve(name), Path.of(name));
+        var data = new DataFolder(unreadable, true);
+
+        assertThatIOException().isThrownBy(data::isUsed);
+        assertThatIOException().isThrownBy(data::refuseIfForDev);
     }
 }

@@ -14,6 +14,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
 import java.util.NavigableSet;
 import java.util.NoSuchElementException;
 import java.util.TreeSet;
@@ -63,7 +66,23 @@ final class S3Store implements BackupStore {
 
     @Override
     public void write(String name, byte[] bytes) throws IOException {
-        body(send(object(name).method(HttpMethod.PUT).requestBody(bytes)), "write", name);
+        body(
+                send(object(name)
+                        .method(HttpMethod.PUT)
+                        .header("Content-MD5", md5(bytes))
+                        .requestBody(bytes)),
+                "write",
+                name);
+    }
+
+    /** A bucket with Object Lock takes no upload without it. */
+    private static String md5(byte[] bytes) throws IOException {
+        try {
+            return Base64.getEncoder()
+                    .encodeToString(MessageDigest.getInstance("MD5").digest(bytes));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IOException(e);
+        }
     }
 
     @Override

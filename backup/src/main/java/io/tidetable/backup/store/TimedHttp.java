@@ -3,11 +3,13 @@ package io.tidetable.backup.store;
 import com.github.davidmoten.aws.lw.client.ResponseInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URL;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
@@ -52,6 +54,10 @@ final class TimedHttp implements com.github.davidmoten.aws.lw.client.HttpClient 
         var answer = HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
         try {
             HttpResponse<byte[]> response = answer.get(WHOLE_REQUEST.toMillis(), TimeUnit.MILLISECONDS);
+            // S3 reports a stalled upload with a status that otherwise means a wrong request, which is not tried again.
+            if (response.statusCode() == HttpURLConnection.HTTP_BAD_REQUEST
+                    && new String(response.body(), StandardCharsets.UTF_8).contains("<Code>RequestTimeout</Code>"))
+                throw new IOException("the store gave up waiting for an upload");
             return new ResponseInputStream(
                     () -> {},
                     response.statusCode(),

@@ -8,6 +8,7 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.OutputJson;
 import io.tidetable.node.security.PrivateFiles;
+import io.tidetable.storage.io.Presence;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.TextFile;
@@ -16,7 +17,6 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
@@ -54,7 +54,7 @@ public final class FollowCommand extends OneTableCommand {
     @Override
     public void run(Tidetable client) throws IOException {
         long last = untilNow ? client.session().sync() : Long.MAX_VALUE;
-        OutputCursor cursor = cursorFile != null && Files.exists(cursorFile)
+        OutputCursor cursor = cursorFile != null && Presence.exists(cursorFile)
                 ? OutputCursor.parse(TextFile.read(cursorFile).strip())
                 : Futures.await(OutputCursor.from(from, client.session()));
         // A run that is stopped before its first page would leave the next one to take a later "now".

@@ -56,6 +56,9 @@ public final class ImportCommand extends OneTableCommand {
             options.read(file, input -> new JsonLinesReader(format, spool, remarks).read(input));
             if (spool.records() > 0)
                 missing.check(spool.source(), spool.namedFields(), Set.of(), remarks, "rename it in the file");
+            if (lines.skippedDeadlines())
+                remark(
+                        "an import does not keep expires_ms. Each row gets the table's whole TTL, also one that has expired since the backup");
             if (lines.expired() > 0)
                 remark("leaving out " + lines.expired() + " rows that had expired before the backup was taken");
             if (noChanges) spool.makeNoChanges();

@@ -74,15 +74,19 @@ public final class QueryCommand extends OneTableCommand {
         Session session = client.session();
         // System.out would swallow a failed write.
         OutputStream out = new FileOutputStream(FileDescriptor.out);
+        int allFields = client.table(table).fields().size();
         if (order != null) {
-            write(ask(session, query.orderBy(order).limit(limit == null ? Query.DEFAULT_LIMIT : limit)), out);
+            write(
+                    ask(session, query.orderBy(order).limit(limit == null ? Query.DEFAULT_LIMIT : limit)),
+                    allFields,
+                    out);
             return;
         }
         long left = limit == null ? Long.MAX_VALUE : limit;
         do {
             Listing page = ask(session, query.limit((int) Math.min(left, Listing.MOST_ROWS)));
             List<Listing.Entry> wanted = page.rows().stream().limit(left).toList();
-            write(new Listing(page.epoch(), wanted, page.cursor()), out);
+            write(new Listing(page.epoch(), wanted, page.cursor()), allFields, out);
             left -= wanted.size();
             query = query.after(page.cursor());
         } while (left > 0 && query.cursor() != Listing.NO_CURSOR);
@@ -95,11 +99,12 @@ public final class QueryCommand extends OneTableCommand {
         return page;
     }
 
-    private static void write(Listing page, OutputStream out) throws IOException {
+    private static void write(Listing page, int allFields, OutputStream out) throws IOException {
         if (page.rows().isEmpty()) return;
         RowPage rows = RowPage.of(page.rows());
         JsonText text = new JsonText(4 * rows.bytes().length);
-        ExportJson.write(text, rows, page.epoch());
+        if (rows.table().fields().size() < allFields) ExportJson.writePartial(text, rows, page.epoch());
+        else ExportJson.write(text, rows, page.epoch());
         out.write(text.toBytes());
     }
 }

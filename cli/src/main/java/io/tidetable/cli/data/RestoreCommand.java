@@ -1,6 +1,7 @@
 package io.tidetable.cli.data;
 
 import io.tidetable.cli.command.DataCommand;
+import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
 import io.tidetable.node.jobs.FirstJob;
 import io.tidetable.tools.backup.BackupAddress;
@@ -128,10 +129,23 @@ public final class RestoreCommand extends DataCommand {
                         backups.get(i),
                         data.get(i)));
             }
-            finishes.forEach(Runnable::run);
+            runAll(finishes);
         } finally {
             for (BackupData each : data) each.close();
         }
+    }
+
+    /** A job that is refused must not keep the others closed. */
+    private static void runAll(List<Runnable> finishes) {
+        List<RefusedException> refusals = new ArrayList<>();
+        for (Runnable finish : finishes) {
+            try {
+                finish.run();
+            } catch (RefusedException e) {
+                refusals.add(e);
+            }
+        }
+        if (!refusals.isEmpty()) throw refusals.getFirst();
     }
 
     private boolean keepsDeadlines(JobBackup backup) {
@@ -181,13 +195,15 @@ public final class RestoreCommand extends DataCommand {
                 remark("the feeds of job '" + backup.name() + "' have run since, and " + fed
                         + " no longer equal the backup");
         } else {
-            target.fixTtls(keepsDeadlines(backup));
-            data.loadRows(target, state == RestoreTarget.State.INTERRUPTED).forEach(this::remarkOnExpired);
-            data.loadKeys(client);
-            sinks.restore(client, target.streamPrefix(), target::batchMillis);
-            data.loadOutputs(target);
-            target.markLoaded();
-            BackupStreams.restore(client, manifest.streams(), checksums, sourceHere);
+            if (!target.isLoaded()) {
+                target.fixTtls(keepsDeadlines(backup));
+                data.loadRows(target, state == RestoreTarget.State.INTERRUPTED).forEach(this::remarkOnExpired);
+                data.loadKeys(client);
+                sinks.restore(client, target.streamPrefix(), target::batchMillis);
+                data.loadOutputs(target);
+                target.markLoaded();
+            }
+            target.setOffsets(offsets -> BackupStreams.restore(client, offsets, checksums, sourceHere));
             finish = () -> target.finish(job);
         }
         if (job.parameters().stream().anyMatch(parameter -> parameter.name().startsWith(SinkState.PARAMETER_PREFIX)))

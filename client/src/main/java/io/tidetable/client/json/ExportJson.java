@@ -22,7 +22,7 @@ import tools.jackson.core.JsonToken;
  * The lines of an export: {@code {"key": …, "epoch": …, "row": {…}}}. A key that is not UTF-8 is given as
  * {@code "key_base64"} instead. In a backup, a row that expires also has {@code "expires_ms"}, and
  * {@code "expired": true} if it is there only so that its expiry is reported. A row that holds packed records may have their
- * {@code "fields"}.
+ * {@code "fields"}. A query's row that has only some of its table's fields has {@code "partial": true}.
  */
 public final class ExportJson {
     private static final int PART_BYTES = 1 << 20;
@@ -34,6 +34,7 @@ public final class ExportJson {
     private static final String EPOCH = "epoch";
     private static final String EXPIRES = "expires_ms";
     private static final String EXPIRED = "expired";
+    private static final String PARTIAL = "partial";
     private static final String ROW = "row";
 
     /** Says whether a row with a deadline had expired. Its packed fields lie between those positions. */
@@ -46,6 +47,7 @@ public final class ExportJson {
     private final Schema table;
     private final EventJson fields;
     private final LongAdder expired = new LongAdder();
+    private final LongAdder skippedDeadlines = new LongAdder();
 
     /** Reads lines of this table into batches for its import source. Deadlines, and rows that had expired, are read only if the batch has a field for deadlines. */
     public ExportJson(Schema table, EventJson fields) {
@@ -56,6 +58,16 @@ public final class ExportJson {
     /** How many lines it has left out, since their rows had expired. */
     public long expired() {
         return expired.sum();
+    }
+
+    /** Whether some line had a deadline for which its batch had no field. */
+    public boolean skippedDeadlines() {
+        return skippedDeadlines.sum() > 0;
+    }
+
+    /** Writes lines for a page that has only some of its table's fields. */
+    public static void writePartial(JsonText out, RowPage page, long epoch) {
+        write(out, page, epoch, Expiry.NONE, null, true, () -> {});
     }
 
     /** Writes a line for each of the page's rows, and returns their number. */
@@ -71,7 +83,7 @@ public final class ExportJson {
     /** @param fieldsOf gives a row's "fields" as JSON in ASCII, or null if it has none */
     public static int write(
             JsonText out, RowPage page, long epoch, Expiry expiry, @Nullable Function<Row, @Nullable String> fieldsOf) {
-        return write(out, page, epoch, expiry, fieldsOf, () -> {});
+        return write(out, page, epoch, expiry, fieldsOf, false, () -> {});
     }
 
     /**
@@ -85,7 +97,7 @@ public final class ExportJson {
             Expiry expiry,
             @Nullable Function<Row, @Nullable String> fieldsOf) {
         JsonText text = new JsonText((int) Math.min(4L * page.bytes().length, 2 * PART_BYTES));
-        int rows = write(text, page, epoch, expiry, fieldsOf, () -> {
+        int rows = write(text, page, epoch, expiry, fieldsOf, false, () -> {
             if (text.size() >= PART_BYTES) parts.accept(text.take());
         });
         if (text.size() > 0) parts.accept(text.take());
@@ -98,6 +110,7 @@ public final class ExportJson {
             long epoch,
             Expiry expiry,
             @Nullable Function<Row, @Nullable String> fieldsOf,
+            boolean partial,
             Runnable afterLine) {
         byte[] bytes = page.bytes();
         Schema given = page.table();
@@ -115,6 +128,7 @@ public final class ExportJson {
             out.raw("{").key(bytes, key, keyBytes);
             int row = in.skip(in.length());
             out.name(EPOCH).number(epoch);
+            if (partial) out.name(PARTIAL).raw("true");
             if (dated) {
                 PackedReader start = new PackedReader(bytes, row, in.position());
                 long deadline = Packed.unzigzag(start.varint());
@@ -150,7 +164,10 @@ public final class ExportJson {
         boolean dated = hasDeadline(batch.source());
         if (in.nameIs(EXPIRES)) {
             if (dated) in.readValue(1);
-            else in.skipValue();
+            else {
+                in.skipValue();
+                skippedDeadlines.increment();
+            }
             PlainJson.require(in.nextMember());
         }
         PlainJson.require(in.nameIs(ROW));
@@ -160,6 +177,11 @@ public final class ExportJson {
 
     private static boolean hasDeadline(Schema schema) {
         return schema.find(Deadlines.FIELD.name()) >= 0;
+    }
+
+    private static boolean isTrue(String name, JsonToken token) {
+        if (!token.isBoolean()) throw RefusedException.invalid("'" + name + "' takes true or false");
+        return token == JsonToken.VALUE_TRUE;
     }
 
     private static void setKey(RowKey row, EventBatch batch) {
@@ -191,13 +213,19 @@ public final class ExportJson {
                         hasRow = true;
                     }
                     case EPOCH, FIELDS -> in.skipChildren();
-                    case EXPIRED -> {
-                        if (!token.isBoolean()) throw RefusedException.invalid("'" + name + "' takes true or false");
-                        gone = token == JsonToken.VALUE_TRUE && !hasDeadline(batch.source());
+                    case EXPIRED -> gone = isTrue(name, token) && !hasDeadline(batch.source());
+                    case PARTIAL -> {
+                        if (isTrue(name, token))
+                            throw RefusedException.invalid(
+                                    "'query --fields' wrote this line, and importing it would reset the row's other fields."
+                                            + " Import whole rows, or take 'partial' out of the line if that is meant");
                     }
                     case EXPIRES -> {
                         if (hasDeadline(batch.source())) JsonValues.read(in, 1, batch);
-                        else in.skipChildren();
+                        else {
+                            in.skipChildren();
+                            skippedDeadlines.increment();
+                        }
                     }
                     default ->
                         throw new UnknownNameException("part of a line", name, List.of(KEY, BINARY_KEY, EPOCH, ROW));

@@ -118,7 +118,7 @@ public final class RatisHost implements VoterHost {
         ledgerStored |= ledger.isPresent();
         return new Contents(
                 ledger.orElse(Ledger.EMPTY),
-                ledger.isEmpty() && Files.exists(ledgerFile().path()),
+                ledger.isEmpty() && !Files.notExists(ledgerFile().path()),
                 holdings);
     }
 
@@ -218,7 +218,7 @@ public final class RatisHost implements VoterHost {
         log.unreadable().forEach(segment -> LOG.warn("cannot read all of {}", segment));
         if (promise.isPresent() || log.end().exists())
             return Optional.of(new Holding(id, promise.orElse(log.end()), log.end(), log.intact()));
-        if (!log.intact() || Files.exists(voter.resolve("promise")))
+        if (!log.intact() || !Files.notExists(voter.resolve("promise")))
             return Optional.of(new Holding(id, View.NONE, View.NONE, false));
         // A crash cut the promise short, so it was never given.
         FileUtils.deleteFully(voter);

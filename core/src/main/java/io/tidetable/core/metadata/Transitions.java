@@ -101,7 +101,8 @@ final class Transitions {
         Optional<Restoring> before =
                 state.jobs.isEmpty() ? Optional.empty() : state.job().spec().restoring();
         if (before.isPresent() && !restoring) {
-            boolean paused = deploy.job().parameters().contains(new JobSpec.Parameter(JobSpec.TIMERS_PAUSED, "true"));
+            boolean paused = deploy.paused()
+                    || deploy.job().parameters().contains(new JobSpec.Parameter(JobSpec.TIMERS_PAUSED, "true"));
             catalog = TimerDates.restored(
                     catalog,
                     paused

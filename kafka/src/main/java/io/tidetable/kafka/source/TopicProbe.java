@@ -34,7 +34,7 @@ record TopicProbe(Job job, List<SourceSettings> running, FormerReadings former) 
     enum Job {
         /** Its cluster is being founded, and may be older than its topics. */
         FOUNDING,
-        /** It has been running with its fields, and nobody can give it another parameter. */
+        /** Its restore is ending with the backup's parameters. A refusal would keep it closed, also to the deploy that mends them. */
         RESTORING,
         WITHOUT_INPUT,
         WITH_INPUT
@@ -49,13 +49,13 @@ record TopicProbe(Job job, List<SourceSettings> running, FormerReadings former) 
 
     /** @throws IllegalArgumentException naming the source and the cause, and no secret */
     void require(List<SourceSettings> sources) {
+        if (job == Job.RESTORING) return;
         try (var objections = new Objections()) {
             for (SourceSettings source : sources) {
                 if (job != Job.FOUNDING && running.stream().noneMatch(source::readsAs)) {
                     objections.ask(source, source::explain, () -> unusableSetting(source));
                     objections.ask(source, source::explain, () -> brokersObjection(source));
                 }
-                if (job == Job.RESTORING) continue;
                 Optional<RegistrySettings> registry = source.format().registry();
                 if (job != Job.FOUNDING
                         && registry.isPresent()
@@ -103,7 +103,7 @@ record TopicProbe(Job job, List<SourceSettings> running, FormerReadings former) 
                 .filter(at -> at.source() == source.sourceNumber())
                 .toList();
         String reading = source.startFor();
-        if (job == Job.RESTORING || !source.startIsOpen(own)) return Optional.empty();
+        if (!source.startIsOpen(own)) return Optional.empty();
         if (topic.readingsAmong(own).isEmpty()
                 && !former.of(topic).isEmpty()
                 && !topic.id().equals(reading)) return Optional.of(renameObjection(source, topic));

@@ -4,6 +4,7 @@ import io.tidetable.consensus.ControlConfig;
 import io.tidetable.net.auth.AccountsFile;
 import io.tidetable.net.auth.Right;
 import io.tidetable.storage.io.Durably;
+import io.tidetable.storage.io.Presence;
 import io.tidetable.wire.TextFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,7 +36,7 @@ public record SecretsFolder(Path folder) {
         SecretsFolder draft = new SecretsFolder(Files.createTempDirectory(folder, ".draft"));
         try {
             for (Path file : files()) {
-                if (Files.exists(file))
+                if (Presence.exists(file))
                     throw new IOException(file + " is there already, and may be the only copy: name an empty folder");
             }
             draft.fill(hosts);
@@ -78,8 +79,8 @@ public record SecretsFolder(Path folder) {
         PrivateFiles.write(key(), node.key());
     }
 
-    public boolean exists() {
-        return Files.exists(clusterSecretFile());
+    public boolean exists() throws IOException {
+        return Presence.exists(clusterSecretFile());
     }
 
     /** @throws IOException if the folder lacks a secret that nodes need, or other users can read one */

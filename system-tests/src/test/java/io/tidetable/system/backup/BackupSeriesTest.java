@@ -140,6 +140,13 @@ class BackupSeriesTest extends LedgerCluster {
         assertWhole(second);
     }
 
+    @Test
+    void aBackupOfMainIsNotRestoredAsAnotherJob() {
+        assertThat(run("restore", backUp(folder.resolve("of-main")), "--job", "other")
+                        .error())
+                .contains("has no job 'other'");
+    }
+
     /** Every call fails on a link to itself, for root too. Returns what the file held. */
     private static byte[] makeUnreadable(Path file) throws IOException {
         byte[] content = Files.readAllBytes(file);

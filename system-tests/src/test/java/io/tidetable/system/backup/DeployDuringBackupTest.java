@@ -1,17 +1,20 @@
 package io.tidetable.system.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
+import io.tidetable.client.RefusedException;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.system.support.LedgerJob;
 import io.tidetable.system.support.Run;
 import io.tidetable.tools.backup.JobSaver;
 import io.tidetable.tools.cluster.LocalCluster;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.catalog.Deadlines;
 import io.tidetable.wire.jobs.JobDirectory;
 import java.io.IOException;
@@ -93,6 +96,14 @@ class DeployDuringBackupTest {
                     2,
                     page -> page.forEach((_, row) -> deadline.accumulate(row.getLong(Deadlines.FIELD.name()))));
             assertThat(deadline.get() - batchMillis).isBetween(1L, 1000L);
+
+            cluster.stop();
+            cluster.revive();
+            while (client.status().join().recentEpochs().isEmpty()) Thread.sleep(100);
+            assertThatThrownBy(() -> JobSaver.clock(snapshot, cluster.clientOptions(), JobDirectory.MAIN))
+                    .as("a new controller does not know the epoch's time, so the backup needs a new snapshot")
+                    .isInstanceOfSatisfying(
+                            RefusedException.class, e -> assertThat(e.reason()).isEqualTo(Refusal.EPOCH_GONE));
         }
     }
 

@@ -7,6 +7,7 @@ import io.tidetable.system.support.Backups;
 import io.tidetable.system.support.LedgerCluster;
 import io.tidetable.system.support.Run;
 import io.tidetable.tools.backup.BackupAddress;
+import io.tidetable.tools.backup.BackupStreams;
 import io.tidetable.tools.backup.Crew;
 import io.tidetable.tools.backup.JobBackup;
 import io.tidetable.tools.backup.PartData;
@@ -15,6 +16,7 @@ import io.tidetable.tools.cluster.LocalCluster;
 import io.tidetable.wire.JobSpec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,11 @@ class UnfinishedRestoreTest extends LedgerCluster {
             loadRows(backup, third, RestoreTarget::markLoaded);
             giveUp(third);
 
+            try (Tidetable client = third.connect()) {
+                assertThat(new RestoreTarget(client, Backups.mainJob(backup).manifest()).hasFinished())
+                        .as("a restore of several jobs passes over one that has finished")
+                        .isFalse();
+            }
             assertThat(Run.on(third, "restore", backup).error()).contains("given up");
         }
     }
@@ -68,6 +75,29 @@ class UnfinishedRestoreTest extends LedgerCluster {
             giveUp(fourth);
 
             assertThat(Run.on(fourth, "restore", keysOnly).error()).contains("given up");
+        }
+    }
+
+    @Test
+    void itMayBeRunAgainThoughTheBackupClosesTheRestoresOwnStreams() throws IOException {
+        run("close-streams", "re", "--for-good").json();
+        Path closing = backUp("closure");
+        try (var fifth = LocalCluster.start(folder.resolve("fifth"), small)) {
+            loadRows(closing, fifth, target -> {
+                target.markLoaded();
+                BackupStreams.restore(
+                        target.client(),
+                        target.manifest().streams().stream()
+                                .filter(each -> each.stream().equals("re*"))
+                                .toList(),
+                        Map.of(),
+                        source -> source);
+            });
+
+            Run.on(fifth, "restore", closing).json();
+            Run.on(fifth, "restore", closing).json();
+            assertThat(Run.on(fifth, "ingest", events).json().get("applied").asInt())
+                    .isZero();
         }
     }
 

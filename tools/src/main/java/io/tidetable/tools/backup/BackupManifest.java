@@ -1,5 +1,7 @@
 package io.tidetable.tools.backup;
 
+import io.tidetable.backup.ExpiredRows;
+import io.tidetable.backup.Renewal;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.tools.text.JsonObjects;
 import io.tidetable.wire.Catalog;
@@ -108,6 +110,22 @@ public record BackupManifest(
 
     Restoring restoring() {
         return new Restoring(id, clock.batchMillis, clock.calendarMillis);
+    }
+
+    /** About the batch time of a cluster that restores this backup now. */
+    long batchMillisNow() {
+        return restoring().batchMillisAt(System.currentTimeMillis());
+    }
+
+    /** For a restore that begins now. */
+    public Renewal renewal(Catalog catalog, String table) {
+        return Renewal.of(catalog, table, clock.batchMillis, batchMillisNow());
+    }
+
+    public ExpiredRows expiredByNow(Catalog catalog, String table) {
+        boolean timersPaused = parameters.contains(JobSpec.PAUSED)
+                || parameters.contains(new JobSpec.Parameter(JobSpec.TIMERS_PAUSED, "true"));
+        return ExpiredRows.afterRestore(catalog, table, batchMillisNow(), timersPaused);
     }
 
     public long rows() {

@@ -1,6 +1,7 @@
 package io.tidetable.tools.backup;
 
 import io.tidetable.backup.ExpiredRows;
+import io.tidetable.backup.Renewal;
 import io.tidetable.client.Row;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
@@ -13,7 +14,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -70,11 +70,10 @@ public final class PartData implements BackupData {
     public Map<String, Long> loadRows(RestoreTarget target, boolean resumes) throws IOException {
         List<BackupTask.LoadRows> tasks = new ArrayList<>();
         for (Catalog.Table table : catalog.tables()) {
+            ExpiredRows gone = manifest.expiredByNow(catalog, table.name());
             BackupTask.Lifetimes lifetimes = dated
-                    ? new BackupTask.KeptLifetimes(target.batchMillis())
-                    : expiredRows(table.name())
-                            .map(rows -> new BackupTask.RestartedLifetimes(rows.timeMillis(), rows.timers()))
-                            .orElse(new BackupTask.RestartedLifetimes(0, Map.of()));
+                    ? new BackupTask.KeptLifetimes(gone.timeMillis(), gone.timers())
+                    : manifest.renewal(catalog, table.name()).forTask();
             for (BackupPart part : parts.of(table.name()))
                 if (part.entries() > 0)
                     tasks.add(new BackupTask.LoadRows(
@@ -103,11 +102,9 @@ public final class PartData implements BackupData {
         int number = catalog.tableIndex(table);
         if (number < 0) return;
         var schema = new Schema(table, number, catalog.tables().get(number).fields());
-        Optional<ExpiredRows> expired = expiredRows(table);
+        Renewal renewal = manifest.renewal(catalog, table);
         rows(table).forEach((key, deadline, row) -> {
-            boolean keeps = dated
-                    || expired.filter(rows -> rows.hasPassed(deadline, row, 0, row.length))
-                            .isPresent();
+            boolean keeps = dated || renewal.keeps(deadline, row, 0, row.length);
             visitor.row(key, keeps && deadline != Deadlines.NEVER ? deadline : Long.MAX_VALUE, new Row(schema, row));
         });
     }
@@ -126,10 +123,6 @@ public final class PartData implements BackupData {
                     target::batchMillis,
                     new RestoredRecords(rows(log.name()), afterMillis));
         }
-    }
-
-    private Optional<ExpiredRows> expiredRows(String table) {
-        return ExpiredRows.in(catalog, table, manifest.clock().batchMillis());
     }
 
     private StoredRows rows(String table) {

@@ -1,5 +1,6 @@
 package io.tidetable.tools.backup;
 
+import io.tidetable.backup.ExpiredRows;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Row;
 import io.tidetable.client.Snapshot;
@@ -9,6 +10,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
 import io.tidetable.wire.Restoring;
 import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.jobs.Feed;
@@ -21,6 +23,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -33,6 +37,7 @@ public record RestoreTarget(Tidetable client, BackupManifest manifest) {
     private static final Pattern LOADING_STREAM =
             Pattern.compile(Restoring.STREAM_PREFIX + "[-0-9a-f]{36}-(\\d+|[A-Z_]+)");
     private static final int SCAN_THREADS = 8;
+    private static final long MARKED = 1;
 
     public enum State {
         EMPTY,
@@ -42,12 +47,13 @@ public record RestoreTarget(Tidetable client, BackupManifest manifest) {
         ENDED
     }
 
-    /** What a run leaves for later ones, each as a stream without events. */
+    /** What a run leaves for later ones, each as a stream without events. Once a closure from the backup covers these, all steps have been taken. */
     private enum Mark {
         DEADLINES_KEPT,
         LIFETIMES_RESTARTED,
-        /** All is there but the streams' offsets. Those come last, since a closure among them may cover this name. */
-        LOADED
+        /** All is there but the streams' offsets. */
+        LOADED,
+        OFFSETS_SET
     }
 
     /** @throws IllegalStateException if the cluster holds anything that this backup did not put there */
@@ -84,12 +90,12 @@ public record RestoreTarget(Tidetable client, BackupManifest manifest) {
 
     /** Whether an earlier run has loaded all of this backup and let its job go. */
     public boolean hasFinished() {
-        return has(Mark.LOADED) && client.admin().job().job().restoring().isEmpty();
+        return has(Mark.OFFSETS_SET) && client.admin().job().job().restoring().isEmpty();
     }
 
     /** About the cluster's batch time, once the restore has begun. */
     public long batchMillis() {
-        return manifest.restoring().batchMillisAt(System.currentTimeMillis());
+        return manifest.batchMillisNow();
     }
 
     /** What the names of the streams that load the rows start with. */
@@ -120,7 +126,7 @@ public record RestoreTarget(Tidetable client, BackupManifest manifest) {
     }
 
     public void requireTtls(boolean keepsDeadlines) {
-        if (has(keepsDeadlines ? Mark.LIFETIMES_RESTARTED : Mark.DEADLINES_KEPT))
+        if (positionOf(keepsDeadlines ? Mark.LIFETIMES_RESTARTED : Mark.DEADLINES_KEPT) == MARKED)
             throw new IllegalStateException("an earlier run began this restore %s --restart-lifetimes, and its rows"
                             .formatted(keepsDeadlines ? "with" : "without")
                     + " stay as they were sent. Run it the same way again, or restore into a new cluster");
@@ -128,6 +134,19 @@ public record RestoreTarget(Tidetable client, BackupManifest manifest) {
 
     public void markLoaded() {
         leave(Mark.LOADED);
+    }
+
+    public boolean isLoaded() {
+        return has(Mark.LOADED);
+    }
+
+    /** Sets the offsets through the given call. The closures of the marks' source come last, since they may cover the marks. */
+    public void setOffsets(Consumer<List<BackupManifest.Offset>> set) {
+        Predicate<BackupManifest.Offset> mayCoverMarks = each ->
+                each.nextOffset() == Request.Produce.CLOSED && each.source().equals(Catalog.LETTER_SOURCE);
+        set.accept(manifest.streams().stream().filter(mayCoverMarks.negate()).toList());
+        set.accept(manifest.streams().stream().filter(mayCoverMarks).toList());
+        if (!has(Mark.OFFSETS_SET)) leave(Mark.OFFSETS_SET);
     }
 
     public void finish(JobSpec job) {
@@ -153,15 +172,15 @@ public record RestoreTarget(Tidetable client, BackupManifest manifest) {
         if (!Arrays.equals(running.jar(), job.jar()) || !running.parameters().equals(job.parameters()))
             throw changed("its job");
         return client.withSnapshot(snapshot -> {
-            long now = batchMillis();
             List<String> differing = new ArrayList<>();
             for (Catalog.Table table : BackupCatalog.of(snapshot.catalog()).tables()) {
                 if (isUnwatchedCopy(table.name(), snapshot.catalog())) continue;
+                ExpiredRows gone = manifest.expiredByNow(snapshot.catalog(), table.name());
                 LongAdder difference = new LongAdder();
                 snapshot.scan(
                         table.name(), SCAN_THREADS, page -> page.forEach((key, row) -> difference.add(hash(key, row))));
                 rows.forEachRow(table.name(), (key, deadline, row) -> {
-                    if (deadline > now) difference.add(-hash(key, row));
+                    if (!gone.hasPassed(deadline, row)) difference.add(-hash(key, row));
                 });
                 if (difference.sum() != 0) differing.add(table.name());
             }
@@ -183,7 +202,7 @@ public record RestoreTarget(Tidetable client, BackupManifest manifest) {
             else if (!restored.contains(asBackedUp(stream, snapshot)))
                 throw notEmpty("it has taken events from stream '" + Printable.printable(stream.stream()) + "'");
         }
-        return loaded;
+        return loaded || has(Mark.LOADED);
     }
 
     private BackupManifest.Offset asBackedUp(Reply.StreamOffset stream, Snapshot snapshot) {
@@ -194,12 +213,16 @@ public record RestoreTarget(Tidetable client, BackupManifest manifest) {
 
     private void leave(Mark mark) {
         var position =
-                new Reply.StreamOffset(client.source(Catalog.LETTER_SOURCE).number(), streamOf(mark), 1);
+                new Reply.StreamOffset(client.source(Catalog.LETTER_SOURCE).number(), streamOf(mark), MARKED);
         Futures.await(client.admin().restoreStream(new Reply.StreamChecksums(position, List.of())));
     }
 
     private boolean has(Mark mark) {
-        return Futures.await(client.position(Catalog.LETTER_SOURCE, streamOf(mark))) > 0;
+        return positionOf(mark) >= MARKED;
+    }
+
+    private long positionOf(Mark mark) {
+        return Futures.await(client.position(Catalog.LETTER_SOURCE, streamOf(mark)));
     }
 
     private String streamOf(Mark mark) {

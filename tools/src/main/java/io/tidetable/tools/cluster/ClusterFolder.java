@@ -7,10 +7,10 @@ import io.tidetable.client.Credentials;
 import io.tidetable.net.transport.Address;
 import io.tidetable.node.security.PrivateFiles;
 import io.tidetable.node.security.SecretsFolder;
+import io.tidetable.storage.io.Presence;
 import io.tidetable.tools.settings.Settings;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
@@ -52,8 +52,8 @@ public record ClusterFolder(Path dir) {
         }
     }
 
-    public boolean isUsed() {
-        return Files.exists(nodesFile());
+    public boolean isUsed() throws IOException {
+        return Presence.exists(nodesFile());
     }
 
     boolean usesTls() throws IOException {

@@ -1,6 +1,7 @@
 package io.tidetable.tools.cluster;
 
 import io.tidetable.node.security.PrivateFiles;
+import io.tidetable.storage.io.Presence;
 import io.tidetable.tools.settings.ClusterSize;
 import io.tidetable.tools.settings.Settings;
 import io.tidetable.tools.settings.SharedSettings;
@@ -40,7 +41,7 @@ final class ClusterPlan {
 
     static void found(ClusterFolder folder, LocalCluster.Options options) throws IOException {
         int count = options.nodes().orElse(ClusterSize.MIN_NODES);
-        if (Files.exists(folder.job())
+        if (Presence.exists(folder.job())
                 && options.settings().get("job").isPresent()
                 && Files.mismatch(Path.of(options.settings().get("job").get()), folder.job()) >= 0)
             throw new IOException(folder.job() + " is another jar, and would be overwritten: name another folder");
@@ -63,7 +64,7 @@ final class ClusterPlan {
 
     static void amend(ClusterFolder folder, LocalCluster.Options options) throws IOException {
         List<LocalNode> known = folder.nodes();
-        if (Files.notExists(folder.unfounded()) && known.stream().noneMatch(node -> Files.exists(node.dir())))
+        if (Files.notExists(folder.unfounded()) && known.stream().allMatch(node -> Files.notExists(node.dir())))
             throw new IOException("the data folders of all nodes are gone from " + folder.dir()
                     + ": put them back, or delete that folder to start a new, empty cluster");
         int base = known.getFirst().address().port();

@@ -2,6 +2,7 @@ package io.tidetable.tools.cluster;
 
 import io.tidetable.net.transport.Address;
 import io.tidetable.node.security.PrivateFiles;
+import io.tidetable.storage.io.Presence;
 import io.tidetable.tools.settings.Settings;
 import java.io.File;
 import java.io.IOException;
@@ -74,7 +75,7 @@ public record LocalNode(String id, Path dir, Address address, long pid) {
 
     /** @param launcher a command that becomes the JVM, such as {@code taskset -c 0-7}, or nothing */
     Process spawn(Settings shared, List<String> launcher) throws IOException {
-        Settings own = Files.exists(ownSettingsFile()) ? Settings.read(ownSettingsFile()) : Settings.NONE;
+        Settings own = Presence.exists(ownSettingsFile()) ? Settings.read(ownSettingsFile()) : Settings.NONE;
         Settings.over(own, shared)
                 .with("id", id)
                 .with("data", dir)

@@ -3,6 +3,7 @@ package io.tidetable.tools.cluster;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Operator;
 import io.tidetable.client.TidetableException;
+import io.tidetable.storage.io.Presence;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JobStatus;
@@ -100,7 +101,7 @@ final class Readiness {
 
     /** Only a controller is sure to know, so this waits for one while the other nodes may still be starting. */
     boolean isRetired(LocalNode node) throws IOException {
-        if (Files.exists(folder.unfounded())) return false;
+        if (Presence.exists(folder.unfounded())) return false;
         Set<String> retired = new HashSet<>();
         Await.until(CONTROLLER_ANSWERS, () -> {
             Optional<Status> status = ask(cluster -> cluster.status(JobDirectory.MAIN));

@@ -5,6 +5,7 @@ import io.tidetable.client.Snapshot;
 import io.tidetable.client.TidetableException;
 import io.tidetable.client.json.ExportJson;
 import io.tidetable.storage.io.Durably;
+import io.tidetable.storage.io.Presence;
 import io.tidetable.tools.text.Progress;
 import io.tidetable.wire.Catalog;
 import java.io.ByteArrayOutputStream;
@@ -12,7 +13,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
@@ -52,7 +52,8 @@ public final class TableExport {
 
     public static long toFile(Source source, Path file) throws IOException {
         boolean zip = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
-        if (Files.exists(file) && !Files.isRegularFile(file)) throw new IOException(file + " is not a regular file");
+        if (Presence.attributes(file).filter(found -> !found.isRegularFile()).isPresent())
+            throw new IOException(file + " is not a regular file");
         try (PartialFile partial = PartialFile.beside(file)) {
             OutputStream out = Channels.newOutputStream(partial.channel());
             if (zip) out.write(zipped(new byte[0])); // so that an empty table gives valid gzip too

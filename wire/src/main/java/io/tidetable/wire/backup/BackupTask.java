@@ -1,5 +1,7 @@
 package io.tidetable.wire.backup;
 
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.Tag;
 import java.util.Map;
 
@@ -50,16 +52,23 @@ public sealed interface BackupTask {
     /** What becomes of the deadlines of the rows that are loaded. */
     sealed interface Lifetimes {}
 
-    /** @param nowMillis the batch time by which rows are counted as expired */
+    /**
+     * @param nowMillis the batch time by which rows are counted as expired
+     * @param pausedTimers the dates of the table's timers, by field, if they are paused and so keep their rows
+     */
     @Tag(0x7b08)
-    record KeptLifetimes(long nowMillis) implements Lifetimes {}
+    record KeptLifetimes(long nowMillis, @Since(Format.V7) Map<String, Long> pausedTimers) implements Lifetimes {}
 
     /**
-     * Each row gets a new lifetime, unless it had expired at the backup.
+     * Each row that has a deadline gets a new lifetime, unless it had expired at the backup.
      *
      * @param backupMillis the backup's batch time, or 0 if the backup has no expired rows of the table
      * @param timers the dates of the table's timers, by field
+     * @param keptFromMillis a deadline from this batch time on stays as it is. The command of 0.7.0 leaves it 0, for no such time.
      */
     @Tag(0x7b09)
-    record RestartedLifetimes(long backupMillis, Map<String, Long> timers) implements Lifetimes {}
+    record RestartedLifetimes(
+            long backupMillis,
+            Map<String, Long> timers,
+            @Since(Format.V7) long keptFromMillis) implements Lifetimes {}
 }

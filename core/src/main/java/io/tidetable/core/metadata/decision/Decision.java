@@ -98,8 +98,14 @@ public sealed interface Decision {
             @Since(Format.V6) StreamTime time,
             @Since(Format.V6) List<Span> batches) {}
 
+    /** @param paused whether the job is. It is false in the decisions of 0.7.0, which must have the same effect when they are replayed. */
     @Tag(0x5d07)
-    record Deploy(JobSpec job, Catalog catalog) implements Disruptive {}
+    record Deploy(
+            JobSpec job, Catalog catalog, @Since(Format.V7) boolean paused) implements Disruptive {
+        public Deploy(JobSpec job, Catalog catalog) {
+            this(job, catalog, job.paused());
+        }
+    }
 
     /** Lists a named job; see {@code NamedJobs}. */
     @Tag(0x6a12)

@@ -1,5 +1,6 @@
 package io.tidetable.tools.backup.upgrade;
 
+import io.tidetable.backup.ExpiredRows;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.client.Tidetable;
 import io.tidetable.tools.backup.BackupData;
@@ -69,10 +70,10 @@ public final class ReleasedData implements BackupData {
     public Map<String, Long> loadRows(RestoreTarget target, boolean resumes) throws IOException {
         Map<String, Long> expired = new TreeMap<>();
         for (var table : rows.spools().entrySet()) {
-            long now = target.batchMillis();
+            ExpiredRows gone = manifest.expiredByNow(catalog, table.getKey());
             if (dated)
-                rows.forEach(table.getKey(), (_, deadline, _) -> {
-                    if (deadline <= now) expired.merge(table.getKey(), 1L, Long::sum);
+                rows.forEach(table.getKey(), (_, deadline, row) -> {
+                    if (gone.hasPassed(deadline, row)) expired.merge(table.getKey(), 1L, Long::sum);
                 });
             table.getValue().sendRows(target.client(), target.streamPrefix(), false);
         }

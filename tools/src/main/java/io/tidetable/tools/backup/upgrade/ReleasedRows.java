@@ -1,6 +1,5 @@
 package io.tidetable.tools.backup.upgrade;
 
-import io.tidetable.backup.ExpiredRows;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Row;
@@ -25,7 +24,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
@@ -121,14 +119,10 @@ final class ReleasedRows implements AutoCloseable {
     private void read(BackupManifest.Table table, JsonLinesReader.LineFormat format) throws IOException {
         int number = catalog.sourceIndex(Catalog.IMPORT_PREFIX + table.name());
         Catalog.Source source = catalog.sources().get(number);
-        // A watched table's file also has rows that had expired, so that their expiry is reported. They must stay
-        // expired.
-        Optional<ExpiredRows> expired =
-                ExpiredRows.in(catalog, table.name(), manifest.clock().batchMillis());
         List<Catalog.Field> fields =
-                dated || expired.isPresent() ? Deadlines.insert(source.fields(), 1) : source.fields();
+                manifest.hasDeadlinesAndKeys() ? Deadlines.insert(source.fields(), 1) : source.fields();
         Spool spool = new Spool(new Schema(source.name(), number, fields));
-        if (!dated) expired.ifPresent(rows -> spool.keepDeadlines(rows::hasPassed));
+        if (!dated) spool.keepDeadlines(manifest.renewal(catalog, table.name())::keeps);
         Spool before = spools.put(table.name(), spool);
         if (before != null) before.close();
         Path file = folder.resolve("table-" + manifest.tables().indexOf(table) + ".jsonl.gz");

@@ -3,6 +3,7 @@ package io.tidetable.tools.backup.upgrade;
 import io.tidetable.client.RowPage;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
+import io.tidetable.storage.io.Presence;
 import io.tidetable.tools.backup.BackupManifest;
 import io.tidetable.tools.backup.BackupSinks;
 import io.tidetable.wire.JobSpec;
@@ -31,7 +32,7 @@ final class ReleasedSinks {
     private ReleasedSinks() {}
 
     static boolean hasRecords(Path dir, String output) throws IOException {
-        if (!Files.exists(outputFile(dir, output))) return false;
+        if (!Presence.exists(outputFile(dir, output))) return false;
         try (var in = new GZIPInputStream(Files.newInputStream(outputFile(dir, output)))) {
             return in.read() >= 0;
         }
@@ -45,7 +46,7 @@ final class ReleasedSinks {
     static BackupSinks read(Path dir) throws IOException {
         Path file = dir.resolve(FILE);
         BackupSinks.LogRows rows = (sink, keyAndRow) -> forEachRow(sink, dir, keyAndRow);
-        if (!Files.exists(file)) return new BackupSinks(List.of(), rows);
+        if (!Presence.exists(file)) return new BackupSinks(List.of(), rows);
         var json = JsonMapper.shared().readTree(file);
         if (json.path("format").asInt(0) != FORMAT)
             throw new IOException(file + " has a format that this version cannot read");
