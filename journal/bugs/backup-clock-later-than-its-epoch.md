@@ -6,6 +6,6 @@ Found by a model testing the operator's tools.
 
 **Cause:** the backup took the batch time of the newest epoch in `status`.
 
-**Fix:** it takes that of the snapshot's epoch, and moves the calendar's time back by as much. If the controller changed in that moment, or 120 epochs passed, it takes the nearest later epoch that is known. The row had then expired before the copy began.
+**Fix:** it takes that of the snapshot's epoch, and moves the calendar's time back by as much. If the controller changed in that moment, or 120 epochs passed, that time is not known, and the backup takes a new snapshot.
 
 **Test:** `DeployDuringBackupTest.aRowThatExpiresAfterTheSnapshotIsLiveAtItsClock`. The fix costs nothing.

@@ -65,11 +65,12 @@ public final class JobSaver {
             // A controller that has just taken over knows only the epochs that it has committed itself.
             List<Status.EpochTiming> epochs =
                     Futures.await(operator.status(job)).recentEpochs();
+            if (epochs.stream().noneMatch(each -> each.epoch() <= snapshot.epoch()))
+                throw new RefusedException(Refusal.EPOCH_GONE, "the cluster has just changed its controller");
             long newest = epochs.stream()
                     .mapToLong(Status.EpochTiming::timeMillis)
                     .max()
-                    .orElseThrow(() ->
-                            new RefusedException(Refusal.UNAVAILABLE, "the cluster has just changed its controller"));
+                    .orElseThrow();
             // Rows that are live in the snapshot may have expired since, so the time is that of its epoch.
             long batchMillis = epochs.stream()
                     .filter(each -> each.epoch() >= snapshot.epoch())
