@@ -2,6 +2,7 @@ package io.tidetable.tools.backup;
 
 import io.tidetable.backup.ExpiredRows;
 import io.tidetable.client.Futures;
+import io.tidetable.client.RefusedException;
 import io.tidetable.client.Row;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
@@ -9,6 +10,7 @@ import io.tidetable.tools.text.Printable;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Restoring;
@@ -222,7 +224,21 @@ public record RestoreTarget(Tidetable client, BackupManifest manifest) {
     }
 
     private long positionOf(Mark mark) {
-        return Futures.await(client.position(Catalog.LETTER_SOURCE, streamOf(mark)));
+        try {
+            return Futures.await(client.position(Catalog.LETTER_SOURCE, streamOf(mark)));
+        } catch (RefusedException e) {
+            if (e.reason() == Refusal.INVALID && isClosed(mark)) return Request.Produce.CLOSED;
+            throw e;
+        }
+    }
+
+    private boolean isClosed(Mark mark) {
+        int source = client.source(Catalog.LETTER_SOURCE).number();
+        return client.withSnapshot(Snapshot::streams).stream()
+                .filter(each -> each.source() == source && each.nextOffset() == Request.Produce.CLOSED)
+                .map(Reply.StreamOffset::stream)
+                .filter(name -> name.endsWith(Request.Produce.ANY_ENDING))
+                .anyMatch(closure -> streamOf(mark).startsWith(closure.substring(0, closure.length() - 1)));
     }
 
     private String streamOf(Mark mark) {
