@@ -123,7 +123,7 @@ class RowCommandsTest extends LedgerCluster {
 
         Run resend = run("dead-letters", "resend");
 
-        assertThat(resend.json().toString()).isEqualTo("{\"resent\":1,\"kept\":2}");
+        assertThat(resend.json().toString()).isEqualTo("{\"resent\":1,\"kept\":2,\"outdated\":0}");
         assertThat(resend.err()).contains("0-tombstone", "hold no event", "0-orphan", "no source 'backup:gone'");
         assertThat(row("resent").get("sum").asInt()).isEqualTo(7);
         for (String key : List.of("0-tombstone", "0-orphan")) {
