@@ -2,6 +2,7 @@ package io.tidetable.core.idempotency;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.metadata.UncountedEpochs;
@@ -293,6 +294,17 @@ class IdempotencyTableTest {
                 .containsExactly(0L, 4L);
         assertThat(restored.fingerprints().knownSinceMillis(RowTag.inAnyTable(alice)))
                 .isPositive();
+    }
+
+    /** Shows an open bug: the tag of a key that was used under 0.7.0 does not say that its row is a video, and no viewer. */
+    @Test
+    void expectedToFailAnErasureLeavesAReleasedKeyOfAnotherTable() {
+        IdempotencyTable restored = restoredWith(RowTag.inAnyTable(hash("alice")));
+        restored.add(applied(List.of(keyed(3, 6, LogEntry.IdKind.ERASURE))));
+
+        assertThatThrownBy(() -> assertThat(restored.fingerprints().contains(Fingerprints.of(7, 0)))
+                        .isTrue())
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

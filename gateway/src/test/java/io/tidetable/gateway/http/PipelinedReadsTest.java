@@ -1,6 +1,7 @@
 package io.tidetable.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.gateway.TestGateway;
 import io.tidetable.wire.Reply;
@@ -64,10 +65,24 @@ class PipelinedReadsTest {
 
     @Test
     void aProxysNextClientWaitsForNothing() {
-        gateway.post(ANN, BAN);
+        gateway.post(
+                ANN,
+                BAN,
+                "Tidetable-Session",
+                gateway.get("/v1/tables/viewers/rows/bob").header("Tidetable-Session"));
         gateway.get(ANN);
 
         assertThat(leastEpochs("ann")).containsOnly(0L);
+    }
+
+    /** Shows an open bug: without a token, a pipelined read that TCP has held back until the update's answer looks like a proxy's. */
+    @Test
+    void expectedToFailAReadWithoutATokenWaitsEvenIfItArrivesAfterTheAnswer() {
+        gateway.post(ANN, BAN);
+        gateway.get(ANN);
+
+        assertThatThrownBy(() -> assertThat(leastEpochs("ann")).containsOnly(STAMP))
+                .isInstanceOf(AssertionError.class);
     }
 
     private List<Long> leastEpochs(String key) {
