@@ -16,6 +16,7 @@ Several threads now write the spill file. So a compaction pins the records that 
 **Rejected:** a tombstone straight over the stub helps only plain deletes. Spilling replaced versions writes again what the file already has, and misses the patches of rewritten rows. A cap on an epoch's updates would break the promise that the next batch sees them.
 
 **Elsewhere:** conditional deletes, plain updates, imports, events, look-ups, timers and watched expiries all kept their rows in memory. Each has a case in the test.
+The search of `table delete --where` counted cold rows and not their bytes. One reply could cover gigabytes, so the client timed out, asked again from the start, and never deleted a row. A reply now covers about 32 MiB of cold rows (`PageSearchTest`).
 
 **Cost:** such an epoch runs at the disk's speed. A cold row that a fold only reads goes into the next delta checkpoint. An epoch's first write to a wide row adds an entry to a list.
 

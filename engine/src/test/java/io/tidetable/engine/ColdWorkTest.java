@@ -6,9 +6,14 @@ import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.engine.Rows;
+import io.tidetable.core.spi.engine.TableReader;
 import io.tidetable.engine.spill.SpillSizes;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Condition;
+import io.tidetable.wire.Condition.Comparison;
+import io.tidetable.wire.Projection;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.Selection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -141,6 +146,21 @@ class ColdWorkTest {
         assertThat(rig.scan("rows", rig.committed).values())
                 .hasSize(ROWS)
                 .allMatch(row -> row.getFirst().equals(7L));
+    }
+
+    @Test
+    void aSearchCountsTheBytesOfColdRowsAsWork() {
+        fill(false);
+        var none = List.of(new Condition(COUNT, Comparison.LESS, Packing.pack(0L)));
+        var selection = new Selection(rig.catalog.tableIndex("rows"), none, new byte[0], Projection.ALL, false);
+        TableReader reader = rig.rows[0].reader(selection, rig.committed, 0, Long.MAX_VALUE);
+        long before = rig.engine.coldRows().usage().rowsRead();
+
+        reader.read(0, 1 << 20);
+
+        long bytes = (rig.engine.coldRows().usage().rowsRead() - before) * ROW_BYTES;
+        assertThat(bytes).isPositive();
+        assertThat(reader.keysRead()).isGreaterThan(bytes / 8);
     }
 
     private void define(JobBuilder job, boolean watched) {

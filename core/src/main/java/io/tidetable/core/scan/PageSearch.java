@@ -9,8 +9,8 @@ import java.util.List;
 
 /** Reads partitions one after another, until it has enough rows for a reply. */
 final class PageSearch implements Search {
-    /** A filter that few rows pass must not keep its caller waiting, so the search ends after this many steps. */
-    private static final int MAX_STEPS = 256;
+    /** A filter that few rows pass must not keep its caller waiting, so the search ends after this many keys. */
+    private static final int MAX_KEYS = 256 * KEYS_PER_STEP;
 
     /** A guess at a row's size, by which a small page of a large table reads little more than it shows. */
     private static final int USUAL_ROW_BYTES = 128;
@@ -22,7 +22,7 @@ final class PageSearch implements Search {
     private long rank;
     private int rowsLeft;
     private int bytesLeft;
-    private int steps;
+    private long keys;
 
     PageSearch(Request.Query query, long rank, List<TableReader> readers, int bytes) {
         this.query = query;
@@ -34,7 +34,7 @@ final class PageSearch implements Search {
 
     @Override
     public boolean step() {
-        for (long keys = 0; keys < KEYS_PER_STEP; ) {
+        for (long end = keys + KEYS_PER_STEP; keys < end; ) {
             TableReader reader = readers.get(place);
             long before = reader.keysRead();
             long wanted = query.rows().isFiltered() ? bytesLeft : (long) rowsLeft * USUAL_ROW_BYTES;
@@ -47,7 +47,7 @@ final class PageSearch implements Search {
             if (part.isLast()) place++;
             if (place == readers.size() || rowsLeft <= 0 || bytesLeft <= 0) return true;
         }
-        return ++steps == MAX_STEPS;
+        return keys >= MAX_KEYS;
     }
 
     @Override

@@ -22,6 +22,11 @@ final class TableWalk {
     /** Reading a cold row takes about as long as looking at this many keys. */
     private static final int KEYS_PER_COLD_ROW = 32;
 
+    /** So many of its bytes count as one more key, or a search of wide rows would read gigabytes for one reply. */
+    private static final int COLD_BYTES_PER_KEY = 4;
+
+    private static final int MAX_COLD_BYTES_PER_STEP = 2 << 20;
+
     private static final int SCREENED_TOGETHER = 64;
 
     private final long since;
@@ -33,6 +38,7 @@ final class TableWalk {
     private long position;
     private long keysMet;
     private int coldRowsMet;
+    private long coldBytesMet;
     private @Nullable LongPredicate screen;
     private int screenBytes;
     private LongPredicate stubSuffices = _ -> false;
@@ -61,7 +67,7 @@ final class TableWalk {
 
     /** How many keys it has come across, shown or not. A cold row counts as many. */
     long keysMet() {
-        return keysMet;
+        return keysMet + coldBytesMet / COLD_BYTES_PER_KEY;
     }
 
     boolean done() {
@@ -89,13 +95,14 @@ final class TableWalk {
             return;
         }
         int keys = 0;
+        long mostColdBytes = coldBytesMet + MAX_COLD_BYTES_PER_STEP;
         do {
             entries = scratch.noEntries();
             long end = table.index.collect(position, reach(table), entries);
             keys += entries.size();
             position = visit(table, end, scratch, bytes, false, (_, row) -> visitor.accept(row));
             keys += coldRowsMet * KEYS_PER_COLD_ROW;
-        } while (!done() && scratch.out.size() < bytes && keys < mostKeys);
+        } while (!done() && scratch.out.size() < bytes && keys < mostKeys && coldBytesMet < mostColdBytes);
     }
 
     /** Gets a version by its key's hash and its address. */
@@ -173,6 +180,7 @@ final class TableWalk {
             visitor.visit((int) KeyHash.of(row + Version.HEADER_BYTES, Version.keyLength(Version.form(row))), row);
         }
         coldRowsMet += cold.size();
+        coldBytesMet += cold.bytes();
         keysMet += (long) cold.size() * KEYS_PER_COLD_ROW;
         cold.clear();
     }
