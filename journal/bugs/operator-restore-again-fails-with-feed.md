@@ -6,8 +6,8 @@ Found by a model testing the operator's tools.
 
 **Cause.** The restore itself starts the feeds, which move their streams and may change rows.
 
-**Fix.** The second run ignores those streams. If a feed can have changed a table, it names that table in a remark and succeeds.
+**Fix.** The second run ignores those streams, and the copies' rows. A first fix also excused any table of a job that follows an output. A model testing it got "restored" while a deleted row stayed missing, so that was taken back.
 
-**Cost.** In a job that follows an output, a change by hand gets that remark too, and no refusal.
+**Cost.** If a feed has changed other rows since the first run, the second run still fails. It then says that the restore has finished, and names the table.
 
 **Test.** `FeedChangesTest`.

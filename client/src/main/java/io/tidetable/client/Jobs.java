@@ -38,14 +38,6 @@ public interface Jobs {
 
     void resume(String name);
 
-    /**
-     * Ends the job's processes, and deletes its tables and all else that it has stored. That cannot be undone.
-     *
-     * @param dropped must name each of its outputs that another job has a feed of
-     */
-    void remove(String name, Collection<Duty> dropped);
-
-    default void remove(String name) {
-        remove(name, List.of());
-    }
+    /** Ends the job's processes, and deletes its tables and all else that it has stored. That cannot be undone. */
+    void remove(String name);
 }

@@ -7,7 +7,7 @@ import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.RowUpdate;
-import io.tidetable.wire.jobs.OutputFields;
+import io.tidetable.wire.catalog.OutputFields;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -125,17 +125,10 @@ public final class JobCommand {
             description =
                     "Ends a named job, and deletes its tables and all else that it has stored. This cannot be undone.")
     static final class Remove extends OnNamedJob {
-        @Option(
-                names = "--drop",
-                paramLabel = "feed:OUTPUT",
-                converter = DutyConverter.class,
-                description =
-                        "Accept that other jobs' feeds of this output stop. A refused removal lists the ones that it needs.")
-        private Set<Duty> droppedDuties = new LinkedHashSet<>();
 
         @Override
         public void run(Tidetable client) {
-            client.jobs().remove(name, droppedDuties);
+            client.jobs().remove(name);
             reportState("removed");
         }
     }

@@ -189,11 +189,9 @@ public final class RestoreCommand extends DataCommand {
         UnaryOperator<String> sourceHere = data.sourceNames(client);
         Runnable finish = () -> {};
         if (state == RestoreTarget.State.ENDED) {
-            List<String> fed = target.requireUnchanged(job, data);
+            target.requireUnchanged(job, data);
             remark("an earlier run had finished this restore, so nothing was sent");
-            if (!fed.isEmpty())
-                remark("the feeds of job '" + backup.name() + "' have run since, and " + fed
-                        + " no longer equal the backup");
+
         } else {
             if (!target.isLoaded()) {
                 target.fixTtls(keepsDeadlines(backup));

@@ -6,10 +6,10 @@ import io.tidetable.client.TidetableException;
 import io.tidetable.core.spi.input.NextVersion;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
-import io.tidetable.wire.jobs.BrokenFeed;
-import io.tidetable.wire.jobs.FeedFit;
+import io.tidetable.wire.catalog.BrokenFeed;
+import io.tidetable.wire.catalog.FeedFit;
+import io.tidetable.wire.catalog.OutputFields;
 import io.tidetable.wire.jobs.Feeds;
-import io.tidetable.wire.jobs.OutputFields;
 import java.util.List;
 import java.util.stream.Stream;
 

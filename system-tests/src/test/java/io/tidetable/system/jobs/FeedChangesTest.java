@@ -70,10 +70,15 @@ class FeedChangesTest {
 
     private void restoresIntoJobsThatAlreadyRun() {
         teams.run("restore", folder.resolve("backups")).json();
+        // The record that was on its way has raised this row, and a second run cannot tell that from a client's write.
+        assertThat(teams.run("restore", folder.resolve("backups")).err())
+                .contains("has finished restoring the backup before, and its table 'banned' has changed");
+        teams.run("update", "banned", "raised", "--add", "sum=-2").json();
         assertThat(teams.run("restore", folder.resolve("backups"))).satisfies(again -> {
             assertThat(again.err()).contains("an earlier run had finished this restore");
             assertThat(again.exitCode()).isZero();
         });
+        teams.run("update", "banned", "raised", "--add", "sum=2").json();
         teams.run("job", "resume", "down").json();
 
         awaitSums("levels_copy", Map.of("same", 1L, "raised", 3L));

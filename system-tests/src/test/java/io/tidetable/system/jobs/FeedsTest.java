@@ -89,8 +89,7 @@ class FeedsTest {
     }
 
     private void removeLead() {
-        teams.run("job", "remove", "lead", "--drop", "feed:lead_seen", "--drop", "feed:lead_feed")
-                .json();
+        teams.run("job", "remove", "lead").json();
     }
 
     /** The rows take more than one batch. */
@@ -162,10 +161,7 @@ class FeedsTest {
     private void isStaleWithoutItsUpstream() throws IOException {
         List<ProcessHandle> processes = teams.processesOf("lead");
         assertThat(processes).hasSize(5);
-        assertThat(teams.run("job", "remove", "lead", "--drop", "feed:lead_seen")
-                        .error())
-                .contains("with --drop feed:lead_feed");
-        removeLead();
+        teams.run("job", "remove", "lead").json();
         Teams.awaitEnd(processes);
         assertThat(teams.filesWith("")).noneMatch(file -> file.toString().contains("-lead/"));
         await().atMost(Teams.PATIENCE)

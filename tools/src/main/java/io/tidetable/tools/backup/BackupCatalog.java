@@ -3,7 +3,7 @@ package io.tidetable.tools.backup;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
-import io.tidetable.wire.jobs.OutputFields;
+import io.tidetable.wire.catalog.OutputFields;
 import io.tidetable.wire.upgrade.ReleasedCatalog;
 import java.io.IOException;
 import java.util.List;

@@ -156,12 +156,8 @@ public record RestoreTarget(Tidetable client, BackupManifest manifest) {
         awaitJob();
     }
 
-    /**
-     * A run that is cut short just as it finishes may be run again. A later one cannot undo what has happened since.
-     *
-     * @return the tables that differ from the backup, if the job's feeds can have changed them. A restore starts those itself.
-     */
-    public List<String> requireUnchanged(JobSpec job, BackupData rows) throws IOException {
+    /** A run that is cut short just as it finishes may be run again. A later one cannot undo what has happened since. */
+    public void requireUnchanged(JobSpec job, BackupData rows) throws IOException {
         Set<BackupManifest.Offset> offsets = client.withSnapshot(snapshot -> snapshot.streams().stream()
                 .map(stream -> asBackedUp(stream, snapshot))
                 .collect(Collectors.toSet()));
@@ -173,10 +169,10 @@ public record RestoreTarget(Tidetable client, BackupManifest manifest) {
         JobSpec running = client.admin().job().job();
         if (!Arrays.equals(running.jar(), job.jar()) || !running.parameters().equals(job.parameters()))
             throw changed("its job");
-        return client.withSnapshot(snapshot -> {
-            List<String> differing = new ArrayList<>();
+        client.withSnapshot(snapshot -> {
             for (Catalog.Table table : BackupCatalog.of(snapshot.catalog()).tables()) {
-                if (isUnwatchedCopy(table.name(), snapshot.catalog())) continue;
+                // A restore brings a copy level with its table, and not with the backup.
+                if (snapshot.catalog().feeds().filling(table.name()).isPresent()) continue;
                 ExpiredRows gone = manifest.expiredByNow(snapshot.catalog(), table.name());
                 LongAdder difference = new LongAdder();
                 snapshot.scan(
@@ -184,12 +180,9 @@ public record RestoreTarget(Tidetable client, BackupManifest manifest) {
                 rows.forEachRow(table.name(), (key, deadline, row) -> {
                     if (!gone.hasPassed(deadline, row)) difference.add(-hash(key, row));
                 });
-                if (difference.sum() != 0) differing.add(table.name());
+                if (difference.sum() != 0) throw changed("its table '" + table.name() + "'");
             }
-            boolean mayBeFed = snapshot.catalog().feeds().followed().stream()
-                    .anyMatch(feed -> !feed.fillsCopy() || differing.contains(feed.copy()));
-            if (!differing.isEmpty() && !mayBeFed) throw changed("its table '" + differing.getFirst() + "'");
-            return differing;
+            return snapshot.epoch();
         });
     }
 

@@ -8,13 +8,13 @@ import java.util.List;
  * @param untilEpoch the first epoch after those
  */
 public record Lapse(String output, List<String> fields, long fromEpoch, long untilEpoch) {
-    static final long NO_END = Long.MAX_VALUE;
+    public static final long NO_END = Long.MAX_VALUE;
 
     public boolean covers(long epoch) {
         return epoch >= fromEpoch && epoch < untilEpoch;
     }
 
-    boolean hasEnded() {
+    public boolean hasEnded() {
         return untilEpoch != NO_END;
     }
 }

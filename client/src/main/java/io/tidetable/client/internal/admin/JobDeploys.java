@@ -18,7 +18,6 @@ import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.jobs.BrokenFeed;
 import io.tidetable.wire.jobs.JobChange;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JobNames;
@@ -89,30 +88,16 @@ public final class JobDeploys implements Jobs {
     }
 
     @Override
-    public void remove(String name, Collection<Duty> dropped) {
+    public void remove(String name) {
         if (name.equals(JobDirectory.MAIN))
             throw RefusedException.invalid("the job main holds the list of the other jobs, and cannot be removed");
-        NamedJob job = required(name);
-        Optional<String> refusal = BrokenFeed.refusal(feedsFrom(job), dropped, "remove the job");
-        if (refusal.isPresent()) throw RefusedException.invalid(refusal.get());
-        long number = job.number();
+        long number = required(name).number();
         change(new JobChange.Remove(number));
         within(
                 COURTESY,
                 () -> rooms().stream()
                         .map(room -> room.thenApply(Reply.Room::jobs).exceptionally(unreachable -> List.of()))
                         .noneMatch(present -> present.join().contains(number)));
-    }
-
-    private List<BrokenFeed> feedsFrom(NamedJob upstream) {
-        return upstream.names().outputs().stream()
-                .flatMap(output -> jobs
-                        .directory()
-                        .followersOf(output, main.map().catalog().names())
-                        .stream()
-                        .map(follower -> new BrokenFeed(
-                                output, "in job '" + follower + "', the feed of '" + output + "' would stop")))
-                .toList();
     }
 
     private void add(String name, Deployment deployment, JobResources asked) {

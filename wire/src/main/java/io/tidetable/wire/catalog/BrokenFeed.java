@@ -1,4 +1,4 @@
-package io.tidetable.wire.jobs;
+package io.tidetable.wire.catalog;
 
 import io.tidetable.wire.Duty;
 import java.util.Collection;

@@ -1,8 +1,10 @@
-package io.tidetable.wire.jobs;
+package io.tidetable.wire.catalog;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
-import io.tidetable.wire.catalog.DroppedFields;
+import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.Feeds;
+import io.tidetable.wire.jobs.Lapse;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

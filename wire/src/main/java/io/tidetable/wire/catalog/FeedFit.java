@@ -1,7 +1,9 @@
-package io.tidetable.wire.jobs;
+package io.tidetable.wire.catalog;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.Feeds;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
