@@ -7,6 +7,8 @@ import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.batch.BatchKind;
+import io.tidetable.wire.catalog.Deadlines;
 import io.tidetable.wire.catalog.OutputFields;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -168,6 +171,18 @@ class PublishedTableTest {
 
         assertThat(rig.read("notes", "ann")).containsExactly(2L);
         assertThat(records()).hasSize(3);
+    }
+
+    /** Shows an open bug: only the command refuses such an import, and only as it starts. */
+    @Test
+    void expectedToFailAnImportWithoutChangesReachesTheCopies() {
+        rig.deploy(upstream(New.class, 60, false));
+        rig.send("import:viewers", BatchKind.DATED_ROWS, Packing.pack("bob", Deadlines.NEVER))
+                .commit();
+        assertThat(rig.read("viewers", "bob")).isNotNull();
+
+        Set<Object> copy = copy();
+        Assertions.assertThatThrownBy(() -> assertThat(copy).contains("bob")).isInstanceOf(AssertionError.class);
     }
 
     private boolean isUnfinished() {
