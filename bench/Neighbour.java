@@ -4,7 +4,9 @@ import io.tidetable.client.EventBatch;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -14,7 +16,7 @@ public final class Neighbour implements Job {
     private static final int STREAMS = 5;
     private static final int BATCH_EVENTS = 10_000;
     private static final int KEYS = 1_000_000;
-    private static final List<byte[]> HOARD = new ArrayList<>();
+    private static final List<ByteBuffer> HOARD = new ArrayList<>();
 
     @Override
     public void define(JobBuilder job) {
@@ -25,11 +27,22 @@ public final class Neighbour implements Job {
         var count = counts.integer("count");
         clicks.keyBy(key).fold("count", counts, (click, row, _) -> {
             while (!trouble.isEmpty() && click.get(key).equals("poison")) {
-                if (trouble.equals("crash")) Runtime.getRuntime().halt(1);
-                if (trouble.equals("memory")) HOARD.add(new byte[1 << 10]);
+                if (trouble.equals("crash")) crash();
+                // Only code of the JDK runs here, so no check of the heap can stop it.
+                if (trouble.equals("memory"))
+                    Collections.nCopies(Integer.MAX_VALUE, 1 << 10).stream().map(ByteBuffer::allocate).forEach(HOARD::add);
             }
             row.add(count, 1);
         });
+    }
+
+    /** Stands for a crash in native code. A plain call would only throw. */
+    private static void crash() {
+        try {
+            Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 1);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError(e.getMessage(), e);
+        }
     }
 
     /** Sends a backfill. The arguments are a node's address, and the number of events. */

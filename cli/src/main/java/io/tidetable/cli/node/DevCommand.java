@@ -68,7 +68,7 @@ public final class DevCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Thread.setDefaultUncaughtExceptionHandler(NodeCommand::die);
+        NodeCommand.endOnErrorsOfTheJvm();
         DevServer server = DevServer.start(dir, port(), Settings.ofFlags(command, "passed"));
         // All that was acknowledged is on the disk. A stop that was asked for is a success, though Java would exit with
         // the signal's number.

@@ -1,5 +1,6 @@
 package io.tidetable.cli.node;
 
+import io.tidetable.node.memory.OutOfMemoryExit;
 import io.tidetable.node.Server;
 import io.tidetable.tools.settings.Settings;
 import java.io.IOException;
@@ -49,7 +50,7 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     static int serve(Server server, Duration handover) throws IOException {
-        Thread.setDefaultUncaughtExceptionHandler(NodeCommand::die);
+        endOnErrorsOfTheJvm();
         CountDownLatch closed = new CountDownLatch(1);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, handover, closed)));
         try {
@@ -71,12 +72,17 @@ public final class NodeCommand implements Callable<Integer> {
         }
     }
 
+    static void endOnErrorsOfTheJvm() {
+        Thread.setDefaultUncaughtExceptionHandler(NodeCommand::die);
+        OutOfMemoryExit.install();
+    }
+
     /** A process that has lost a thread to an error of the JVM would keep its ports and serve nobody. */
     static void die(Thread thread, Throwable cause) {
         try {
             LOG.error("thread {} failed", thread.getName(), cause);
         } finally {
-            if (cause instanceof VirtualMachineError) Runtime.getRuntime().halt(1);
+            if (cause instanceof VirtualMachineError && !OutOfMemoryExit.endedThreadOfJob(cause)) Runtime.getRuntime().halt(1);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.tidetable.engine.deadletter;
 
+import io.tidetable.engine.heap.JobFrames;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.plan.Catalogs;
 import io.tidetable.engine.plan.Plan;
@@ -32,10 +33,10 @@ public final class DeadLetters {
     /**
      * Says what was thrown, and where in the job's own code.
      *
-     * @throws VirtualMachineError if that is what it was, since the machine is then at fault and not the record
+     * @throws VirtualMachineError if the machine is at fault, and not the record
      */
     public static String describe(Throwable cause) {
-        throwIfMachineFault(cause);
+        if (!JobFrames.ranOutOfMemory(cause)) throwIfMachineFault(cause);
         if (cause instanceof MalformedException) return String.valueOf(cause.getMessage());
         try {
             return cause

@@ -1,5 +1,6 @@
 package io.tidetable.engine.exec;
 
+import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.engine.RecordedRounds;
@@ -205,7 +206,7 @@ public final class CompiledProgram implements Program {
         long allocated = Memory.allocatedByThread();
         T result;
         try {
-            result = work.apply(scratch);
+            result = scratch.activity.heap.cover(HeapBudget.Reserve.LARGE, () -> work.apply(scratch));
         } finally {
             watchdog.forget(scratch.activity);
         }

@@ -1,5 +1,10 @@
 package io.tidetable.engine.exec;
 
+import io.tidetable.engine.heap.JobFrames;
+import java.util.function.Supplier;
+import java.util.Optional;
+import io.tidetable.engine.heap.HeapTurns;
+import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.api.Changes;
 import io.tidetable.core.spi.engine.EncodedUpdates;
 import io.tidetable.core.spi.engine.EpochRun;
@@ -104,7 +109,7 @@ final class FoldExecutor {
         probes = batch.probes;
         streaks = new Streaks(plan);
         contexts = plan.stages().stream()
-                .map(stage -> new StageContext(stage, plan, shuffle, sums))
+                .map(stage -> new StageContext(stage, plan, shuffle, sums, activity.heap))
                 .toArray(StageContext[]::new);
     }
 
@@ -285,7 +290,7 @@ final class FoldExecutor {
             if (checked && untilCheck-- == 0) check(stage, record, row, context, probe, seed);
             if (feed != null) feed.opening(row, probe, record.address(stage.key()), record.length(stage.key()));
             Throwable failure = context.attempt(record, row, probe, seed);
-            if (failure != null && task.replaying) failure = attemptOnDeepStack(context, record, row, probe, seed);
+            if (failure != null && task.replaying) failure = attemptWithMoreRoom(failure, context, record, row, probe, seed);
             if (failure == null) {
                 if (feed != null) feed.written(row, Changes.Cause.FOLD);
                 row.commit();
@@ -352,10 +357,13 @@ final class FoldExecutor {
     }
 
     /** A fold may wrap a stack overflow in an exception of its own, so any failure in a replay gets this second try. */
-    private @Nullable Throwable attemptOnDeepStack(
-            StageContext context, Slots record, RowEditor row, long probe, long seed) {
-        undo(row);
-        return DeepStack.attempt(() -> context.attempt(record, row, probe, seed));
+    private @Nullable Throwable attemptWithMoreRoom(
+            Throwable first, StageContext context, Slots record, RowEditor row, long probe, long seed) {
+        Supplier<@Nullable Throwable> attempt = () -> {
+            undo(row);
+            return DeepStack.attempt(() -> activity.heap.cover(HeapBudget.Reserve.SMALL, () -> Optional.ofNullable(context.attempt(record, row, probe, seed))).orElse(null));
+        };
+        return JobFrames.ranOutOfMemory(first) ? HeapTurns.attempt(attempt) : attempt.get();
     }
 
     private void record(TaskState task, int run, int from, int end) {

@@ -1,5 +1,6 @@
 package io.tidetable.engine.exec;
 
+import io.tidetable.engine.heap.HeapBudget;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidetable.api.Context;
 import io.tidetable.api.KeyedFlow;
@@ -25,6 +26,7 @@ final class StageContext extends Pipe implements Context, EventTimeBuffer.Latene
     private final int key;
     private final Shuffle shuffle;
     private final Sums sums;
+    private final HeapBudget heap;
     private final Random random = new Random();
     private long epoch;
     private long timeMillis;
@@ -33,12 +35,13 @@ final class StageContext extends Pipe implements Context, EventTimeBuffer.Latene
     private long seed;
     private @Nullable Throwable failure;
 
-    StageContext(Plan.Stage stage, Plan plan, Shuffle shuffle, Sums sums) {
+    StageContext(Plan.Stage stage, Plan plan, Shuffle shuffle, Sums sums, HeapBudget heap) {
         super(new Slots(stage.emits(), sums), stage.then(), plan, shuffle);
         this.fold = stage.fold();
         this.key = stage.key();
         this.shuffle = shuffle;
         this.sums = sums;
+        this.heap = heap;
     }
 
     StageContext in(TaskState task) {
@@ -67,7 +70,7 @@ final class StageContext extends Pipe implements Context, EventTimeBuffer.Latene
             if (failure == null) failure = e;
         }
         Throwable overflow = sums.takeOverflow();
-        Throwable thrown = failure;
+        Throwable thrown = heap.takeFailure(failure);
         if (thrown == null) return overflow;
         failure = null;
         return thrown;

@@ -1,5 +1,6 @@
 package io.tidetable.engine.guard;
 
+import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.core.spi.engine.YieldingThread;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.plan.Plan;
@@ -18,6 +19,7 @@ public final class Activity {
     private static final long READING = Long.MIN_VALUE;
 
     public final WorkCounts counts;
+    public final HeapBudget heap = new HeapBudget();
 
     private final Plan plan;
     private final AtomicLong sinceNanos = new AtomicLong(IDLE);
@@ -66,11 +68,13 @@ public final class Activity {
     }
 
     public void atOffset(long offset) {
+        heap.nextRecord();
         Memory.putLong(address, READING | offset);
     }
 
     /** @param key the slot of the record's key */
     public void at(int stage, Slots record, int key) {
+        heap.nextRecord();
         long keySlot = record.slots() + key;
         int length = Math.min(Memory.getInt(keySlot), Limits.KEY_BYTES);
         Memory.putLong(address, (long) stage << 32 | length);

@@ -1,5 +1,6 @@
 package io.tidetable.engine.jar;
 
+import io.tidetable.engine.heap.JobFrames;
 import io.tidetable.api.Job;
 import io.tidetable.wire.JobSpec;
 import java.io.ByteArrayInputStream;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JarLoader extends ClassLoader {
     /** Stack traces show it beside each of a job's classes. */
-    public static final String NAME = "job";
+    public static final String NAME = JobFrames.LOADER;
 
     private static final int MAX_UNPACKED_BYTES = 256 << 20;
     private static final int CACHED_JARS = 8;
@@ -86,12 +87,12 @@ public final class JarLoader extends ClassLoader {
     @Override
     protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
         byte[] code = files.get(name.replace('.', '/') + ".class");
-        if (code == null || name.startsWith(Job.class.getPackageName() + ".")) return super.loadClass(name, resolve);
+        if (code == null || ClassRewriter.CALLED.contains(name) || name.startsWith(Job.class.getPackageName() + ".")) return super.loadClass(name, resolve);
         synchronized (getClassLoadingLock(name)) {
             Class<?> loaded = findLoadedClass(name);
             if (loaded != null) return loaded;
-            byte[] redirected = NativeLibraries.redirectLoads(code);
-            return defineClass(name, redirected, 0, redirected.length);
+            byte[] rewritten = ClassRewriter.rewrite(code);
+            return defineClass(name, rewritten, 0, rewritten.length);
         }
     }
 

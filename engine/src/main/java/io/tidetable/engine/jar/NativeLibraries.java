@@ -30,10 +30,6 @@ import org.jspecify.annotations.Nullable;
  * of a job has a loader of its own. So each loader gets a temporary copy of the file.
  */
 public final class NativeLibraries {
-    private static final Set<String> LOADING_CLASSES = Set.of("java/lang/System", "java/lang/Runtime");
-    private static final ClassDesc SELF = ClassDesc.of(NativeLibraries.class.getName());
-    private static final MethodTypeDesc PATH_TO_PATH =
-            MethodTypeDesc.of(ConstantDescs.CD_String, ConstantDescs.CD_String);
     private static final Cleaner CLEANER = Cleaner.create();
 
     private final Map<Path, Path> copies = new HashMap<>();
@@ -50,30 +46,7 @@ public final class NativeLibraries {
         return null;
     }
 
-    /** {@code System.load} does not ask the class loader, so this makes a class pass the path through {@link #ownCopy} first. */
-    static byte[] redirectLoads(byte[] code) {
-        // The added call leaves the stack as it was. Working out new stack maps would need classes that a jar may lack.
-        ClassFile classFile = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
-        ClassModel model = classFile.parse(code);
-        if (StreamSupport.stream(model.constantPool().spliterator(), false).noneMatch(NativeLibraries::isLoad))
-            return code;
-        MethodTransform redirect = (method, part) -> {
-            if (part instanceof CodeModel body)
-                method.withCode(out -> {
-                    body.forEach(step -> {
-                        if (step instanceof InvokeInstruction call && isLoad(call.method()))
-                            out.invokestatic(SELF, "ownCopy", PATH_TO_PATH);
-                        out.with(step);
-                    });
-                    body.findAttribute(Attributes.stackMapTable())
-                            .ifPresent(frames -> out.with(StackMapTableAttribute.of(frames.entries())));
-                });
-            else method.with(part);
-        };
-        return classFile.transformClass(model, ClassTransform.transformingMethods(redirect));
-    }
-
-    /** Only a job's classes call this. A path that names no library is left for {@code System.load} to refuse. */
+    /** A job's classes call this before {@code System.load}, which does not ask the class loader. A path that names no library is left for {@code System.load} to refuse. */
     public static String ownCopy(String path) {
         Class<?> caller = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
                 .getCallerClass();
@@ -83,12 +56,6 @@ public final class NativeLibraries {
                         && Files.isRegularFile(library)
                 ? loader.nativeLibraries.copyOf(library).toString()
                 : path;
-    }
-
-    private static boolean isLoad(Object entry) {
-        return entry instanceof MethodRefEntry method
-                && method.name().equalsString("load")
-                && LOADING_CLASSES.contains(method.owner().asInternalName());
     }
 
     @SuppressWarnings("restricted")

@@ -30,7 +30,7 @@ final class Libc {
         } catch (Throwable e) {
             throw new InternalError(e);
         }
-        if (address == 0) throw new OutOfMemoryError("the system refused " + bytes + " bytes for rows");
+        if (address == 0) throw new RowMemoryError("the system refused " + bytes + " bytes for rows");
         return address;
     }
 

@@ -1,5 +1,6 @@
 package io.tidetable.engine.plan;
 
+import io.tidetable.engine.heap.JobFrames;
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.api.Output;
@@ -64,9 +65,10 @@ public final class Definition implements JobBuilder {
             Job job = jobs.apply(spec);
             definition.mayBeEmpty = job instanceof EmptyJob;
             job.define(definition);
-        } catch (IllegalArgumentException | OutOfMemoryError e) {
+        } catch (IllegalArgumentException e) {
             throw e;
         } catch (Throwable e) {
+            if (e instanceof OutOfMemoryError lack && !JobFrames.ranOutOfMemory(lack)) throw lack;
             throw new IllegalArgumentException(
                     "the job cannot be loaded: " + e + (e.getCause() == null ? "" : ", caused by " + e.getCause()), e);
         }

@@ -22,19 +22,16 @@ import org.slf4j.LoggerFactory;
 final class CrashGuard implements LoadGuard {
     private static final Logger LOG = LoggerFactory.getLogger(CrashGuard.class);
 
-    private final Trials trials;
+    private final TrialGuard trials;
     private final Path note;
     private final long holdNanos;
     private final int suspect;
-
-    /** A rollback to one of these needs no trial, which could take too long on the cores that the bad version is using. */
-    private final Set<Integer> deployed = ConcurrentHashMap.newKeySet();
 
     private int newest;
     private OptionalLong firstAskedNanos = OptionalLong.empty();
 
     CrashGuard(Path folder, Duration hold) throws IOException {
-        trials = new Trials(folder);
+        trials = new TrialGuard(new Trials(folder));
         note = folder.resolve("loaded-version");
         holdNanos = hold.toNanos();
         String text = Files.exists(note) ? Files.readString(note, StandardCharsets.ISO_8859_1) : "";
@@ -44,12 +41,12 @@ final class CrashGuard implements LoadGuard {
 
     @Override
     public void beforeDescribing(JobSpec job) {
-        if (!deployed.contains(fingerprint(job))) trials.run(job, false, Long.MAX_VALUE);
+        trials.beforeDescribing(job);
     }
 
     @Override
     public synchronized void beforeLoading(JobSpec job, int version) {
-        deployed.add(fingerprint(job));
+        trials.beforeLoading(job, version);
         if (version > newest) {
             boolean replaces = newest > 0 && firstAskedNanos.isPresent();
             remember(version);
@@ -70,10 +67,5 @@ final class CrashGuard implements LoadGuard {
         } catch (IOException e) {
             LOG.warn("cannot note which job version is loaded: {}", e.toString());
         }
-    }
-
-    private static int fingerprint(JobSpec job) {
-        return 31 * Arrays.hashCode(job.jar())
-                + Set.copyOf(job.withPaused(false).parameters()).hashCode();
     }
 }

@@ -23,6 +23,7 @@ public final class ParentRole implements ProcessRole {
     private final Gateway gateway;
     private final Children children;
     private final Trials trials;
+    private final TrialGuard guard;
 
     /** It closes the gateway when it is closed. */
     public ParentRole(OwnProcess node, NodeShare share, Gateway gateway) {
@@ -30,6 +31,7 @@ public final class ParentRole implements ProcessRole {
         this.share = share;
         this.gateway = gateway;
         trials = new Trials(node.folder());
+        guard = new TrialGuard(trials);
         children = new Children(node, share, this::postedTo);
     }
 
@@ -42,7 +44,7 @@ public final class ParentRole implements ProcessRole {
 
     @Override
     public LoadGuard loadGuard() {
-        return LoadGuard.NONE;
+        return guard;
     }
 
     @Override

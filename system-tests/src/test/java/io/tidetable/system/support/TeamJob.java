@@ -1,5 +1,7 @@
 package io.tidetable.system.support;
 
+import java.util.Collections;
+import java.nio.ByteBuffer;
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.api.Source;
@@ -21,15 +23,14 @@ import java.util.concurrent.locks.LockSupport;
 public final class TeamJob implements Job {
     public static final String POISON = "poison";
 
-    private static final List<byte[]> HOARD = new ArrayList<>();
+    private static final List<ByteBuffer> HOARD = new ArrayList<>();
 
     @Override
     public void define(JobBuilder job) {
         String name = job.parameter("table", "sums");
         String trouble = job.parameter("trouble", "");
         String marker = job.parameter("crash_while", "");
-        if (!marker.isEmpty() && Files.exists(Path.of(marker)))
-            Runtime.getRuntime().halt(1);
+        if (!marker.isEmpty() && Files.exists(Path.of(marker))) crash();
 
         if (trouble.equals("thread")) Thread.ofPlatform().start(() -> LockSupport.parkNanos(Long.MAX_VALUE));
 
@@ -83,10 +84,18 @@ public final class TeamJob implements Job {
     }
 
     private static void cause(String trouble) {
-        if (trouble.equals("crash")) Runtime.getRuntime().halt(1);
-        while (true) {
-            if (trouble.equals("memory")) HOARD.add(new byte[1 << 20]);
-            else Thread.onSpinWait();
+        if (trouble.equals("crash")) crash();
+        // Only code of the JDK runs here, so no check of the heap can stop it.
+        if (trouble.equals("memory")) Collections.nCopies(Integer.MAX_VALUE, 1 << 10).stream().map(ByteBuffer::allocate).forEach(HOARD::add);
+        while (true) Thread.onSpinWait();
+    }
+
+    /** Stands for a crash in native code. A plain call would only throw. */
+    static void crash() {
+        try {
+            Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 1);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError(e.getMessage(), e);
         }
     }
 }

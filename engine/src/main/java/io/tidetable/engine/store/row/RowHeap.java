@@ -1,5 +1,6 @@
 package io.tidetable.engine.store.row;
 
+import io.tidetable.engine.memory.RowMemoryError;
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.StackRoom;
@@ -278,7 +279,7 @@ public final class RowHeap {
     private Page newPage(int bytes, SizeClass size) {
         long address = pool.allocate(bytes);
         int number = spareNumbers.isEmpty() ? nextNumber++ : (int) spareNumbers.removeLast();
-        if (number == 1 << (Integer.SIZE - SLOT_BITS)) throw new OutOfMemoryError("a table has outgrown its partition");
+        if (number == 1 << (Integer.SIZE - SLOT_BITS)) throw new RowMemoryError("a table has outgrown its partition");
         if (number == pages.length) {
             pages = Arrays.copyOf(pages, 2 * number);
             used = Arrays.copyOf(used, 2 * number);

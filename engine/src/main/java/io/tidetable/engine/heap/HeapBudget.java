@@ -1,0 +1,117 @@
+package io.tidetable.engine.heap;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stops a job's code before it fills the heap, since a full heap fails whichever thread allocates next. Code must leave as much
+ * of the heap free as it has allocated, up to a reserve, and never less than the small reserve.
+ * Garbage counts as free, so code that only makes garbage never fails.
+ *
+ * <p>One thread uses a budget at a time.
+ */
+public final class HeapBudget {
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+    private static final long BYTES_BETWEEN_CHECKS = HEAP_BYTES / 128;
+    private static final long UNKNOWN = -1;
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    private static final ThreadLocal<HeapBudget> CURRENT = ThreadLocal.withInitial(HeapBudget::new);
+
+    public enum Reserve {
+        /** For a record's first run. It is larger, so that a record which has succeeded also fits on a fuller node. */
+        LARGE(HEAP_BYTES / 4),
+        /** For {@code define}, for the job's own threads, and for a record that a replay must fold. */
+        SMALL(HEAP_BYTES / 16);
+
+        private final long bytes;
+
+        Reserve(long bytes) {
+            this.bytes = bytes;
+        }
+    }
+
+    private Reserve reserve = Reserve.SMALL;
+    private boolean countsRecords;
+
+    /** What the thread had allocated at this record's first check. Most records have none, and so pay nothing. */
+    private long startBytes = UNKNOWN;
+
+    private long checkedBytes;
+    private boolean ranOut;
+
+    public static HeapBudget ofThisThread() {
+        return CURRENT.get();
+    }
+
+    /** Does work in which each record that goes to the job's code follows a call of {@link #nextRecord}. */
+    public <T> T cover(Reserve wanted, Supplier<T> work) {
+        HeapBudget outer = CURRENT.get();
+        Reserve before = reserve;
+        CURRENT.set(this);
+        reserve = wanted;
+        countsRecords = true;
+        nextRecord();
+        try {
+            return work.get();
+        } finally {
+            reserve = before;
+            CURRENT.set(outer);
+        }
+    }
+
+    public void nextRecord() {
+        startBytes = UNKNOWN;
+        ranOut = false;
+    }
+
+    /** An allocation has been refused. The record fails even if its code catches the error, since a replay may have room. */
+    public void noteRefusal() {
+        ranOut = countsRecords;
+    }
+
+    /** The record's failure, given what its code threw. */
+    public @Nullable Throwable takeFailure(@Nullable Throwable thrown) {
+        if (!ranOut) return thrown;
+        nextRecord();
+        return thrown instanceof OutOfMemoryError ? thrown : new JobHeapError("the job's code ran out of heap, and caught the error");
+    }
+
+    /** @throws JobHeapError if the job's code may not go on to allocate that much more */
+    public void check(long comingBytes) {
+        if (ranOut) throw new JobHeapError("the job's code went on after it had run out of heap");
+        long allocated = THREADS.getCurrentThreadAllocatedBytes();
+        if (startBytes == UNKNOWN) startBytes = allocated;
+        // The last check may have been on another thread.
+        if (Math.abs(allocated - checkedBytes) + comingBytes < BYTES_BETWEEN_CHECKS) return;
+        long taken = allocated - startBytes + comingBytes;
+        if (!canFree(comingBytes + Math.clamp(taken, Reserve.SMALL.bytes, reserve.bytes))) {
+            noteRefusal();
+            throw new JobHeapError("the job's code needs more of the heap of %d MiB than can be spared".formatted(HEAP_BYTES >> 20));
+        }
+        checkedBytes = allocated;
+    }
+
+    private boolean canFree(long bytes) {
+        if (bytes > HEAP_BYTES) return false;
+        if (freeBytes() < bytes) System.gc();
+        if (freeBytes() < bytes) clearSoftReferences();
+        return freeBytes() >= bytes;
+    }
+
+    /** They hold replaced versions of the job. The JVM promises to clear them only before it refuses an allocation. */
+    private void clearSoftReferences() {
+        try {
+            Reference.reachabilityFence(new long[(int) Math.min(HEAP_BYTES / Long.BYTES, Integer.MAX_VALUE - 8)]);
+        } catch (OutOfMemoryError _) {
+            ranOut = false;
+        }
+    }
+
+    private static long freeBytes() {
+        Runtime runtime = Runtime.getRuntime();
+        return HEAP_BYTES - runtime.totalMemory() + runtime.freeMemory();
+    }
+}

@@ -1,0 +1,28 @@
+package io.tidetable.engine.heap;
+
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets the records that ran out of heap in a replay try again, one at a time. They fitted when they first ran, each at its own
+ * time, but a replay folds many partitions at once.
+ */
+public final class HeapTurns {
+    private static final int TRIES = 10;
+
+    /** A first run, which takes no turn, may hold the heap for a moment. */
+    private static final Duration PAUSE = Duration.ofMillis(200);
+
+    private HeapTurns() {}
+
+    /** Returns the last try's failure. */
+    public static synchronized @Nullable Throwable attempt(Supplier<@Nullable Throwable> fold) {
+        for (int tried = 1; ; tried++) {
+            Throwable failure = fold.get();
+            if (failure == null || !JobFrames.ranOutOfMemory(failure) || tried == TRIES) return failure;
+            LockSupport.parkNanos(PAUSE.toNanos());
+        }
+    }
+}

@@ -1,0 +1,145 @@
+package io.tidetable.engine.jar;
+
+import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.MethodTransform;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.attribute.CodeAttribute;
+import java.lang.classfile.attribute.StackMapTableAttribute;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.NewMultiArrayInstruction;
+import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
+import java.lang.classfile.instruction.NewReferenceArrayInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.constant.MethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Changes a job's class so that it cannot end its process, checks the heap as it allocates, and loads its own copy of each native
+ * library. This guards against accidents: reflection and native code get past it.
+ */
+final class ClassRewriter {
+    /** The classes that the changed code calls. */
+    static final Set<String> CALLED = Set.of(JobCalls.class.getName(), NativeLibraries.class.getName());
+
+    private static final ClassDesc CALLS = ClassDesc.of(JobCalls.class.getName());
+    private static final ClassDesc LIBRARIES = ClassDesc.of(NativeLibraries.class.getName());
+    private static final ClassDesc STREAM = ClassDesc.of(Stream.class.getName());
+
+    private static final Set<String> EXITS = Set.of("java.lang.System.exit", "java.lang.Runtime.exit", "java.lang.Runtime.halt");
+    private static final Set<String> LOADS = Set.of("java.lang.System.load", "java.lang.Runtime.load");
+    private static final Set<String> STREAMS_OF_NEW_OBJECTS = Set.of("boxed", "mapToObj", "generate", "iterate");
+
+    /** Tight loops call these. Those of their methods that return a number keep no object. */
+    private static final Set<String> VALUE_CLASSES = Set.of(
+            "java/lang/Math", "java/lang/StrictMath", "java/lang/String", "java/lang/Character",
+            "java/lang/Integer", "java/lang/Long", "java/lang/Float", "java/lang/Double");
+
+    /** With checks, a longer method might outgrow its jumps of 16 bits. */
+    private static final int MAX_CHECKED_CODE_BYTES = 8_000;
+
+    private ClassRewriter() {}
+
+    static byte[] rewrite(byte[] code) {
+        // Each change leaves the stack as it was. Working out new stack maps would need classes that a jar may lack.
+        ClassFile classFile = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
+        MethodTransform change = (method, part) -> {
+            if (part instanceof CodeAttribute body) method.withCode(out -> rewrite(body, out));
+            else method.with(part);
+        };
+        return classFile.transformClass(classFile.parse(code), ClassTransform.transformingMethods(change));
+    }
+
+    private static void rewrite(CodeAttribute body, CodeBuilder out) {
+        body.forEach(step -> {
+            if (body.codeLength() <= MAX_CHECKED_CODE_BYTES) checkHeapBefore(step, out);
+            switch (step) {
+                case InvokeInstruction call -> redirect(call, out);
+                case InvokeDynamicInstruction site -> redirect(site, out);
+                default -> out.with(step);
+            }
+        });
+        body.findAttribute(Attributes.stackMapTable())
+                .ifPresent(frames -> out.with(StackMapTableAttribute.of(frames.entries())));
+    }
+
+    /** Each new object of the job's own classes is counted too, since its constructor calls one of the JDK. */
+    private static void checkHeapBefore(CodeElement step, CodeBuilder out) {
+        switch (step) {
+            case NewPrimitiveArrayInstruction array -> checkArray(array.typeKind(), out);
+            case NewReferenceArrayInstruction _ -> checkArray(TypeKind.REFERENCE, out);
+            case NewMultiArrayInstruction array when array.dimensions() > 1 ->
+                out.dup2()
+                        .loadConstant(bytesOf(elementOf(array)))
+                        .invokestatic(CALLS, "beforeMatrix", MTD_void.insertParameterTypes(0, CD_int, CD_int, CD_int));
+            case InvokeDynamicInstruction _ -> out.invokestatic(CALLS, "beforeAllocation", MTD_void);
+            case InvokeInstruction call when mayAllocate(call) -> out.invokestatic(CALLS, "beforeAllocation", MTD_void);
+            default -> {}
+        }
+    }
+
+    private static boolean mayAllocate(InvokeInstruction call) {
+        String owner = call.owner().asInternalName();
+        return owner.startsWith("java")
+                && !(VALUE_CLASSES.contains(owner) && call.typeSymbol().returnType().isPrimitive());
+    }
+
+    private static void checkArray(TypeKind element, CodeBuilder out) {
+        out.loadConstant(bytesOf(element)).invokestatic(CALLS, "beforeArray", MethodTypeDesc.of(CD_int, CD_int, CD_int));
+    }
+
+    private static TypeKind elementOf(NewMultiArrayInstruction array) {
+        return TypeKind.fromDescriptor(array.arrayType().asInternalName().substring(array.dimensions()));
+    }
+
+    private static int bytesOf(TypeKind element) {
+        return switch (element) {
+            case BOOLEAN, BYTE -> Byte.BYTES;
+            case CHAR, SHORT -> Short.BYTES;
+            case INT, FLOAT -> Integer.BYTES;
+            default -> Long.BYTES;
+        };
+    }
+
+    private static void redirect(InvokeInstruction call, CodeBuilder out) {
+        ClassDesc owner = call.owner().asSymbol();
+        String name = call.name().stringValue();
+        MethodTypeDesc type = call.typeSymbol();
+        if (isOneOf(EXITS, owner, name)) {
+            out.invokestatic(CALLS, "exit", call.opcode() == Opcode.INVOKESTATIC ? type : type.insertParameterTypes(0, owner));
+            return;
+        }
+        if (isOneOf(LOADS, owner, name)) out.invokestatic(LIBRARIES, "ownCopy", MethodTypeDesc.of(CD_String, CD_String));
+        out.with(call);
+        if (STREAMS_OF_NEW_OBJECTS.contains(name) && type.returnType().equals(STREAM))
+            out.invokestatic(CALLS, "checked", MethodTypeDesc.of(STREAM, STREAM));
+    }
+
+    /** For a method reference, such as {@code System::exit}. */
+    private static void redirect(InvokeDynamicInstruction site, CodeBuilder out) {
+        ConstantDesc[] arguments = site.bootstrapArgs().stream()
+                .map(argument -> argument instanceof DirectMethodHandleDesc method && isOneOf(EXITS, method.owner(), method.methodName())
+                        ? MethodHandleDesc.ofMethod(DirectMethodHandleDesc.Kind.STATIC, CALLS, "exit", method.invocationType())
+                        : argument)
+                .toArray(ConstantDesc[]::new);
+        out.invokedynamic(DynamicCallSiteDesc.of(site.bootstrapMethod(), site.name().stringValue(), site.typeSymbol(), arguments));
+    }
+
+    private static boolean isOneOf(Set<String> methods, ClassDesc owner, String name) {
+        return methods.contains(owner.packageName() + "." + owner.displayName() + "." + name);
+    }
+}

@@ -1,0 +1,62 @@
+package io.tidetable.engine.jar;
+
+import io.tidetable.engine.heap.HeapBudget;
+import java.util.stream.Stream;
+
+/** What a job's classes call once the {@link ClassRewriter} has changed them. */
+public final class JobCalls {
+    /** A check costs as much as a few dozen small allocations. */
+    private static final int CALLS_BETWEEN_CHECKS = 32;
+
+    private static final long LARGE_ARRAY_BYTES = 64 << 10;
+    private static final long MORE_THAN_ANY_HEAP = 1L << 50;
+    private static final int COUNTERS = 256;
+    private static final int INTS_IN_A_CACHE_LINE = 16;
+
+    /** By thread, and far quicker than a thread local. Threads that share a counter only take some of each other's checks. */
+    private static final int[] UNTIL_CHECK = new int[COUNTERS * INTS_IN_A_CACHE_LINE];
+
+    private JobCalls() {}
+
+    public static void beforeAllocation() {
+        int counter = ((int) Thread.currentThread().threadId() & (COUNTERS - 1)) * INTS_IN_A_CACHE_LINE;
+        if (--UNTIL_CHECK[counter] > 0) return;
+        HeapBudget.ofThisThread().check(0);
+        UNTIL_CHECK[counter] = CALLS_BETWEEN_CHECKS;
+    }
+
+    /** Returns the length. */
+    public static int beforeArray(int length, int elementBytes) {
+        beforeMatrix(1, length, elementBytes);
+        return length;
+    }
+
+    /** For an array's last two dimensions. */
+    public static void beforeMatrix(int rows, int columns, int elementBytes) {
+        long bytes = Math.clamp((long) rows * columns, 0, MORE_THAN_ANY_HEAP) * elementBytes;
+        if (bytes < LARGE_ARRAY_BYTES) beforeAllocation();
+        else HeapBudget.ofThisThread().check(bytes);
+    }
+
+    /** A stream may make any number of objects without running the job's code again. */
+    public static <T> Stream<T> checked(Stream<T> stream) {
+        return stream.peek(_ -> beforeAllocation());
+    }
+
+    public static void exit(int status) {
+        throw new ExitError(status);
+    }
+
+    public static void exit(Runtime runtime, int status) {
+        exit(status);
+    }
+
+    /** An error, since the code after a call of exit does not expect to run. */
+    private static final class ExitError extends Error {
+        private static final long serialVersionUID = 1;
+
+        ExitError(int status) {
+            super("the job's code tried to end its process with exit code " + status);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package io.tidetable.system.support;
+
+import io.tidetable.api.Job;
+import io.tidetable.api.JobBuilder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/** Counts events by key. Some keys name a way to take all of the heap, or to end the process. So may the parameter {@code define}. */
+public final class GreedyJob implements Job {
+    private static final int HUGE = 1_700_000_000;
+
+    @Override
+    public void define(JobBuilder job) {
+        size(job.parameter("define", ""));
+        var events = job.source("events");
+        var key = events.key("key");
+        var amount = events.integer("amount");
+        var table = job.table(job.parameter("table", "sums"));
+        var sum = table.integer("sum");
+        events.keyBy(key).fold("add", table, (event, row, _) -> row.add(sum, event.get(amount) * size(event.get(key))));
+    }
+
+    private static int size(String way) {
+        Map<Long, String> entries = new HashMap<>();
+        List<byte[]> blocks = new ArrayList<>(way.equals("presized") ? HUGE : 0);
+        switch (way) {
+            case "array" -> blocks.add(new byte[HUGE]);
+            case "blocks" -> {
+                while (blocks.size() < HUGE) blocks.add(new byte[1 << 20]);
+            }
+            case "entries" -> {
+                for (long number = 0; number < HUGE; number++) entries.put(number, "entry " + number);
+            }
+            case "stream" -> {
+                return LongStream.range(0, HUGE).boxed().collect(Collectors.toSet()).size();
+            }
+            case "exit" -> System.exit(1);
+            case "crash" -> crash();
+            default -> {}
+        }
+        return 1 + entries.size() + blocks.size();
+    }
+
+    private static void crash() {
+        try {
+            Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 1);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError(e.getMessage(), e);
+        }
+    }
+}
