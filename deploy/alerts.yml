@@ -37,7 +37,7 @@ groups:
           description: Repair needs enough live nodes with free disk.
 
       - alert: TidetableUnhealthy
-        expr: max by (job, job_name) (tidetable_healthy) == 0
+        expr: max by (job, job_name) (tidetable_job_healthy) == 0 or on (job) max by (job) (tidetable_healthy) == 0
         for: 10m
         labels: {severity: warning}
         annotations:

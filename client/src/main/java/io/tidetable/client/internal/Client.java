@@ -346,15 +346,17 @@ public final class Client implements Tidetable {
     @Override
     public CompletableFuture<Status> status() {
         return jobId().isMain()
-                ? ownStatus().thenCompose(own -> JointStatus.of(own, jobs))
+                ? ownStatus().thenCompose(own -> JointStatus.of(own, this::ownStatusOf))
                 : ownStatus().thenApply(own -> JointStatus.alone(own, jobId().name()));
     }
 
     @Override
     public CompletableFuture<Status> status(String job) {
-        return jobs.named(job)
-                .thenCompose(client -> ((Client) client).ownStatus())
-                .thenApply(own -> JointStatus.alone(own, job));
+        return ownStatusOf(job).thenApply(own -> JointStatus.alone(own, job));
+    }
+
+    private CompletableFuture<Status> ownStatusOf(String job) {
+        return jobs.named(job).thenCompose(client -> ((Client) client).ownStatus());
     }
 
     @Override

@@ -21,6 +21,8 @@ public final class StatusJson {
 
     public static String toText(Status status) {
         ObjectNode json = MAPPER.valueToTree(status);
+        // A reader whose clock differs needs it to tell how old an epoch is.
+        json.put("time_millis", System.currentTimeMillis());
         return MAPPER.writeValueAsString(json.set("tables", MAPPER.valueToTree(status.tables())));
     }
 

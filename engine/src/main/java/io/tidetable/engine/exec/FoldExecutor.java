@@ -394,7 +394,7 @@ final class FoldExecutor {
         if (!(failure instanceof OutdatedFiring)) activity.counts.of(stage).failed();
         Slots letter = letters.of(stage, record, failure);
         recorded.add(deadLetterStage, letter);
-        timerService.made.failed(stage, record);
+        if (timerService.made.failed(stage, record)) activity.counts.of(stage).leaveOutOne();
         keep(task, letter);
     }
 

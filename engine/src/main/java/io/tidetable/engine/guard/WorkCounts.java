@@ -31,6 +31,11 @@ public final class WorkCounts {
             deadLetters++;
         }
 
+        /** For a record that passes the stage without the job's code, and so must not look like a success. */
+        public void leaveOutOne() {
+            records--;
+        }
+
         /** For a record that never gets to the fold, and so is in no batch. */
         public void failedToCombine() {
             records++;

@@ -1,5 +1,6 @@
 package io.tidetable.engine.task;
 
+import java.util.stream.IntStream;
 import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.shuffle.Inbox;
 import io.tidetable.engine.shuffle.Outbox;
@@ -90,6 +91,22 @@ public final class Watermarks {
         for (int clock : sequence.upstreamClocks()) time = Math.min(time, now[clock]);
         for (int feeder : sequence.feeders()) time = Math.min(time, owedNow.get(feeder));
         return time;
+    }
+
+    /** Whether that clock has no time yet, and a sequence that waits for it has another clock that does. */
+    boolean holdsOthersUnstarted(int clock) {
+        return now[clock] <= 0
+                && sequences.stream()
+                        .filter(sequence -> clocksOf(sequence).anyMatch(each -> each == clock))
+                        .flatMapToInt(Watermarks::clocksOf)
+                        .anyMatch(other -> now[other] > 0);
+    }
+
+    private static IntStream clocksOf(Timing.Sequence sequence) {
+        IntStream.Builder clocks = IntStream.builder();
+        for (Timing.Waiting stage : sequence.stages()) clocks.add(stage.clock());
+        for (int clock : sequence.upstreamClocks()) clocks.add(clock);
+        return clocks.build();
     }
 
     /** A record for the stage with that number is late if its time is earlier than this. */

@@ -45,11 +45,13 @@ public final class MadeRecords {
         record.encode(records);
     }
 
-    /** A live fold has thrown. If it was a timer's, undoing it has set the timer again, which must not fire twice. */
-    public void failed(Plan.Stage stage, Slots record) {
-        if (!firesTimer[stage.id()]) return;
+    /** A live fold has thrown. If it was a timer's, undoing it has set the timer again, which must not fire twice.
+     * Returns whether a record will pass the stage to cancel it. */
+    public boolean failed(Plan.Stage stage, Slots record) {
+        if (!firesTimer[stage.id()]) return false;
         long time = record.number(record.shape().slot(Timing.TIME));
         addFiring(cancellations, stage.id(), record.address(stage.key()), record.length(stage.key()), time, true);
+        return true;
     }
 
     void fold(TaskState task, int round) {

@@ -1,5 +1,7 @@
 package io.tidetable.gateway.http;
 
+import io.tidetable.client.internal.jobs.JointStatus;
+import java.util.stream.Stream;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -44,41 +46,35 @@ record StatusEndpoints(HeavyWork work, NodeView node) {
 
     CompletableFuture<Response> metrics(Operator client, Account account) {
         if (!account.may(Right.READ)) throw Failure.Kind.FORBIDDEN.because(account.lacks(Right.READ));
-        Map<String, CompletableFuture<List<String>>> pages = new LinkedHashMap<>();
-        for (NamedJob job : node.jobs().get().jobs()) pages.put(job.name(), pagesOf(job, client));
+        List<JobReport> jobs = node.jobs().get().jobs().stream()
+                .map(job -> new JobReport(job, inTime(client.status(job.name())), inTime(client.metrics(job.name(), node.address()))))
+                .toList();
+        CompletableFuture<?>[] answers = jobs.stream().flatMap(job -> Stream.of(job.status, job.meters)).toArray(CompletableFuture<?>[]::new);
         return inTime(client.status(JobDirectory.MAIN))
-                .thenCombine(
-                        CompletableFuture.allOf(pages.values().toArray(CompletableFuture<?>[]::new)),
-                        (status, _) -> status)
-                .thenCompose(status -> work.run(() -> {
-                    byte[] own = ClusterMetrics.text(
-                            node.registry().getPrometheusRegistry().scrape(),
-                            status,
-                            node.address(),
-                            node.ready().getAsBoolean());
-                    return Response.ok(
-                            PrometheusTextFormatWriter.CONTENT_TYPE, pages.isEmpty() ? own : joined(own, pages));
-                }));
+                .thenCombine(CompletableFuture.allOf(answers), (status, _) -> status)
+                .thenCompose(status -> work.run(() -> Response.ok(PrometheusTextFormatWriter.CONTENT_TYPE, metricsText(status, jobs))));
     }
 
-    /** The job's status as metrics, and the meters of its process on this node. */
-    private CompletableFuture<List<String>> pagesOf(NamedJob job, Operator client) {
-        String process = Address.parse(node.address()).plus(job.portOffset()).toString();
-        CompletableFuture<Optional<String>> meters = inTime(client.metrics(job.name(), node.address()));
-        return inTime(client.status(job.name()))
-                .thenCompose(status -> meters.thenCompose(own -> work.run(() -> {
-                    boolean ready = own.isPresent()
-                            && status.filter(known -> !known.controller().isEmpty())
-                                    .isPresent();
-                    byte[] figures = ClusterMetrics.text(new MetricSnapshots(), status, process, ready);
-                    return List.of(own.orElse(""), new String(figures, StandardCharsets.UTF_8));
-                })));
-    }
+    /** A named job's status, and the meters of its process on this node. */
+    private record JobReport(NamedJob job, CompletableFuture<Optional<Status>> status, CompletableFuture<Optional<String>> meters) {}
 
-    private static byte[] joined(byte[] ofMain, Map<String, CompletableFuture<List<String>>> pages) {
+    private byte[] metricsText(Optional<Status> main, List<JobReport> jobs) {
+        boolean allHealthy = main.filter(Status::healthy)
+                .filter(status -> jobs.stream().allMatch(job -> JointStatus.isHealthy(job.status.join(), status)))
+                .isPresent();
+        byte[] own = ClusterMetrics.text(node.registry().getPrometheusRegistry().scrape(), main, node.address(), node.ready().getAsBoolean(), allHealthy);
+        if (jobs.isEmpty()) return own;
         var all = new JointMetrics();
-        all.add(JobDirectory.MAIN, new String(ofMain, StandardCharsets.UTF_8));
-        pages.forEach((job, own) -> own.join().forEach(page -> all.add(job, page)));
+        all.add(JobDirectory.MAIN, new String(own, StandardCharsets.UTF_8));
+        for (JobReport report : jobs) {
+            Optional<Status> status = report.status.join();
+            Optional<String> meters = report.meters.join();
+            String process = Address.parse(node.address()).plus(report.job.portOffset()).toString();
+            boolean ready = meters.isPresent() && status.filter(known -> !known.controller().isEmpty()).isPresent();
+            byte[] figures = ClusterMetrics.text(new MetricSnapshots(), status, process, ready, allHealthy);
+            all.add(report.job.name(), meters.orElse(""));
+            all.add(report.job.name(), new String(figures, StandardCharsets.UTF_8));
+        }
         return all.text();
     }
 

@@ -30,7 +30,6 @@ const ownership = [];
 /** Epochs by number and spells of lag, on this browser's clock, since status holds only the latest epochs. */
 const epochs = new Map();
 let stalls = [];
-let clockOffset = Infinity;
 let rememberedJob;
 
 function element(tag, className, ...children) {
@@ -74,10 +73,7 @@ function remember(status, now) {
     stalls = [];
     ownership.length = 0;
   }
-  const newest = status.recent_epochs.reduce((time, epoch) => Math.max(time, epoch.time_millis), -Infinity);
-  // Trust the cluster's clock if it is near ours. Otherwise take the newest epoch for the present.
-  const agrees = Math.abs(Date.now() - newest) < WINDOW_MILLIS || newest === -Infinity;
-  clockOffset = agrees ? 0 : Math.min(clockOffset || Infinity, now - newest);
+  const clockOffset = now - status.time_millis;
   for (const epoch of status.recent_epochs) {
     if (!epochs.has(epoch.epoch)) epochs.set(epoch.epoch, { ...epoch, at: epoch.time_millis + clockOffset });
   }

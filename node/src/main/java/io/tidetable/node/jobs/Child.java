@@ -79,12 +79,12 @@ final class Child {
 
     private void runOnce() throws InterruptedException {
         long startNanos = System.nanoTime();
-        Assignment task = assignment.apply(crashes.hold());
         int exitCode = 1;
         try {
+            Assignment task = assignment.apply(crashes.hold());
             Optional<Process> process = start(task);
             if (process.isPresent()) exitCode = attend(process.get(), task);
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             lastWords = e.toString();
         }
         running = Optional.empty();
@@ -104,7 +104,7 @@ final class Child {
         arguments.add("-XX:ConcGCThreads=" + task.workers());
         // Compilers run ahead of all jobs' workers, and a job that keeps crashing compiles all the time.
         arguments.add("-XX:CICompilerCount=" + Math.max(2, task.workers() / 2));
-        Collections.addAll(arguments, MAIN_CLASS, "job-process", name);
+        Collections.addAll(arguments, SocketHandoff.CHILD_OPTION, MAIN_CLASS, "job-process", name);
         Process process = JavaCommand.with(task.job().resources().memoryBytes(), arguments)
                 .directory(folder.toFile())
                 .redirectErrorStream(true)
@@ -125,6 +125,8 @@ final class Child {
             } while (!process.waitFor(Bulletin.PERIOD));
         } catch (IOException _) {
             // The process has ended, or ends now that its pipe is closed.
+        } catch (RuntimeException e) {
+            LOG.error("cannot inform the process of job '{}', so it ends", name, e);
         }
         int exitCode = process.waitFor();
         log.join(Bulletin.PERIOD);

@@ -1,5 +1,6 @@
 package io.tidetable.node.jobs;
 
+import java.util.UUID;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -24,12 +25,16 @@ import java.nio.file.Path;
 import java.util.function.Consumer;
 
 /**
- * Passes a client's socket from a node to a child, over a Unix socket in the child's folder. The client then talks to the child
+ * Passes a client's socket from a node to a child, over a Unix socket. The client then talks to the child
  * directly: the node copies none of its bytes, and a pause of the node delays none.
  */
 public final class SocketHandoff {
-    /** Relative to the child's working directory, since the path of a Unix socket has 107 bytes at most. */
-    private static final String FILE = "clients.socket";
+    private static final String PROPERTY = "tidetable.handoff";
+
+    /** It sets this node's sockets apart from those of nodes in other containers, whose children may have the same ids. */
+    private static final String NODE_TOKEN = System.getProperty(PROPERTY, UUID.randomUUID().toString());
+
+    static final String CHILD_OPTION = "-D" + PROPERTY + "=" + NODE_TOKEN;
 
     private SocketHandoff() {}
 
@@ -44,9 +49,9 @@ public final class SocketHandoff {
                     .group(client.eventLoop())
                     .channel(EpollDomainSocketChannel.class)
                     .handler(new Closer())
-                    .connect(new DomainSocketAddress("/proc/" + childPid + "/cwd/" + FILE));
+                    .connect(addressOf(childPid));
             var _ = connecting.addListener(_ -> {
-                ChannelFuture sent = connecting.isSuccess()
+                ChannelFuture sent = connecting.isSuccess() && leadsTo(connecting.channel(), childPid)
                         ? connecting
                                 .channel()
                                 .writeAndFlush(((UnixChannel) client).fd())
@@ -61,22 +66,41 @@ public final class SocketHandoff {
 
     /** In the child. It listens until the loops end. */
     public static void receive(EventLoopGroup loops, Consumer<Channel> unregistered) throws IOException {
-        Files.deleteIfExists(Path.of(FILE));
+        long nodePid = ProcessHandle.current().parent().map(ProcessHandle::pid).orElse(-1L);
         ChannelFuture bound = new ServerBootstrap()
                 .group(loops)
                 .channel(EpollServerDomainSocketChannel.class)
                 .childOption(UnixChannelOption.DOMAIN_SOCKET_READ_MODE, DomainSocketReadMode.FILE_DESCRIPTORS)
                 .childHandler(new Closer() {
                     @Override
+                    public void channelActive(ChannelHandlerContext context) {
+                        if (leadsTo(context.channel(), nodePid)) return;
+                        var _ = context.close();
+                    }
+
+                    @Override
                     public void channelRead(ChannelHandlerContext context, Object socket) {
                         unregistered.accept(new EpollSocketChannel(((FileDescriptor) socket).intValue()));
                         var _ = context.close();
                     }
                 })
-                .bind(new DomainSocketAddress(FILE))
+                .bind(addressOf(ProcessHandle.current().pid()))
                 .awaitUninterruptibly();
         if (!bound.isSuccess())
-            throw new IOException("cannot listen on " + Path.of(FILE).toAbsolutePath(), bound.cause());
+            throw new IOException("cannot listen for the node's clients", bound.cause());
+    }
+
+    /** An abstract address, which has no file that could be lost. It has no permissions either, so each side checks the other. */
+    private static DomainSocketAddress addressOf(long childPid) {
+        return new DomainSocketAddress("\0tidetable-" + NODE_TOKEN + "-" + childPid);
+    }
+
+    private static boolean leadsTo(Channel socket, long pid) {
+        try {
+            return ((EpollDomainSocketChannel) socket).peerCredentials().pid() == pid;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     @ChannelHandler.Sharable

@@ -1,5 +1,9 @@
 package io.tidetable.client.internal.jobs;
 
+import io.tidetable.wire.jobs.JobDirectory;
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.function.Function;
 import io.tidetable.client.Futures;
 import io.tidetable.client.RefusedException;
 import io.tidetable.wire.Refusal;
@@ -21,19 +25,23 @@ public final class JointStatus {
 
     private JointStatus() {}
 
-    /** It leaves out the jobs that the account may not read. */
-    public static CompletableFuture<Status> of(Status main, JobClients jobs) {
+    /**
+     * It leaves out the jobs that the account may not read.
+     *
+     * @param jobs asks the job of a name for its own status
+     */
+    public static CompletableFuture<Status> of(Status main, Function<String, CompletableFuture<Status>> jobs) {
         if (main.jobs().size() <= 1) return CompletableFuture.completedFuture(main);
         return reports(main.jobs().subList(1, main.jobs().size()), jobs).thenApply(reports -> merge(main, reports));
     }
 
     /** The named jobs that the account may read, for an account that may not read main. */
     public static CompletableFuture<List<JobStatus>> ofNamed(JobClients jobs) {
-        return reports(jobs.directory().jobs().stream().map(JobStatus::unheard).toList(), jobs)
+        return reports(jobs.directory().jobs().stream().map(JobStatus::unheard).toList(), jobs.main()::status)
                 .thenApply(reports -> reports.stream().map(Report::summary).toList());
     }
 
-    private static CompletableFuture<List<Report>> reports(List<JobStatus> listed, JobClients jobs) {
+    private static CompletableFuture<List<Report>> reports(List<JobStatus> listed, Function<String, CompletableFuture<Status>> jobs) {
         List<CompletableFuture<Optional<Report>>> reports =
                 listed.stream().map(job -> report(job, jobs)).toList();
         return CompletableFuture.allOf(reports.toArray(CompletableFuture<?>[]::new))
@@ -42,13 +50,12 @@ public final class JointStatus {
                         .toList());
     }
 
-    private static CompletableFuture<Optional<Report>> report(JobStatus listed, JobClients jobs) {
+    private static CompletableFuture<Optional<Report>> report(JobStatus listed, Function<String, CompletableFuture<Status>> jobs) {
         var unheard = Optional.of(new Report(listed, Optional.empty()));
-        return jobs.main()
-                .status(listed.name())
+        return jobs.apply(listed.name())
                 .thenApply(status -> status.jobs().isEmpty()
                         ? unheard
-                        : Optional.of(new Report(status.jobs().get(0), Optional.of(status))))
+                        : Optional.of(new Report(status.jobs().get(0).named(listed.name()), Optional.of(status))))
                 .exceptionally(failure -> Futures.cause(failure) instanceof RefusedException refused
                                 && refused.reason() == Refusal.FORBIDDEN
                         ? Optional.empty()
@@ -56,14 +63,15 @@ public final class JointStatus {
                 .completeOnTimeout(unheard, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    /** The status of one job, under its name, and without the others. A job's processes do not know that name. */
+    /** The status of one job, under its name, and without the others. A job's processes do not know that name.
+     * A restart takes a node from every job, so only a cluster's sole job can allow one. */
     public static Status alone(Status status, String name) {
         List<JobStatus> own =
                 status.jobs().stream().limit(1).map(job -> job.named(name)).toList();
         return status.covering(
                 own,
                 status.healthy(),
-                status.readyForRestart(),
+                status.readyForRestart() && name.equals(JobDirectory.MAIN) && status.jobs().size() <= 1,
                 status.problems(),
                 status.problemCodes(),
                 status.nodes());
@@ -78,10 +86,15 @@ public final class JointStatus {
         for (Report report : reports) {
             String job = "job '" + report.summary.name() + "'";
             jobs.add(report.summary);
-            healthy &= report.status.filter(Status::healthy).isPresent();
+            healthy &= isHealthy(report.status, main);
             if (report.status.isPresent()) {
                 report.status.get().problems().forEach(problem -> problems.add(job + ": " + problem));
                 codes.addAll(report.status.get().problemCodes());
+                List<String> missing = missingNodes(report.status.get(), main);
+                if (!missing.isEmpty()) {
+                    problems.add(job + ": the nodes " + missing + " are up, but have not joined this job");
+                    codes.add(Problem.Code.JOB_PROCESS);
+                }
             } else {
                 problems.add(job + " is " + report.summary.state());
                 codes.add(Problem.Code.JOB_PROCESS);
@@ -91,7 +104,7 @@ public final class JointStatus {
                 jobs,
                 healthy,
                 coversAll
-                        && main.readyForRestart()
+                        && healthy && main.readyForRestart()
                         && reports.stream()
                                 .allMatch(report -> report.status
                                         .filter(Status::readyForRestart)
@@ -101,6 +114,22 @@ public final class JointStatus {
                 main.nodes().stream()
                         .map(node -> merge(node, reports, coversAll))
                         .toList());
+    }
+
+    /** Whether a named job has answered, has no fault, and runs on every node that is up. */
+    public static boolean isHealthy(Optional<Status> job, Status main) {
+        return job.filter(status -> status.healthy() && missingNodes(status, main).isEmpty()).isPresent();
+    }
+
+    private static List<String> missingNodes(Status job, Status main) {
+        Set<String> joined = job.nodes().stream()
+                .filter(node -> !node.state().equals("down"))
+                .map(Status.NodeStatus::id)
+                .collect(Collectors.toSet());
+        return main.nodes().stream()
+                .filter(node -> node.state().equals("up") && !joined.contains(node.id()))
+                .map(Status.NodeStatus::id)
+                .toList();
     }
 
     /** A node is drained only when every job says so. A job that cannot say may still need the node. */

@@ -81,6 +81,8 @@ public final class StatusReporter {
                     partitions.shortOfCopies() + " partitions are short of three whole copies"));
         if (!fresh)
             all.add(Problem.Code.STALE.fault("input is more than two intervals behind, so reads are marked stale"));
+        if (state.job().spec().paused())
+            all.add(Problem.Code.JOB.note("the job is paused, and takes no events until you run: job resume"));
         all.addAll(otherProblems);
         JobView view = job.view(
                 heartbeats.values().stream().map(ToController.Heartbeat::job),
