@@ -79,8 +79,8 @@ class FatalCodeTest {
                 case "halt" -> Runtime.getRuntime().halt(8);
                 case "reference" -> exit.accept(9);
                 case "for a while" -> {
-                    if (System.getProperties().get(SHORTAGES) instanceof AtomicInteger left && left.getAndDecrement() > 0)
-                        return fail("matrix");
+                    if (System.getProperties().get(SHORTAGES) instanceof AtomicInteger left
+                            && left.getAndDecrement() > 0) return fail("matrix");
                 }
                 default -> {
                     try {

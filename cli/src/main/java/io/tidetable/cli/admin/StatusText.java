@@ -85,7 +85,9 @@ public final class StatusText {
                 partitions.total(), partitions.recovering(), partitions.shortOfCopies(), partitions.moving());
         add(
                 "Restart     %s",
-                status.readyForRestart() ? "the next node may be restarted" : "wait before you restart a node, until the status of all jobs allows it");
+                status.readyForRestart()
+                        ? "the next node may be restarted"
+                        : "wait before you restart a node, until the status of all jobs allows it");
         add("Recovery    losing a node would take about %.1f s of replay", partitions.recoveryMillis() / 1000.0);
         if (!status.controller().isEmpty()) add("Retries     %s", knownKeys(status.keysKnownSinceMillis()));
         status.recentEpochs().stream()

@@ -1,7 +1,7 @@
 package io.tidetable.cli.node;
 
-import io.tidetable.node.memory.OutOfMemoryExit;
 import io.tidetable.node.Server;
+import io.tidetable.node.memory.OutOfMemoryExit;
 import io.tidetable.tools.settings.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -82,7 +82,8 @@ public final class NodeCommand implements Callable<Integer> {
         try {
             LOG.error("thread {} failed", thread.getName(), cause);
         } finally {
-            if (cause instanceof VirtualMachineError && !OutOfMemoryExit.endedThreadOfJob(cause)) Runtime.getRuntime().halt(1);
+            if (cause instanceof VirtualMachineError && !OutOfMemoryExit.endedThreadOfJob(cause))
+                Runtime.getRuntime().halt(1);
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.tidetable.engine.exec;
 
-import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.engine.RecordedRounds;
@@ -9,6 +8,7 @@ import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.Workers;
 import io.tidetable.core.spi.spill.Block;
 import io.tidetable.engine.guard.Watchdog;
+import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.engine.input.RecordedInput;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.output.ChangeSizes;

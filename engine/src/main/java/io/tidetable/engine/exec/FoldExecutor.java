@@ -1,10 +1,5 @@
 package io.tidetable.engine.exec;
 
-import io.tidetable.engine.heap.JobFrames;
-import java.util.function.Supplier;
-import java.util.Optional;
-import io.tidetable.engine.heap.HeapTurns;
-import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.api.Changes;
 import io.tidetable.core.spi.engine.EncodedUpdates;
 import io.tidetable.core.spi.engine.EpochRun;
@@ -17,6 +12,9 @@ import io.tidetable.engine.flow.Shuffle;
 import io.tidetable.engine.guard.Activity;
 import io.tidetable.engine.guard.DeepStack;
 import io.tidetable.engine.guard.Watchdog;
+import io.tidetable.engine.heap.HeapBudget;
+import io.tidetable.engine.heap.HeapTurns;
+import io.tidetable.engine.heap.JobFrames;
 import io.tidetable.engine.input.Gatherer;
 import io.tidetable.engine.input.RecordBatch;
 import io.tidetable.engine.input.RecordedInput;
@@ -46,6 +44,8 @@ import io.tidetable.wire.RowUpdateReader;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -290,7 +290,8 @@ final class FoldExecutor {
             if (checked && untilCheck-- == 0) check(stage, record, row, context, probe, seed);
             if (feed != null) feed.opening(row, probe, record.address(stage.key()), record.length(stage.key()));
             Throwable failure = context.attempt(record, row, probe, seed);
-            if (failure != null && task.replaying) failure = attemptWithMoreRoom(failure, context, record, row, probe, seed);
+            if (failure != null && task.replaying)
+                failure = attemptWithMoreRoom(failure, context, record, row, probe, seed);
             if (failure == null) {
                 if (feed != null) feed.written(row, Changes.Cause.FOLD);
                 row.commit();
@@ -361,7 +362,11 @@ final class FoldExecutor {
             Throwable first, StageContext context, Slots record, RowEditor row, long probe, long seed) {
         Supplier<@Nullable Throwable> attempt = () -> {
             undo(row);
-            return DeepStack.attempt(() -> activity.heap.cover(HeapBudget.Reserve.SMALL, () -> Optional.ofNullable(context.attempt(record, row, probe, seed))).orElse(null));
+            return DeepStack.attempt(() -> activity.heap
+                    .cover(
+                            HeapBudget.Reserve.SMALL,
+                            () -> Optional.ofNullable(context.attempt(record, row, probe, seed)))
+                    .orElse(null));
         };
         return JobFrames.ranOutOfMemory(first) ? HeapTurns.attempt(attempt) : attempt.get();
     }

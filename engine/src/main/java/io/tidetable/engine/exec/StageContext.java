@@ -1,6 +1,5 @@
 package io.tidetable.engine.exec;
 
-import io.tidetable.engine.heap.HeapBudget;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidetable.api.Context;
 import io.tidetable.api.KeyedFlow;
@@ -8,6 +7,7 @@ import io.tidetable.api.Tuple;
 import io.tidetable.engine.flow.Pipe;
 import io.tidetable.engine.flow.RecordFailedError;
 import io.tidetable.engine.flow.Shuffle;
+import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.engine.plan.EventTimeBuffer;
 import io.tidetable.engine.plan.OutdatedFiring;
 import io.tidetable.engine.plan.Plan;

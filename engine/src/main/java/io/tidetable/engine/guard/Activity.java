@@ -1,7 +1,7 @@
 package io.tidetable.engine.guard;
 
-import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.core.spi.engine.YieldingThread;
+import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.tuple.Slots;

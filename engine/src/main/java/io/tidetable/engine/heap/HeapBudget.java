@@ -76,7 +76,9 @@ public final class HeapBudget {
     public @Nullable Throwable takeFailure(@Nullable Throwable thrown) {
         if (!ranOut) return thrown;
         nextRecord();
-        return thrown instanceof OutOfMemoryError ? thrown : new JobHeapError("the job's code ran out of heap, and caught the error");
+        return thrown instanceof OutOfMemoryError
+                ? thrown
+                : new JobHeapError("the job's code ran out of heap, and caught the error");
     }
 
     /** @throws JobHeapError if the job's code may not go on to allocate that much more */
@@ -89,7 +91,8 @@ public final class HeapBudget {
         long taken = allocated - startBytes + comingBytes;
         if (!canFree(comingBytes + Math.clamp(taken, Reserve.SMALL.bytes, reserve.bytes))) {
             noteRefusal();
-            throw new JobHeapError("the job's code needs more of the heap of %d MiB than can be spared".formatted(HEAP_BYTES >> 20));
+            throw new JobHeapError(
+                    "the job's code needs more of the heap of %d MiB than can be spared".formatted(HEAP_BYTES >> 20));
         }
         checkedBytes = allocated;
     }

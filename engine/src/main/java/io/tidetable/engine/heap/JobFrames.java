@@ -1,7 +1,7 @@
 package io.tidetable.engine.heap;
 
-import java.util.List;
 import io.tidetable.engine.memory.RowMemoryError;
+import java.util.List;
 
 /** Tells from a stack whether a job's code is to blame for running out of memory. */
 public final class JobFrames {

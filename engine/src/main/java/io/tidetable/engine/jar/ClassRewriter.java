@@ -40,14 +40,21 @@ final class ClassRewriter {
     private static final ClassDesc LIBRARIES = ClassDesc.of(NativeLibraries.class.getName());
     private static final ClassDesc STREAM = ClassDesc.of(Stream.class.getName());
 
-    private static final Set<String> EXITS = Set.of("java.lang.System.exit", "java.lang.Runtime.exit", "java.lang.Runtime.halt");
+    private static final Set<String> EXITS =
+            Set.of("java.lang.System.exit", "java.lang.Runtime.exit", "java.lang.Runtime.halt");
     private static final Set<String> LOADS = Set.of("java.lang.System.load", "java.lang.Runtime.load");
     private static final Set<String> STREAMS_OF_NEW_OBJECTS = Set.of("boxed", "mapToObj", "generate", "iterate");
 
     /** Tight loops call these. Those of their methods that return a number keep no object. */
     private static final Set<String> VALUE_CLASSES = Set.of(
-            "java/lang/Math", "java/lang/StrictMath", "java/lang/String", "java/lang/Character",
-            "java/lang/Integer", "java/lang/Long", "java/lang/Float", "java/lang/Double");
+            "java/lang/Math",
+            "java/lang/StrictMath",
+            "java/lang/String",
+            "java/lang/Character",
+            "java/lang/Integer",
+            "java/lang/Long",
+            "java/lang/Float",
+            "java/lang/Double");
 
     /** With checks, a longer method might outgrow its jumps of 16 bits. */
     private static final int MAX_CHECKED_CODE_BYTES = 8_000;
@@ -82,7 +89,8 @@ final class ClassRewriter {
         switch (step) {
             case NewPrimitiveArrayInstruction array -> checkArray(array.typeKind(), out);
             case NewReferenceArrayInstruction _ -> checkArray(TypeKind.REFERENCE, out);
-            case NewMultiArrayInstruction array when array.dimensions() > 1 ->
+            case NewMultiArrayInstruction array
+            when array.dimensions() > 1 ->
                 out.dup2()
                         .loadConstant(bytesOf(elementOf(array)))
                         .invokestatic(CALLS, "beforeMatrix", MTD_void.insertParameterTypes(0, CD_int, CD_int, CD_int));
@@ -95,11 +103,13 @@ final class ClassRewriter {
     private static boolean mayAllocate(InvokeInstruction call) {
         String owner = call.owner().asInternalName();
         return owner.startsWith("java")
-                && !(VALUE_CLASSES.contains(owner) && call.typeSymbol().returnType().isPrimitive());
+                && !(VALUE_CLASSES.contains(owner)
+                        && call.typeSymbol().returnType().isPrimitive());
     }
 
     private static void checkArray(TypeKind element, CodeBuilder out) {
-        out.loadConstant(bytesOf(element)).invokestatic(CALLS, "beforeArray", MethodTypeDesc.of(CD_int, CD_int, CD_int));
+        out.loadConstant(bytesOf(element))
+                .invokestatic(CALLS, "beforeArray", MethodTypeDesc.of(CD_int, CD_int, CD_int));
     }
 
     private static TypeKind elementOf(NewMultiArrayInstruction array) {
@@ -120,10 +130,12 @@ final class ClassRewriter {
         String name = call.name().stringValue();
         MethodTypeDesc type = call.typeSymbol();
         if (isOneOf(EXITS, owner, name)) {
-            out.invokestatic(CALLS, "exit", call.opcode() == Opcode.INVOKESTATIC ? type : type.insertParameterTypes(0, owner));
+            out.invokestatic(
+                    CALLS, "exit", call.opcode() == Opcode.INVOKESTATIC ? type : type.insertParameterTypes(0, owner));
             return;
         }
-        if (isOneOf(LOADS, owner, name)) out.invokestatic(LIBRARIES, "ownCopy", MethodTypeDesc.of(CD_String, CD_String));
+        if (isOneOf(LOADS, owner, name))
+            out.invokestatic(LIBRARIES, "ownCopy", MethodTypeDesc.of(CD_String, CD_String));
         out.with(call);
         if (STREAMS_OF_NEW_OBJECTS.contains(name) && type.returnType().equals(STREAM))
             out.invokestatic(CALLS, "checked", MethodTypeDesc.of(STREAM, STREAM));
@@ -132,11 +144,14 @@ final class ClassRewriter {
     /** For a method reference, such as {@code System::exit}. */
     private static void redirect(InvokeDynamicInstruction site, CodeBuilder out) {
         ConstantDesc[] arguments = site.bootstrapArgs().stream()
-                .map(argument -> argument instanceof DirectMethodHandleDesc method && isOneOf(EXITS, method.owner(), method.methodName())
-                        ? MethodHandleDesc.ofMethod(DirectMethodHandleDesc.Kind.STATIC, CALLS, "exit", method.invocationType())
+                .map(argument -> argument instanceof DirectMethodHandleDesc method
+                                && isOneOf(EXITS, method.owner(), method.methodName())
+                        ? MethodHandleDesc.ofMethod(
+                                DirectMethodHandleDesc.Kind.STATIC, CALLS, "exit", method.invocationType())
                         : argument)
                 .toArray(ConstantDesc[]::new);
-        out.invokedynamic(DynamicCallSiteDesc.of(site.bootstrapMethod(), site.name().stringValue(), site.typeSymbol(), arguments));
+        out.invokedynamic(DynamicCallSiteDesc.of(
+                site.bootstrapMethod(), site.name().stringValue(), site.typeSymbol(), arguments));
     }
 
     private static boolean isOneOf(Set<String> methods, ClassDesc owner, String name) {

@@ -1,7 +1,7 @@
 package io.tidetable.engine.jar;
 
-import io.tidetable.engine.heap.JobFrames;
 import io.tidetable.api.Job;
+import io.tidetable.engine.heap.JobFrames;
 import io.tidetable.wire.JobSpec;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -87,7 +87,8 @@ public final class JarLoader extends ClassLoader {
     @Override
     protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
         byte[] code = files.get(name.replace('.', '/') + ".class");
-        if (code == null || ClassRewriter.CALLED.contains(name) || name.startsWith(Job.class.getPackageName() + ".")) return super.loadClass(name, resolve);
+        if (code == null || ClassRewriter.CALLED.contains(name) || name.startsWith(Job.class.getPackageName() + "."))
+            return super.loadClass(name, resolve);
         synchronized (getClassLoadingLock(name)) {
             Class<?> loaded = findLoadedClass(name);
             if (loaded != null) return loaded;

@@ -1,12 +1,12 @@
 package io.tidetable.engine.plan;
 
-import io.tidetable.engine.heap.JobFrames;
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.api.Output;
 import io.tidetable.api.Schema;
 import io.tidetable.api.Source;
 import io.tidetable.api.Table;
+import io.tidetable.engine.heap.JobFrames;
 import io.tidetable.engine.jar.EmptyJob;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;

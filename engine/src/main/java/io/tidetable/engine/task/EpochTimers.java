@@ -110,7 +110,8 @@ public final class EpochTimers {
             Timing.Clock clock = plan.timing().clocks().get(number);
             long time = watermarks.now[number];
             if (watermarks.holdsOthersUnstarted(number))
-                notes.add("source '%s' has no event time yet, so stages in event time wait for its first events".formatted(clock.source()));
+                notes.add("source '%s' has no event time yet, so stages in event time wait for its first events"
+                        .formatted(clock.source()));
             if (time > 0
                     && timeMillis - time - WORTH_TELLING_MILLIS > clock.row().latenessMillis())
                 notes.add("the event time of source '%s' stands at %s, %d s behind batch time"

@@ -1,6 +1,5 @@
 package io.tidetable.engine.task;
 
-import java.util.stream.IntStream;
 import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.shuffle.Inbox;
 import io.tidetable.engine.shuffle.Outbox;
@@ -11,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 
 /**
  * The event times in one epoch on one node. A source's clock is worked out by its owner in the first round. A stage's clock

@@ -1,6 +1,5 @@
 package io.tidetable.gateway.http;
 
-import io.tidetable.wire.jobs.JobStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -10,6 +9,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.jobs.JobStatus;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -44,14 +44,16 @@ final class ClusterMetrics {
     private ClusterMetrics() {}
 
     /** The node's own meters win where a name is taken twice. A node that knows no cluster gives no others. */
-    static byte[] text(MetricSnapshots own, Optional<Status> status, String nodeAddress, boolean ready, boolean allHealthy) {
+    static byte[] text(
+            MetricSnapshots own, Optional<Status> status, String nodeAddress, boolean ready, boolean allHealthy) {
         ClusterMetrics cluster = new ClusterMetrics();
         cluster.flag("ready", "Whether this node serves", ready);
         cluster.flag(
                 "controller_reachable",
                 "Whether this node reaches a controller",
                 status.filter(known -> !known.controller().isEmpty()).isPresent());
-        status.filter(known -> !known.nodes().isEmpty()).ifPresent(known -> cluster.addAll(known, nodeAddress, allHealthy));
+        status.filter(known -> !known.nodes().isEmpty())
+                .ifPresent(known -> cluster.addAll(known, nodeAddress, allHealthy));
         Map<String, MetricSnapshot> byName = new HashMap<>();
         Stream.concat(cluster.metrics.stream(), own.stream())
                 .forEach(metric -> byName.put(metric.getMetadata().getPrometheusName(), metric));
@@ -67,7 +69,10 @@ final class ClusterMetrics {
     private void addAll(Status status, String nodeAddress, boolean allHealthy) {
         flag("healthy", "Whether the cluster has no problem", allHealthy);
         flag("job_healthy", "Whether the job has no problem", status.healthy());
-        flag("job_paused", "Whether the job is paused", status.jobs().stream().limit(1).anyMatch(job -> job.state().equals(JobStatus.PAUSED)));
+        flag(
+                "job_paused",
+                "Whether the job is paused",
+                status.jobs().stream().limit(1).anyMatch(job -> job.state().equals(JobStatus.PAUSED)));
         flag("serving", "Whether the cluster serves", status.serving());
         gauge("job_version", "The version of the running job", status.jobVersion());
         gauge(

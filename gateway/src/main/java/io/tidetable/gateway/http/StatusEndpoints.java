@@ -1,32 +1,31 @@
 package io.tidetable.gateway.http;
 
-import io.tidetable.client.internal.jobs.JointStatus;
-import java.util.stream.Stream;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tidetable.client.Operator;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.internal.jobs.JointStatus;
 import io.tidetable.client.json.StatusJson;
 import io.tidetable.gateway.limits.HeavyWork;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.net.auth.Account;
 import io.tidetable.net.auth.Right;
 import io.tidetable.net.transport.Address;
+import io.tidetable.wire.Status;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.NamedJob;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Status, metrics, probes and the dashboard's files. */
 record StatusEndpoints(HeavyWork work, NodeView node) {
@@ -47,30 +46,41 @@ record StatusEndpoints(HeavyWork work, NodeView node) {
     CompletableFuture<Response> metrics(Operator client, Account account) {
         if (!account.may(Right.READ)) throw Failure.Kind.FORBIDDEN.because(account.lacks(Right.READ));
         List<JobReport> jobs = node.jobs().get().jobs().stream()
-                .map(job -> new JobReport(job, inTime(client.status(job.name())), inTime(client.metrics(job.name(), node.address()))))
+                .map(job -> new JobReport(
+                        job, inTime(client.status(job.name())), inTime(client.metrics(job.name(), node.address()))))
                 .toList();
-        CompletableFuture<?>[] answers = jobs.stream().flatMap(job -> Stream.of(job.status, job.meters)).toArray(CompletableFuture<?>[]::new);
+        CompletableFuture<?>[] answers =
+                jobs.stream().flatMap(job -> Stream.of(job.status, job.meters)).toArray(CompletableFuture<?>[]::new);
         return inTime(client.status(JobDirectory.MAIN))
                 .thenCombine(CompletableFuture.allOf(answers), (status, _) -> status)
-                .thenCompose(status -> work.run(() -> Response.ok(PrometheusTextFormatWriter.CONTENT_TYPE, metricsText(status, jobs))));
+                .thenCompose(status -> work.run(
+                        () -> Response.ok(PrometheusTextFormatWriter.CONTENT_TYPE, metricsText(status, jobs))));
     }
 
     /** A named job's status, and the meters of its process on this node. */
-    private record JobReport(NamedJob job, CompletableFuture<Optional<Status>> status, CompletableFuture<Optional<String>> meters) {}
+    private record JobReport(
+            NamedJob job, CompletableFuture<Optional<Status>> status, CompletableFuture<Optional<String>> meters) {}
 
     private byte[] metricsText(Optional<Status> main, List<JobReport> jobs) {
         boolean allHealthy = main.filter(Status::healthy)
                 .filter(status -> jobs.stream().allMatch(job -> JointStatus.isHealthy(job.status.join(), status)))
                 .isPresent();
-        byte[] own = ClusterMetrics.text(node.registry().getPrometheusRegistry().scrape(), main, node.address(), node.ready().getAsBoolean(), allHealthy);
+        byte[] own = ClusterMetrics.text(
+                node.registry().getPrometheusRegistry().scrape(),
+                main,
+                node.address(),
+                node.ready().getAsBoolean(),
+                allHealthy);
         if (jobs.isEmpty()) return own;
         var all = new JointMetrics();
         all.add(JobDirectory.MAIN, new String(own, StandardCharsets.UTF_8));
         for (JobReport report : jobs) {
             Optional<Status> status = report.status.join();
             Optional<String> meters = report.meters.join();
-            String process = Address.parse(node.address()).plus(report.job.portOffset()).toString();
-            boolean ready = meters.isPresent() && status.filter(known -> !known.controller().isEmpty()).isPresent();
+            String process =
+                    Address.parse(node.address()).plus(report.job.portOffset()).toString();
+            boolean ready = meters.isPresent()
+                    && status.filter(known -> !known.controller().isEmpty()).isPresent();
             byte[] figures = ClusterMetrics.text(new MetricSnapshots(), status, process, ready, allHealthy);
             all.add(report.job.name(), meters.orElse(""));
             all.add(report.job.name(), new String(figures, StandardCharsets.UTF_8));

@@ -1,6 +1,5 @@
 package io.tidetable.node.jobs;
 
-import java.util.UUID;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -20,8 +19,7 @@ import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.channel.unix.UnixChannelOption;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
@@ -32,7 +30,8 @@ public final class SocketHandoff {
     private static final String PROPERTY = "tidetable.handoff";
 
     /** It sets this node's sockets apart from those of nodes in other containers, whose children may have the same ids. */
-    private static final String NODE_TOKEN = System.getProperty(PROPERTY, UUID.randomUUID().toString());
+    private static final String NODE_TOKEN =
+            System.getProperty(PROPERTY, UUID.randomUUID().toString());
 
     static final String CHILD_OPTION = "-D" + PROPERTY + "=" + NODE_TOKEN;
 
@@ -86,8 +85,7 @@ public final class SocketHandoff {
                 })
                 .bind(addressOf(ProcessHandle.current().pid()))
                 .awaitUninterruptibly();
-        if (!bound.isSuccess())
-            throw new IOException("cannot listen for the node's clients", bound.cause());
+        if (!bound.isSuccess()) throw new IOException("cannot listen for the node's clients", bound.cause());
     }
 
     /** An abstract address, which has no file that could be lost. It has no permissions either, so each side checks the other. */

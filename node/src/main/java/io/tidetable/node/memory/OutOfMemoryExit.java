@@ -14,7 +14,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 
@@ -37,7 +36,8 @@ public final class OutOfMemoryExit {
     private static final int EXHAUSTED_THREADS = 4;
 
     /** Its pointers are plain numbers, so that the call allocates nothing. */
-    private static final FunctionDescriptor CALLBACK = FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_LONG);
+    private static final FunctionDescriptor CALLBACK =
+            FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_LONG);
 
     private static boolean readingStack;
 
@@ -48,7 +48,11 @@ public final class OutOfMemoryExit {
         try (Arena arena = Arena.ofConfined()) {
             Path jvm = Path.of(System.getProperty("java.home"), "lib", "server", System.mapLibraryName("jvm"));
             MemorySegment result = arena.allocate(ADDRESS);
-            call(SymbolLookup.libraryLookup(jvm, arena).findOrThrow("JNI_GetCreatedJavaVMs"), result, 1, arena.allocate(JAVA_INT));
+            call(
+                    SymbolLookup.libraryLookup(jvm, arena).findOrThrow("JNI_GetCreatedJavaVMs"),
+                    result,
+                    1,
+                    arena.allocate(JAVA_INT));
             MemorySegment vm = result.get(ADDRESS, 0);
             call(function(vm, GET_ENV), vm, result, JVMTI_VERSION_1_2);
             MemorySegment tool = result.get(ADDRESS, 0);
@@ -67,7 +71,8 @@ public final class OutOfMemoryExit {
 
     private static MemorySegment callback() {
         try {
-            MethodHandle target = MethodHandles.lookup().findStatic(OutOfMemoryExit.class, "exhausted", CALLBACK.toMethodType());
+            MethodHandle target =
+                    MethodHandles.lookup().findStatic(OutOfMemoryExit.class, "exhausted", CALLBACK.toMethodType());
             MemorySegment stub = Linker.nativeLinker().upcallStub(target, CALLBACK, Arena.global());
             // The first call links the stub. On a full heap that would fail, and so call the stub again without end.
             Linker.nativeLinker().downcallHandle(stub, CALLBACK).invokeExact(0L, 0L, EXHAUSTED_THREADS, 0L, 0L);

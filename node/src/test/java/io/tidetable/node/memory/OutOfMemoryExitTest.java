@@ -33,13 +33,20 @@ class OutOfMemoryExitTest {
     void theProcessEndsWhenItsOwnCodeRunsOutOfHeap(int bytes) throws Exception {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx64m", "-XX:+UseZGC", "--enable-native-access=ALL-UNNAMED",
-                        "-cp", System.getProperty("java.class.path"),
-                        Swallower.class.getName(), Integer.toString(bytes))
+                        "-Xmx64m",
+                        "-XX:+UseZGC",
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Swallower.class.getName(),
+                        Integer.toString(bytes))
                 .redirectErrorStream(true)
                 .start();
 
-        assertThat(process.getInputStream()).asString(StandardCharsets.UTF_8).contains("Java heap space").doesNotContain("swallowed");
+        assertThat(process.getInputStream())
+                .asString(StandardCharsets.UTF_8)
+                .contains("Java heap space")
+                .doesNotContain("swallowed");
         assertThat(process.waitFor()).isEqualTo(3);
     }
 }

@@ -143,12 +143,15 @@ public final class Incarnation {
 
     private static NodeConfig config(World world, Peer peer, int index) {
         Setup setup = world.setup;
+        List<String> ownSeeds = world.servers.get(index).ownSeeds;
         return new NodeConfig(
                 peer,
-                world.servers.stream()
-                        .limit(setup.seeds())
-                        .map(server -> server.name)
-                        .toList(),
+                !ownSeeds.isEmpty()
+                        ? ownSeeds
+                        : world.servers.stream()
+                                .limit(setup.seeds())
+                                .map(server -> server.name)
+                                .toList(),
                 world.servers.get(index).weight,
                 "rack" + index % Math.max(3, setup.nodes() - setup.partitions() % 4),
                 new NodeConfig.Founding(setup.partitions(), setup.intervalMillis(), world.software.founding()),

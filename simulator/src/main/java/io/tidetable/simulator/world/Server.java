@@ -31,6 +31,9 @@ public final class Server {
     public final DamageLog damage = new DamageLog();
     /** Counts from its next incarnation. */
     public double weight = 1;
+
+    /** If there are any, they replace the founders as its seeds. */
+    public List<String> ownSeeds = List.of();
     /** Counts from its next incarnation. */
     public Sources sources = Sources.NONE;
 

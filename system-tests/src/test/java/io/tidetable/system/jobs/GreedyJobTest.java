@@ -29,7 +29,8 @@ class GreedyJobTest {
     static void start() throws IOException {
         Path jar = LedgerJob.writeJar(GreedyJob.class, folder.resolve("greedy.jar"));
         var options = LocalCluster.Options.DEFAULTS.with("partitions", 8).with("empty-main", true);
-        teams = new Teams(LocalCluster.start(folder.resolve("cluster"), options, List.of("env", "_JAVA_OPTIONS=-Xmx512m")), jar);
+        teams = new Teams(
+                LocalCluster.start(folder.resolve("cluster"), options, List.of("env", "_JAVA_OPTIONS=-Xmx512m")), jar);
         teams.run("job", "deploy", jar).json();
     }
 
@@ -46,12 +47,15 @@ class GreedyJobTest {
     @ParameterizedTest
     @ValueSource(strings = {"array", "presized", "blocks", "entries", "stream", "exit"})
     void theEventBecomesADeadLetter(String way) throws IOException {
-        try (Tidetable client = Tidetable.connect(teams.cluster().clientOptions().withTimeout(Teams.PATIENCE))) {
+        try (Tidetable client =
+                Tidetable.connect(teams.cluster().clientOptions().withTimeout(Teams.PATIENCE))) {
             int before = letters();
 
             Teams.add(client, way, 0, List.of(way, "beside " + way), 1).join();
 
-            assertThat(Teams.sums(client, "sums")).containsEntry("beside " + way, 1L).doesNotContainKey(way);
+            assertThat(Teams.sums(client, "sums"))
+                    .containsEntry("beside " + way, 1L)
+                    .doesNotContainKey(way);
             assertThat(letters()).isEqualTo(before + 1);
         }
     }
@@ -59,7 +63,8 @@ class GreedyJobTest {
     @ParameterizedTest
     @ValueSource(strings = {"blocks", "exit", "crash"})
     void theDeployIsRefused(String way) {
-        assertThat(teams.run("job", "deploy", teams.jar(), "--param", "define=" + way).error())
+        assertThat(teams.run("job", "deploy", teams.jar(), "--param", "define=" + way)
+                        .error())
                 .containsPattern("heap|exit code 1");
     }
 

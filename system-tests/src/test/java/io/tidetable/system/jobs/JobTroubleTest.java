@@ -122,6 +122,22 @@ class JobTroubleTest {
         assertThat(Teams.childrenOf(node)).hasSize(2);
     }
 
+    @Test
+    void clientsReachAJobByNoFileThatTheScrubCannotRepair() throws IOException {
+        for (ProcessHandle process : teams.processesOf("good"))
+            try (var files = Files.newDirectoryStream(Path.of("/proc/" + process.pid() + "/cwd"))) {
+                for (Path file : files)
+                    if (!Files.isRegularFile(file) && !Files.isDirectory(file)) Files.deleteIfExists(file);
+            }
+
+        try (Tidetable client = teams.connect()) {
+            for (int key = 0; key < 20; key++)
+                client.session().update(Update.of("good", "reached-" + key).set("sum", key));
+            client.job("good").session().sync();
+            assertThat(Teams.sums(client, "good")).containsEntry("reached-19", 19L);
+        }
+    }
+
     private static void signal(String name, LocalNode node) throws IOException, InterruptedException {
         assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + node.pid())
                         .start()

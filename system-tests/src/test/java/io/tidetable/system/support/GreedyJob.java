@@ -36,7 +36,10 @@ public final class GreedyJob implements Job {
                 for (long number = 0; number < HUGE; number++) entries.put(number, "entry " + number);
             }
             case "stream" -> {
-                return LongStream.range(0, HUGE).boxed().collect(Collectors.toSet()).size();
+                return LongStream.range(0, HUGE)
+                        .boxed()
+                        .collect(Collectors.toSet())
+                        .size();
             }
             case "exit" -> System.exit(1);
             case "crash" -> crash();

@@ -1,15 +1,15 @@
 package io.tidetable.system.support;
 
-import java.util.Collections;
-import java.nio.ByteBuffer;
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
@@ -86,7 +86,10 @@ public final class TeamJob implements Job {
     private static void cause(String trouble) {
         if (trouble.equals("crash")) crash();
         // Only code of the JDK runs here, so no check of the heap can stop it.
-        if (trouble.equals("memory")) Collections.nCopies(Integer.MAX_VALUE, 1 << 10).stream().map(ByteBuffer::allocate).forEach(HOARD::add);
+        if (trouble.equals("memory"))
+            Collections.nCopies(Integer.MAX_VALUE, 1 << 10).stream()
+                    .map(ByteBuffer::allocate)
+                    .forEach(HOARD::add);
         while (true) Thread.onSpinWait();
     }
 

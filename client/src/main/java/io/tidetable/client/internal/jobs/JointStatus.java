@@ -1,20 +1,20 @@
 package io.tidetable.client.internal.jobs;
 
-import io.tidetable.wire.jobs.JobDirectory;
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.function.Function;
 import io.tidetable.client.Futures;
 import io.tidetable.client.RefusedException;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JobStatus;
 import io.tidetable.wire.view.Problem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Completes the status of main with what each named job says of itself. */
 public final class JointStatus {
@@ -41,7 +41,8 @@ public final class JointStatus {
                 .thenApply(reports -> reports.stream().map(Report::summary).toList());
     }
 
-    private static CompletableFuture<List<Report>> reports(List<JobStatus> listed, Function<String, CompletableFuture<Status>> jobs) {
+    private static CompletableFuture<List<Report>> reports(
+            List<JobStatus> listed, Function<String, CompletableFuture<Status>> jobs) {
         List<CompletableFuture<Optional<Report>>> reports =
                 listed.stream().map(job -> report(job, jobs)).toList();
         return CompletableFuture.allOf(reports.toArray(CompletableFuture<?>[]::new))
@@ -50,7 +51,8 @@ public final class JointStatus {
                         .toList());
     }
 
-    private static CompletableFuture<Optional<Report>> report(JobStatus listed, Function<String, CompletableFuture<Status>> jobs) {
+    private static CompletableFuture<Optional<Report>> report(
+            JobStatus listed, Function<String, CompletableFuture<Status>> jobs) {
         var unheard = Optional.of(new Report(listed, Optional.empty()));
         return jobs.apply(listed.name())
                 .thenApply(status -> status.jobs().isEmpty()
@@ -71,7 +73,9 @@ public final class JointStatus {
         return status.covering(
                 own,
                 status.healthy(),
-                status.readyForRestart() && name.equals(JobDirectory.MAIN) && status.jobs().size() <= 1,
+                status.readyForRestart()
+                        && name.equals(JobDirectory.MAIN)
+                        && status.jobs().size() <= 1,
                 status.problems(),
                 status.problemCodes(),
                 status.nodes());
@@ -104,7 +108,8 @@ public final class JointStatus {
                 jobs,
                 healthy,
                 coversAll
-                        && healthy && main.readyForRestart()
+                        && healthy
+                        && main.readyForRestart()
                         && reports.stream()
                                 .allMatch(report -> report.status
                                         .filter(Status::readyForRestart)
@@ -118,7 +123,9 @@ public final class JointStatus {
 
     /** Whether a named job has answered, has no fault, and runs on every node that is up. */
     public static boolean isHealthy(Optional<Status> job, Status main) {
-        return job.filter(status -> status.healthy() && missingNodes(status, main).isEmpty()).isPresent();
+        return job.filter(
+                        status -> status.healthy() && missingNodes(status, main).isEmpty())
+                .isPresent();
     }
 
     private static List<String> missingNodes(Status job, Status main) {

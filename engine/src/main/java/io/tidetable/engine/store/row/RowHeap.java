@@ -1,8 +1,8 @@
 package io.tidetable.engine.store.row;
 
-import io.tidetable.engine.memory.RowMemoryError;
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Longs;
+import io.tidetable.engine.memory.RowMemoryError;
 import io.tidetable.engine.memory.StackRoom;
 import io.tidetable.engine.memory.Warmer;
 import java.util.Arrays;

@@ -1,0 +1,11 @@
+# A new node never joined a named job
+
+Found by a model testing the core.
+
+**How it showed.** The eleventh node's process for a job was no member after a minute, and `status` was healthy.
+
+**Cause.** A member named the controller to a joining node only if the controller was not among the member's own seeds. A job's processes have different seeds.
+
+**Fix.** A member always names the controller, which costs one small message for each request to join. That also covers `main` with differing seeds, and a node that returns at a new address. The joint status now has a fault for a node that is up and has not joined a job.
+
+**Test.** `OtherSeedsTest`, for which a simulated node can have seeds of its own, and `JointStatusTest.aNodeThatHasNotJoinedAJobIsAFault`.
