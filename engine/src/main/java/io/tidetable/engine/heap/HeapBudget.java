@@ -105,6 +105,7 @@ public final class HeapBudget {
     }
 
     /** They hold replaced versions of the job. The JVM promises to clear them only before it refuses an allocation. */
+    @SuppressWarnings("ReachabilityFenceUsage") // The fence only keeps the compiler from dropping the allocation.
     private void clearSoftReferences() {
         try {
             Reference.reachabilityFence(new long[(int) Math.min(HEAP_BYTES / Long.BYTES, Integer.MAX_VALUE - 8)]);
