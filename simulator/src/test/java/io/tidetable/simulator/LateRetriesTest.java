@@ -1,5 +1,6 @@
 package io.tidetable.simulator;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -80,6 +81,16 @@ class LateRetriesTest extends SmallEpochs {
         restartAll();
         assertExpired(add(0, madeMillis));
         assertThat(countNow()).isEqualTo(3 + events);
+    }
+
+    @Test
+    void expectedToFailSoIsOneWithoutATime() {
+        add(0, UNTIMED);
+        runEpochs(10);
+        world.servers.forEach(server -> server.handicaps.mostKeyBytes = 0);
+        runEpochs(10);
+        Reply retry = add(0, UNTIMED);
+        assertThatThrownBy(() -> assertThat(retry).isNotInstanceOf(Reply.Saved.class)).isInstanceOf(AssertionError.class);
     }
 
     @Test
