@@ -1,8 +1,8 @@
 package io.tidetable.simulator;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.core.wal.RequestId;
 import io.tidetable.simulator.job.Extra;
@@ -90,7 +90,8 @@ class LateRetriesTest extends SmallEpochs {
         world.servers.forEach(server -> server.handicaps.mostKeyBytes = 0);
         runEpochs(10);
         Reply retry = add(0, UNTIMED);
-        assertThatThrownBy(() -> assertThat(retry).isNotInstanceOf(Reply.Saved.class)).isInstanceOf(AssertionError.class);
+        assertThatThrownBy(() -> assertThat(retry).isNotInstanceOf(Reply.Saved.class))
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

@@ -1,0 +1,17 @@
+# What the fixes of 0.8.0 cost
+
+    taskset -c 16-27 bin/tidetable scenario viral --server-cores 0-11 --scale 0.5 --viewers 2000000 --videos 200000 --warmup 40 --seconds 25
+
+The two builds ran in turn, on 32 virtual AMD EPYC cores that ran nothing else. All six runs held the service levels, with no wrong answer.
+
+| | 1a965caa (0.7.0) | 1eb25956 |
+| --- | --- | --- |
+| read p99, ms | 3.1, 3.3, 3.0 | 2.8, 5.5, 3.3 |
+| update p99, ms | 9.7, 10.6, 10.0 | 10.0, 14.1, 10.9 |
+| freshness p99, ms | 606, 606, 610 | 610, 623, 602 |
+| CPU seconds of nodes and generator | 982, 886, 927 | 916, 931, 945 |
+| seconds for which the cores waited for their host | 9, 2, 1 | 11, 32, 9 |
+
+Processor time is unchanged. The median update p99 is 8% higher, and just above the old range. The new build's runs also waited longer for their host, so these runs cannot tell whether the fixes caused that.
+
+1eb25956 has the fixes of cold rows, feeds, sessions and renamed fields. It lacks the guard that keeps a job's code from ending its process. Kafka, HTTP, backups and `ingest` were not measured.
