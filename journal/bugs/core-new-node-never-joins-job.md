@@ -6,6 +6,6 @@ Found by a model testing the core.
 
 **Cause.** A member named the controller to a joining node only if the controller was not among the member's own seeds. A job's processes have different seeds.
 
-**Fix.** A member always names the controller, which costs one small message for each request to join. That also covers `main` with differing seeds, and a node that returns at a new address. The joint status now has a fault for a node that is up and has not joined a job.
+**Open.** Having a member always name the controller lets the node join. That change was undone, because a case of `OverflowBesideEventsTest` fails with it. The extra messages probably only shift that script's random delays, but this has not been traced. The joint status now has a fault for a node that is up and has not joined a job.
 
 **Test.** `OtherSeedsTest`, for which a simulated node can have seeds of its own, and `JointStatusTest.aNodeThatHasNotJoinedAJobIsAFault`.

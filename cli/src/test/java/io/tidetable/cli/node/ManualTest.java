@@ -8,6 +8,7 @@ import io.tidetable.wire.view.Problem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -57,7 +58,10 @@ class ManualTest {
     @Test
     void listsEveryProblemCode() throws IOException {
         String page = Files.readString(Path.of("../docs/monitoring.md"));
-        assertThat(Problem.Code.values()).allMatch(code -> page.contains("`" + code + "`"));
+        for (Problem.Code code : Problem.Code.values()) {
+            String asInJson = code.name().toLowerCase(Locale.ROOT);
+            assertThat(page).contains("`" + asInJson + "`");
+        }
     }
 
     private static Map<String, String> documentedDefaults() throws IOException {
