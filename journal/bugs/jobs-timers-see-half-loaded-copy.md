@@ -11,6 +11,6 @@ The hold is not released at the memory limit, since that would give wrong rows. 
 
 **Cost.** Timers, expiry reports and those updates wait for a load.
 
-**Elsewhere.** The pump now lets its batches commit before it closes the gate again, so large epochs cannot starve other work. Still open: an update that is saved just before a deploy adds or changes a copy is applied in the new job's first epoch, and its change looks up that copy before the load. `FeedGateTest` has that case as expected to fail.
+**Elsewhere.** The pump now lets its batches commit before it closes the gate again, so large epochs cannot starve other work. [An update that is saved just before a deploy](jobs-update-before-deploy-sees-empty-copy.md) needed a fix of its own.
 
 **Test.** `FeedGateTest`.

@@ -1,7 +1,13 @@
-# A running `import --no-changes` misses the copies of its table
+# A running `import --no-changes` missed the copies of its table
 
 Found by a model testing the running system.
 
-**Cause:** the import goes on after a deploy has published the table.
+**How it showed.** A deploy published a table during such an import. The copy lacked the later rows, and its reads were fresh.
 
-**Open.** `PublishedTableTest` has a case that is expected to fail.
+**Cause.** Such rows made no change at all. Only the command refused a published table, and only as it started.
+
+**Fix.** The rows are published, and are still no change for the job's own steps. The command's refusal is gone. Refusing the batches on the nodes was rejected, since it would leave half an import.
+
+**Cost.** One record in `TABLE_feed` for each such row that differs.
+
+**Test.** `PublishedTableTest.anImportWithoutChangesReachesTheCopiesAlone`.

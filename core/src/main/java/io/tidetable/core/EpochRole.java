@@ -64,12 +64,14 @@ final class EpochRole implements Role {
                 tickedIn = state.routingVersion();
                 lastTick = tick.tick();
                 bulkAlone = tick.quotas().bulkAlone();
+                ingest.gatedTables().ticked(tick.version());
                 ingest.tick(tick);
             }
             case ToExecutor.Opening opening -> {
                 // Bulk input that is alone is routed while an epoch runs, and has no live input to give way to.
                 if (!bulkAlone) workers.holdBackground(state.intervalNanos());
                 openedEpoch = opening.epoch().epoch();
+                ingest.gatedTables().close(opening.closing());
                 executor.open(opening.unpack(state.layout().owners()));
             }
             case ToExecutor.Records records -> executor.stage(from, records);

@@ -3,6 +3,7 @@ package io.tidetable.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.api.Job;
+import io.tidetable.core.spi.engine.CopyNews;
 import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.PackedReader;
@@ -16,10 +17,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -173,16 +174,39 @@ class PublishedTableTest {
         assertThat(records()).hasSize(3);
     }
 
-    /** Shows an open bug: only the command refuses such an import, and only as it starts. */
     @Test
-    void expectedToFailAnImportWithoutChangesReachesTheCopies() {
-        rig.deploy(upstream(New.class, 60, false));
+    void anImportWithoutChangesReachesTheCopiesAlone() {
+        rig.deploy(job -> {
+            var viewers = job.table("viewers");
+            viewers.publish(Duration.ofHours(1), viewers.choice("state", New.class));
+            var notes = job.table("notes");
+            var count = notes.integer("count");
+            viewers.changes().keyBy(viewers.changes().key()).fold("note", notes, (_, row, _) -> row.add(count, 1));
+        });
         rig.send("import:viewers", BatchKind.DATED_ROWS, Packing.pack("bob", Deadlines.NEVER))
                 .commit();
         assertThat(rig.read("viewers", "bob")).isNotNull();
 
-        Set<Object> copy = copy();
-        Assertions.assertThatThrownBy(() -> assertThat(copy).contains("bob")).isInstanceOf(AssertionError.class);
+        assertThat(copy()).contains("bob");
+        assertThat(rig.read("notes", "bob")).isNull();
+    }
+
+    @Test
+    void anUpdateThatADeployHasOvertakenMakesADeadLetterAndNoLookUp() {
+        rig.deploy(job -> {
+            var viewers = job.table("viewers");
+            viewers.choice("state", New.class);
+            var staff = job.copyOf("theirs", "staff");
+            staff.integer("level");
+            var key = viewers.changes().key();
+            viewers.changes().keyBy(key).lookUp("check", staff, (_, _, _) -> {});
+        });
+        rig.copies = new CopyNews(Map.of(), true);
+        rig.update("viewers", "ann", BAN).commit();
+
+        assertThat(rig.read("viewers", "ann")).isNotNull();
+        assertThat(rig.scan("dead_letters", rig.committed)).hasSize(1);
+        rig.recoverAll();
     }
 
     private boolean isUnfinished() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.tidetable.api.Job;
 import io.tidetable.core.spi.engine.ColdRows;
+import io.tidetable.core.spi.engine.CopyNews;
 import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.core.spi.engine.Program;
@@ -68,6 +69,7 @@ final class Rig implements AutoCloseable {
     List<EpochRun.StreamHash> finished = List.of();
     boolean afterStop;
     long timersMillis = Long.MAX_VALUE;
+    CopyNews copies = CopyNews.NONE;
     ShuffleBudget shuffleBudget = ShuffleBudget.UNLIMITED;
 
     /** False to have updates meet the rows of their own epoch, as in earlier releases. */
@@ -193,6 +195,7 @@ final class Rig implements AutoCloseable {
                     tasks.add(new Program.Task(partition, updatesOf(partition.partition())));
             runs.add(program.begin(opened, time(opened), tasks, routing, workers));
             runs.getLast().inform(new TimeNews(holds, finished, afterStop, timersMillis));
+            runs.getLast().inform(copies);
             if (tellsParent) runs.getLast().succeed(time(committed));
             runs.getLast().limit(shuffleBudget, memoryBytes, spill);
             if (memoryBytes != Long.MAX_VALUE) runs.getLast().listen(new Sections());

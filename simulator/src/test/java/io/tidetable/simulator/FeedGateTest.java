@@ -24,7 +24,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
-import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +35,7 @@ class FeedGateTest extends Script {
     private static final String PLAYS = "plays";
 
     private static final int WITH_STAFF = 5;
+    private static final int WITH_DAYS = 9;
 
     private int updates;
 
@@ -59,6 +59,12 @@ class FeedGateTest extends Script {
                 .keyBy(key)
                 .fold("miss" + stages[0], missed, (_, row, _) -> row.add(misses, 1));
         check.accept(bans.changes(), bans.changes().key());
+        if (job.intParameter("version", 1) == WITH_DAYS) {
+            bans.changes().after(bans.integer("days"));
+            var extended = job.table("extended");
+            var times = extended.integer("times");
+            bans.changes().keyBy(bans.changes().key()).fold("extend", extended, (_, row, _) -> row.add(times, 1));
+        }
         var due = job.table("checks").timer("due");
         check.accept(due.onFire("fire", (timer, _, context) -> context.emit(timer)), due.key());
         var notes = job.table("notes");
@@ -150,12 +156,13 @@ class FeedGateTest extends Script {
         load();
         long epoch = state.committed();
         within(10, () -> state.committed() > epoch);
-        List<Reply> waiting = ask(follower(), batch(PLAYS, true, "ann", 2));
+        Request.Produce packed = batch(PLAYS, true, "ann", 2);
+        List<Reply> waiting = ask(follower(), packed);
         answer(leader(), new AdminRequest.Deploy(0, LedgerJob.deployment(LedgerJob.version(WITH_CENTS))));
         within(10, () -> !waiting.isEmpty());
 
         assertThat(waiting.getFirst()).isInstanceOf(Reply.Refused.class);
-        assertThat(answer(follower(), batch(PLAYS, true, "ann", 2))).isInstanceOf(Reply.Refused.class);
+        assertThat(answer(follower(), packed)).isInstanceOf(Reply.Refused.class);
     }
 
     @Test
@@ -167,19 +174,46 @@ class FeedGateTest extends Script {
         assertThat(answer(follower(), batch(BANS, false, new byte[0]))).isInstanceOf(Reply.Committed.class);
     }
 
-    /** Shows an open bug: the update was saved before the gate closed, and the new job's first epoch applies it. */
     @Test
-    void expectedToFailAnUpdateJustBeforeADeployDoesNotLookUpTheNewCopy() {
+    void noUpdateAroundADeployLooksUpTheNewCopy() {
         load();
         long epoch = state.committed();
         within(10, () -> state.committed() > epoch);
         assertThat(update("notes", "ann")).isInstanceOf(Reply.Saved.class);
-        assertThat(answer(leader(), new AdminRequest.Deploy(0, LedgerJob.deployment(LedgerJob.version(WITH_STAFF)))))
-                .isInstanceOf(Reply.Done.class);
+        List<Reply> deployed = ask(leader(), deploy(WITH_STAFF));
+        for (int sent = 0; deployed.isEmpty(); sent++) update("notes", "ann", sent % 2 == 0);
         world.timeline.runFor(2 * Timeline.SECOND);
 
-        boolean missed = has("missed", "ann");
-        Assertions.assertThatThrownBy(() -> assertThat(missed).isFalse()).isInstanceOf(AssertionError.class);
+        assertThat(deployed.getFirst()).isInstanceOf(Reply.Done.class);
+        assertThat(has("missed", "ann")).isFalse();
+        assertThat(status().counters().deadLetters()).isZero();
+        feed("feed:staff", true, "ann", 1);
+        world.timeline.runFor(Timeline.SECOND);
+        assertThat(update("notes", "ann")).isInstanceOf(Reply.Saved.class);
+    }
+
+    @Test
+    void aFieldThatACopyGainsChangesOnlyAfterItsLoad() {
+        load();
+        assertThat(answer(leader(), deploy(WITH_DAYS))).isInstanceOf(Reply.Done.class);
+        var loading = FeedPosition.loading(
+                originOf(BANS),
+                FeedPosition.of(state.stream(streamOf(BANS)).state().bytes()));
+        answer(follower(), batch(BANS, loading, new byte[0]));
+
+        ban(3);
+        assertThat(has("extended", "ann")).isFalse();
+        ban(4);
+        assertThat(has("extended", "ann")).isTrue();
+    }
+
+    private void ban(int days) {
+        byte[] event = Packed.sized(new byte[] {3, 'a', 'n', 'n', 1, 0, (byte) (2 * days)});
+        assertThat(answer(follower(), batch(BANS, true, event))).isInstanceOf(Reply.Committed.class);
+    }
+
+    private static AdminRequest.Deploy deploy(int version) {
+        return new AdminRequest.Deploy(0, LedgerJob.deployment(LedgerJob.version(version)));
     }
 
     private void load() {
@@ -201,9 +235,24 @@ class FeedGateTest extends Script {
     }
 
     private Request.Produce batch(String source, boolean whole, byte[] event) {
-        var stream = new StreamId(state.job().catalog().sourceIndex(source), Feed.STREAM);
+        return batch(source, new FeedPosition(originOf(source), "", whole), event);
+    }
+
+    private FeedPosition.Origin originOf(String source) {
+        return state.job().catalog().feeds().followed().stream()
+                .filter(feed -> feed.source().equals(source))
+                .map(feed -> new FeedPosition.Origin(7, 1, feed.since()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private StreamId streamOf(String source) {
+        return new StreamId(state.job().catalog().sourceIndex(source), Feed.STREAM);
+    }
+
+    private Request.Produce batch(String source, FeedPosition position, byte[] event) {
+        StreamId stream = streamOf(source);
         long from = state.stream(stream).next();
-        var position = new FeedPosition(new FeedPosition.Origin(7, 1, 1), "", whole);
         return new Request.Produce(
                 0,
                 0,
@@ -219,9 +268,14 @@ class FeedGateTest extends Script {
 
     /** Sets the first field to 1, which for a timer is long past. */
     private Reply update(String table, String name) {
+        return update(table, name, false);
+    }
+
+    private Reply update(String table, String name, boolean deletes) {
         Ledger.Key key = key(table, name);
         var edit = new RowUpdate.Edit(0, false, Ledger.varint(2));
-        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(key.table(), key.bytes(), false, List.of(edit)));
+        byte[] body = RowUpdate.CODEC.encode(
+                new RowUpdate(key.table(), key.bytes(), deletes, deletes ? List.of() : List.of(edit)));
         return answer(owner(partition(key)), new Request.Update(0, 0, 7, ++updates, Request.Update.CALLER_KEY, body));
     }
 

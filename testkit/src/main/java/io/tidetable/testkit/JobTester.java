@@ -195,7 +195,7 @@ public final class JobTester implements AutoCloseable {
         Catalog catalog = TimerDates.dated(engine.describe(spec, previous), lastEpochMillis);
         if (previous != null) {
             Optional<String> problem = new DutyChange(previous.duties(), catalog.duties(), dropped)
-                    .withNewCopies(previous, catalog)
+                    .withCopies(previous, catalog)
                     .problem("deploy", stage -> !rows(stage.heldTable()).isEmpty());
             if (problem.isPresent()) throw new IllegalArgumentException(problem.get());
             List<OutputDeadline> deadlines = partitions.outputDeadlines(previous);

@@ -72,6 +72,17 @@ class DroppedDutiesTest {
     }
 
     @Test
+    void aCopyIsLeftWithoutItsFeedOnlyIfThatIsNamed() {
+        Job idle = job -> job.table("bans").bool("banned");
+        try (var job = new JobTester(own -> own.copyOf("viewers", "bans").bool("banned"))) {
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> job.deploy(idle, Map.of()))
+                    .withMessageEndingWith("deploy with --drop writers:bans");
+            job.deploy(idle, Map.of(), Set.of("writers:bans"));
+        }
+    }
+
+    @Test
     void aRefusedDeployLosesNoRowThatATimerKeeps() {
         Map<String, String> paused = Map.of("timers.paused", "true");
         try (var job = new JobTester(SHOP, paused)) {

@@ -9,6 +9,7 @@ import io.tidetable.wire.jobs.JobNames;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * The schemas that a cluster knows. Tables, sources and fields are numbered by position. They are only ever appended,
@@ -136,6 +137,15 @@ public record Catalog(
         int expiries =
                 sourceIndex(RETRY_PREFIX + EXPIRY_PREFIX + tables.get(table).name());
         return expiries >= 0 && sources.get(expiries).live();
+    }
+
+    /** The numbers of the watched tables that are not copies. */
+    public List<Integer> watchedOwnTables() {
+        return IntStream.range(0, tables.size())
+                .filter(table -> isWatched(table)
+                        && feeds().filling(tables.get(table).name()).isEmpty())
+                .boxed()
+                .toList();
     }
 
     /** Whether the current job keeps a watermark for the source of that number. */

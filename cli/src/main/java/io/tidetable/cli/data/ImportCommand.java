@@ -44,9 +44,6 @@ public final class ImportCommand extends OneTableCommand {
 
     @Override
     public void run(Tidetable client) throws IOException {
-        if (noChanges && client.map().catalog().feeds().publication(table).isPresent())
-            throw new IOException("table '" + table
-                    + "' is published, and other jobs' copies of it need its changes: leave --no-changes out");
         Remarks remarks = options.remarks(this::remark);
         ExportJson lines = new ExportJson(client.table(table), options.json(remarks));
         try (Spool spool = new Spool(client.source(Catalog.IMPORT_PREFIX + table))) {

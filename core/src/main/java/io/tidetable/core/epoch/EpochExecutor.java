@@ -8,6 +8,7 @@ import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.FeedGate;
 import io.tidetable.core.metadata.Layout;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.metadata.decision.StoredBatch;
@@ -107,6 +108,7 @@ public final class EpochExecutor {
             lineage = new EpochLineage(context, open.epoch(), rounds, updates, groups, sender, rows);
             work.listen(lineage);
             work.inform(open.time());
+            work.inform(FeedGate.newsOf(context.state()));
             work.succeed(context.state().recent(1).getFirst().timeMillis());
             work.limit(open.shuffleBudget(), context.tuning().shuffleBytes(), spill);
         }

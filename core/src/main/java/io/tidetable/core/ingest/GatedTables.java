@@ -3,6 +3,7 @@ package io.tidetable.core.ingest;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.FeedGate;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
@@ -13,6 +14,8 @@ public final class GatedTables {
 
     private final Programs programs;
     private volatile IntPredicate gated = _ -> false;
+    private volatile List<Integer> closing = List.of();
+    private long version;
 
     GatedTables(Programs programs) {
         this.programs = programs;
@@ -20,11 +23,22 @@ public final class GatedTables {
 
     /** Any thread. */
     public boolean contains(int table) {
-        return gated.test(table);
+        return gated.test(table) || (!closing.isEmpty() && closing.contains(table));
+    }
+
+    /** Call before the last epoch ahead of a deploy takes its updates. */
+    public void close(List<Integer> tables) {
+        closing = tables;
+    }
+
+    /** The state of a later tick has that deploy, unless it was given up. */
+    public void ticked(long tickVersion) {
+        if (tickVersion <= version) closing = List.of();
     }
 
     /** Only the job's code shows where its changes lead, so all watched tables count until this node has loaded that code. */
     void follow(FeedGate gate, ClusterState state) {
+        version = state.version();
         if (!gate.lacksCopy()) gated = _ -> false;
         else
             gated = programs.ready()

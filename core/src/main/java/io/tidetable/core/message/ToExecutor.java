@@ -46,9 +46,17 @@ public sealed interface ToExecutor extends Message {
             List<String> full)
             implements Order {}
 
-    /** @param manifest the admitted attempts, in the order in which their records are folded */
+    /**
+     * @param manifest the admitted attempts, in the order in which their records are folded
+     * @param closing the tables that take no further updates until the next tick, because a deploy follows this epoch
+     */
     record Open(
-            long version, CommittedEpoch epoch, List<AttemptId> manifest, TimeNews time, ShuffleBudget shuffleBudget) {}
+            long version,
+            CommittedEpoch epoch,
+            List<AttemptId> manifest,
+            TimeNews time,
+            ShuffleBudget shuffleBudget,
+            List<Integer> closing) {}
 
     /**
      * An {@link Open} on its way, with a {@link PackedManifest}.
@@ -62,7 +70,8 @@ public sealed interface ToExecutor extends Message {
             byte[] manifest,
             byte[] input,
             TimeNews time,
-            ShuffleBudget shuffleBudget)
+            ShuffleBudget shuffleBudget,
+            List<Integer> closing)
             implements Order {
         public static Opening of(Open open, List<Peer> owners, List<Decision.Consumed> input, ClusterState state) {
             return new Opening(
@@ -71,11 +80,12 @@ public sealed interface ToExecutor extends Message {
                     PackedManifest.pack(open.manifest, owners),
                     PackedInput.pack(input, state),
                     open.time,
-                    open.shuffleBudget);
+                    open.shuffleBudget,
+                    open.closing);
         }
 
         public Open unpack(List<Peer> owners) {
-            return new Open(version, epoch, PackedManifest.unpack(manifest, owners), time, shuffleBudget);
+            return new Open(version, epoch, PackedManifest.unpack(manifest, owners), time, shuffleBudget, closing);
         }
     }
 

@@ -1,13 +1,17 @@
 package io.tidetable.core.metadata;
 
 import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.core.spi.engine.CopyNews;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.FeedPosition;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -29,8 +33,7 @@ public record FeedGate(List<StreamId> awaited, List<StreamId> silent, boolean la
         List<Feed> feeds = catalog.feeds().followed();
         if (feeds.isEmpty() || state.job().spec().restoring().isPresent()) return OPEN;
         List<Feed> partial = feeds.stream()
-                .filter(feed -> !FeedPosition.isWhole(
-                        feed, state.stream(streamOf(feed, catalog)).state().bytes()))
+                .filter(feed -> !FeedPosition.isWhole(feed, positionOf(feed, catalog, state)))
                 .sorted(Comparator.comparing(feed -> !feed.fillsCopy()))
                 .toList();
         if (partial.isEmpty()) return OPEN;
@@ -40,6 +43,37 @@ public record FeedGate(List<StreamId> awaited, List<StreamId> silent, boolean la
                 streamsOf(partial, isAwaited, catalog),
                 streamsOf(feeds, isSilent, catalog),
                 partial.getFirst().fillsCopy());
+    }
+
+    /** For the next epoch. */
+    public static CopyNews newsOf(ClusterState state) {
+        if (!of(state).lacksCopy()) return CopyNews.NONE;
+        Catalog catalog = state.job().catalog();
+        Map<Integer, List<Integer>> newFields = new HashMap<>();
+        for (Feed feed : catalog.feeds().followed()) {
+            Optional<FeedPosition> at = FeedPosition.of(positionOf(feed, catalog, state));
+            if (!feed.fillsCopy() || at.isEmpty()) continue;
+            int table = catalog.tableIndex(feed.copy());
+            List<String> names = catalog.tables().get(table).fields().stream()
+                    .map(Catalog.Field::name)
+                    .toList();
+            newFields.put(
+                    table,
+                    catalog.feeds().fieldsAdded(feed, at.get().loadedSince()).stream()
+                            .map(names::indexOf)
+                            .toList());
+        }
+        return new CopyNews(newFields, state.committed() < state.job().firstEpoch());
+    }
+
+    /** The tables whose changes might look up a copy that is not loaded, if a job with that catalog were deployed now. */
+    public static List<Integer> tablesAtRisk(Catalog next, ClusterState state) {
+        boolean lacksCopy = next.feeds().followed().stream()
+                .anyMatch(feed -> feed.fillsCopy() && !FeedPosition.isWhole(feed, positionOf(feed, next, state)));
+        if (!lacksCopy) return List.of();
+        return next.watchedOwnTables().stream()
+                .filter(table -> table < state.job().catalog().tables().size())
+                .toList();
     }
 
     /** Whether a batch with that position was packed before a deploy changed its feed's fields. It would give defaults for the new ones. */
@@ -62,6 +96,10 @@ public record FeedGate(List<StreamId> awaited, List<StreamId> silent, boolean la
 
     private static List<StreamId> streamsOf(List<Feed> feeds, Predicate<Feed> which, Catalog catalog) {
         return feeds.stream().filter(which).map(feed -> streamOf(feed, catalog)).toList();
+    }
+
+    private static byte[] positionOf(Feed feed, Catalog catalog, ClusterState state) {
+        return state.stream(streamOf(feed, catalog)).state().bytes();
     }
 
     private static StreamId streamOf(Feed feed, Catalog catalog) {

@@ -63,7 +63,8 @@ class PackingTest {
                 new CommittedEpoch(4, 5),
                 List.of(new ToExecutor.AttemptId(-6, 0), new ToExecutor.AttemptId(Long.MIN_VALUE, 1L << 40)),
                 new TimeNews(List.of(EpochRun.StreamHash.of(1, "s")), List.of(), true, 4),
-                new ShuffleBudget(ShuffleBudget.Work.SAVED, 7, 8, Origins.allBut(List.of(9L))));
+                new ShuffleBudget(ShuffleBudget.Work.SAVED, 7, 8, Origins.allBut(List.of(9L))),
+                List.of(2));
 
         assertThat(ToExecutor.Opening.of(open, owners, List.of(), new ClusterState())
                         .unpack(owners))

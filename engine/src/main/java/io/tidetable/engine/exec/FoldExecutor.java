@@ -438,8 +438,9 @@ final class FoldExecutor {
         if (imported) row.replace(record, 1);
         else row.restore(record);
         if (feed != null) {
-            if (imported && !beingRestored) feed.written(row, Changes.Cause.UPDATE);
-            else feed.noteExpiry();
+            if (beingRestored) feed.noteExpiry();
+            else if (imported) feed.written(row, Changes.Cause.UPDATE);
+            else feed.loaded(row);
         }
         row.commit();
     }

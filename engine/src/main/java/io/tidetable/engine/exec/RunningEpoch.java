@@ -1,5 +1,6 @@
 package io.tidetable.engine.exec;
 
+import io.tidetable.core.spi.engine.CopyNews;
 import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.core.spi.engine.Origins;
 import io.tidetable.core.spi.engine.Program;
@@ -120,6 +121,11 @@ final class RunningEpoch implements EpochRun {
     @Override
     public long peakBytes() {
         return peakBytes;
+    }
+
+    @Override
+    public void inform(CopyNews news) {
+        for (TaskState task : tasks) task.copies = news;
     }
 
     @Override

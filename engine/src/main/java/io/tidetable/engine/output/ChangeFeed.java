@@ -1,6 +1,7 @@
 package io.tidetable.engine.output;
 
 import io.tidetable.api.Changes;
+import io.tidetable.core.spi.engine.CopyNews;
 import io.tidetable.core.spi.engine.Origins;
 import io.tidetable.core.spi.spill.Block;
 import io.tidetable.engine.deadletter.DeadLetters;
@@ -31,8 +32,8 @@ import java.util.stream.IntStream;
 public final class ChangeFeed {
     /** The slot of a change's key. */
     private static final int KEY = 0;
-    /** The flags of a noted change: its origin is given up, the job's own steps get it, and the table's copies get it. */
-    private static final int GIVEN_UP = 1, FOR_JOB = 2, FOR_COPIES = 4;
+    /** The flags of a noted change: its origin is given up, the job's own steps get it, the table's copies get it, and an update made it. */
+    private static final int GIVEN_UP = 1, FOR_JOB = 2, FOR_COPIES = 4, OF_UPDATE = 8;
 
     public final Watch watch;
     private final Shuffle shuffle;
@@ -45,7 +46,6 @@ public final class ChangeFeed {
     private final RowImage before;
     private final RowImage after;
     private final RowImage expired;
-    private final int[] named;
     private final int[] published;
 
     /** The packed changes of this round, each behind a header: | the size of both: 32 | its flags: 32 |. */
@@ -56,6 +56,9 @@ public final class ChangeFeed {
 
     /** Changes that were set aside, while they are sent. */
     private final Buffer resumed = new Buffer();
+
+    private List<Integer> newFields = List.of();
+    private int[] named;
 
     private long key;
     private int keyLength;
@@ -84,6 +87,13 @@ public final class ChangeFeed {
                 .toArray();
     }
 
+    /** Makes the fields at those positions count as having had their values before. See {@link CopyNews#newFields}. */
+    void leaveOut(List<Integer> positions) {
+        if (positions.equals(newFields)) return;
+        newFields = positions;
+        named = indexesOf(watch.copies(), copy -> copy.named() && !positions.contains(copy.position()));
+    }
+
     /** Opens a row for a fold or an update. The key must stay where it is until {@link #written}. */
     public void opening(RowEditor row, long probe, long key, int keyLength) {
         this.key = key;
@@ -98,15 +108,25 @@ public final class ChangeFeed {
 
     /** Call before the row is committed. An expired row that is only read stays, and is reported when it is removed. */
     public void written(RowEditor row, Changes.Cause cause) {
+        written(row, cause, FOR_JOB | FOR_COPIES);
+    }
+
+    /** As {@link #written}, for a write that is no change for the job's own steps. The table's copies still need it. */
+    public void loaded(RowEditor row) {
+        if (watch.publishes().isEmpty()) noteExpiry();
+        else written(row, Changes.Cause.UPDATE, FOR_COPIES);
+    }
+
+    private void written(RowEditor row, Changes.Cause cause, int takers) {
         if (!row.isWritten()) return;
         noteExpiry();
         after.take(row);
-        if (!after.sameAs(before)) note(cause, before, after);
+        if (!after.sameAs(before)) note(cause, before, after, takers);
     }
 
     /** Call if the row that was opened is written over, which removes what had expired there. */
     public void noteExpiry() {
-        if (hasExpired) note(Changes.Cause.EXPIRY, expired, before);
+        if (hasExpired) note(Changes.Cause.EXPIRY, expired, before, FOR_JOB | FOR_COPIES);
     }
 
     /** Call at the end of each round. */
@@ -151,7 +171,7 @@ public final class ChangeFeed {
         noted.truncate(0);
     }
 
-    private void note(Changes.Cause cause, RowImage from, RowImage to) {
+    private void note(Changes.Cause cause, RowImage from, RowImage to, int takers) {
         if (shuffle.overflowed() || shuffle.treatment == Origins.Treatment.MUTE) return;
         int start = noted.size();
         noted.addLong(0);
@@ -159,11 +179,16 @@ public final class ChangeFeed {
         noted.addSmall(cause.ordinal());
         noted.addSmall(from.exists() ? 1 : 0);
         noted.addSmall(to.exists() ? 1 : 0);
-        for (int i = 0; i < watch.copies().size(); i++) (watch.copies().get(i).after() ? to : from).addTo(noted, i);
+        boolean fills = !newFields.isEmpty() && from.exists() && to.exists();
+        for (int i = 0; i < watch.copies().size(); i++) {
+            Watch.Copy copy = watch.copies().get(i);
+            (copy.after() || (fills && newFields.contains(copy.position())) ? to : from).addTo(noted, i);
+        }
         Memory.putInt(noted.start() + start, noted.size() - start);
         int flags = (shuffle.treatment == Origins.Treatment.GIVE_UP ? GIVEN_UP : 0)
-                | (to.sameAs(from, named) ? 0 : FOR_JOB)
-                | (to.sameAs(from, published) ? 0 : FOR_COPIES);
+                | (to.sameAs(from, named) ? 0 : takers & FOR_JOB)
+                | (to.sameAs(from, published) ? 0 : takers & FOR_COPIES)
+                | (cause == Changes.Cause.UPDATE ? OF_UPDATE : 0);
         Memory.putInt(noted.start() + start + Integer.BYTES, flags);
         shuffle.noted(noted.size() - start);
         if (noted.size() >= shuffle.budget().partBytes && shuffle.budget().spills()) setAside();
@@ -197,7 +222,11 @@ public final class ChangeFeed {
             change.decodeChecked(from, end);
             activity.at(watch.expiryStage(), change, KEY);
             if ((flags & FOR_COPIES) != 0) publish(change);
-            if ((flags & FOR_JOB) != 0) next.accept(change);
+            if ((flags & FOR_JOB) == 0) return;
+            if ((flags & OF_UPDATE) != 0 && watch.looksUpCopy() && task.copies.updatesAreEarly())
+                throw new IllegalStateException(
+                        "the update was saved before the deploy, and the job's copies had not loaded yet");
+            next.accept(change);
         } catch (Throwable e) {
             shuffle.rollBack();
             counter.failed();

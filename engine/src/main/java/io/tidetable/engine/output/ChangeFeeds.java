@@ -3,6 +3,7 @@ package io.tidetable.engine.output;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.engine.task.TaskState;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ public final class ChangeFeeds {
 
     /** @param table an update may name one that a later job added */
     public @Nullable ChangeFeed of(TaskState task, int table) {
-        return task.replaying || table >= byTable.length ? null : byTable[table];
+        ChangeFeed feed = task.replaying || table >= byTable.length ? null : byTable[table];
+        if (feed != null && feed.watch.isOfCopy())
+            feed.leaveOut(task.copies.newFields().getOrDefault(table, List.of()));
+        return feed;
     }
 }

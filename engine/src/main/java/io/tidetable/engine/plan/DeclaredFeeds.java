@@ -43,8 +43,7 @@ public final class DeclaredFeeds {
 
     /** That catalog, which still has its predecessor's feeds, with those of the job. */
     static Catalog deploy(Definition job, Catalog catalog) {
-        var declared =
-                new Feeds(job.isBeingRestored() ? List.of() : job.feeds.published, job.feeds.followed(), List.of());
+        var declared = new Feeds(job.isBeingRestored() ? List.of() : job.feeds.published, job.feeds.followed());
         Catalog next = catalog.declaring(draft -> draft.feeds = declared.after(draft.feeds, catalog.version()));
         for (DeclaredOutput output : job.all(DeclaredOutput.class))
             next = DroppedFields.noted(next, output.catalogName(), Set.copyOf(sortedNames(output.handles())));

@@ -1,5 +1,6 @@
 package io.tidetable.engine.task;
 
+import io.tidetable.core.spi.engine.CopyNews;
 import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.spill.Block;
 import io.tidetable.engine.store.Partition;
@@ -52,6 +53,8 @@ public final class TaskState {
     public Map<Integer, List<byte[]>> publishedExpiries = Map.of();
     /** The published tables with expiries that this epoch leaves unreported, and the published copies that may be partly loaded. */
     public final BitSet unfinishedTables = new BitSet(0);
+
+    public CopyNews copies = CopyNews.NONE;
 
     /** Only in an epoch that treats some origins apart. */
     public @Nullable TaskOrigins origins;

@@ -17,9 +17,10 @@ record CopyLoader(Feed feed, Tidetable upstream, Tidetable follower, FeedStream 
 
     /** Returns where the upstream's changes go on. */
     OutputCursor load(FeedPosition.Origin origin) {
-        var loading = new FeedPosition(origin, "", false);
+        var loading = FeedPosition.loading(origin, stream.start());
         stream.closeGate(loading);
         try (Snapshot theirs = upstream.snapshot()) {
+            requireWhole(theirs);
             deleteSurplus(theirs, loading);
             Catalog catalog = theirs.catalog();
             var rows = new Repacker(
@@ -33,8 +34,17 @@ record CopyLoader(Feed feed, Tidetable upstream, Tidetable follower, FeedStream 
             });
             OutputCursor next = OutputCursor.fromEpoch(theirs.epoch() + 1);
             stream.send(new FeedPosition(origin, next.toString(), true));
+            // The epoch that ends a load reports no change of a new field, so the upstream's changes must come later.
+            stream.awaitCommits();
             return next;
         }
+    }
+
+    private void requireWhole(Snapshot theirs) {
+        Feed own = theirs.catalog().feeds().filling(feed.upstream()).orElse(null);
+        if (own != null
+                && theirs.positionOf(own).filter(at -> at.isWholeFor(own)).isEmpty())
+            throw new IllegalStateException("that table is a copy which has yet to load");
     }
 
     private void deleteSurplus(Snapshot theirs, FeedPosition loading) {

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 
 /**
  * Sends a feed's batches, each with the position that it reaches. After any failure, open the stream again and go on from the
@@ -98,16 +97,8 @@ public final class FeedStream {
         send(partial);
         awaitCommits();
         // An update that was taken just before may look the copy up, so it must be applied before the first part is.
-        if (feed.fillsCopy() && watchesOwnTable(follower.map().catalog()))
+        if (feed.fillsCopy() && !follower.map().catalog().watchedOwnTables().isEmpty())
             follower.session().sync();
-    }
-
-    private static boolean watchesOwnTable(Catalog catalog) {
-        return IntStream.range(0, catalog.tables().size())
-                .anyMatch(table -> catalog.isWatched(table)
-                        && catalog.feeds()
-                                .filling(catalog.tables().get(table).name())
-                                .isEmpty());
     }
 
     /** Throws the failure of any batch that has ended. */

@@ -84,7 +84,8 @@ final class TableRights {
                                             .toList(),
                                     feeds.lapses().stream()
                                             .filter(lapse -> shown.test(Outputs.PREFIX + lapse.output()))
-                                            .toList());
+                                            .toList(),
+                                    List.of());
                         }),
                 withheld);
     }

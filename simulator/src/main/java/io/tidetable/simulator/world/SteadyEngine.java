@@ -2,6 +2,7 @@ package io.tidetable.simulator.world;
 
 import io.tidetable.api.Job;
 import io.tidetable.core.spi.engine.ColdRows;
+import io.tidetable.core.spi.engine.CopyNews;
 import io.tidetable.core.spi.engine.Engine;
 import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.core.spi.engine.Lookups;
@@ -246,6 +247,11 @@ final class SteadyEngine implements Engine {
         @Override
         public long peakBytes() {
             return real.peakBytes();
+        }
+
+        @Override
+        public void inform(CopyNews news) {
+            real.inform(news);
         }
 
         @Override

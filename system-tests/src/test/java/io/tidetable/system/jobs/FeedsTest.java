@@ -106,7 +106,9 @@ class FeedsTest {
         assertThat(Teams.sums(client, "next_looks")).containsEntry(last, 7999L);
         assertThat(Teams.sums(client, "next_copy")).hasSize(8000).isEqualTo(Teams.sums(client, "lead"));
         assertThat(teams.run("import", "next_copy", rows).error()).contains("only its feed can write it");
-        assertThat(teams.run("import", "lead", rows, "--no-changes").error()).contains("is published");
+        Files.writeString(rows, "{\"key\": \"quiet\", \"row\": {\"sum\": 3}}");
+        teams.run("import", "lead", rows, "--no-changes").json();
+        awaitSum("next_copy", "quiet", 3);
     }
 
     private void refusesCyclesAndWrites() {

@@ -24,14 +24,19 @@ public record DutyChange(List<Duty> running, List<Duty> next, List<Duty> named) 
         return FLAGS.matcher(refusal).results().map(MatchResult::group).findFirst();
     }
 
-    /** Also counts as dropped the rows of each table that turns into a copy between those catalogs. */
-    public DutyChange withNewCopies(Catalog before, Catalog after) {
+    /** Also counts as dropped the rows of each table that turns into a copy between those catalogs, and the feed of each that stops being one. */
+    public DutyChange withCopies(Catalog before, Catalog after) {
         Stream<Duty> rows = before.tables().stream()
                 .map(Catalog.Table::name)
                 .filter(table -> before.feeds().filling(table).isEmpty()
                         && after.feeds().filling(table).isPresent())
                 .map(table -> new Duty(Duty.Kind.ROWS, table));
-        return new DutyChange(Stream.concat(running.stream(), rows).toList(), next, named);
+        Stream<Duty> feeds = before.feeds().followed().stream()
+                .filter(feed ->
+                        feed.fillsCopy() && after.feeds().filling(feed.copy()).isEmpty())
+                .map(feed -> new Duty(Duty.Kind.WRITERS, feed.copy()));
+        return new DutyChange(
+                Stream.concat(running.stream(), Stream.concat(rows, feeds)).toList(), next, named);
     }
 
     /** Whether the new job has duties, and none of the running job's. */

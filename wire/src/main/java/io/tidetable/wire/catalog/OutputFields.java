@@ -78,7 +78,7 @@ public final class OutputFields {
     }
 
     private static Catalog with(Catalog catalog, List<Lapse> lapses) {
-        return catalog.declaring(
-                draft -> draft.feeds = new Feeds(draft.feeds.published(), draft.feeds.followed(), lapses));
+        return catalog.declaring(draft -> draft.feeds =
+                new Feeds(draft.feeds.published(), draft.feeds.followed(), lapses, draft.feeds.formerCopies()));
     }
 }

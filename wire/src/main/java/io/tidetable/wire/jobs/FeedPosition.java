@@ -2,6 +2,7 @@ package io.tidetable.wire.jobs;
 
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.MalformedException;
+import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.StoredCodec;
 import java.util.Optional;
 
@@ -12,9 +13,18 @@ import java.util.Optional;
  * @param cursor in the upstream's output; empty while a copy is being loaded from a snapshot
  * @param whole whether the follower has whole upstream epochs. While it has not, it takes no other input and its reads are stale.
  * @param restored how many of a backup's unfed records a restore has sent so far
+ * @param replaces while a copy is being loaded: the {@link #loadedSince} from before
  */
-public record FeedPosition(Origin origin, String cursor, boolean whole, long restored) {
-    private static final StoredCodec<FeedPosition> CODEC = StoredCodec.of(FeedPosition.class, Format.V6);
+public record FeedPosition(
+        Origin origin,
+        String cursor,
+        boolean whole,
+        long restored,
+        @Since(Format.V7) int replaces) {
+    private static final StoredCodec<FeedPosition> CODEC = StoredCodec.of(FeedPosition.class);
+
+    /** Clients of 0.7.0 read positions too. They take one in a later format for that of a copy which is being loaded. */
+    private static final StoredCodec<FeedPosition> SHARED_CODEC = StoredCodec.of(FeedPosition.class, Format.V6);
 
     /**
      * @param cluster the upstream job's id. A restore gives the job a new one.
@@ -36,6 +46,21 @@ public record FeedPosition(Origin origin, String cursor, boolean whole, long res
         this(origin, cursor, whole, 0);
     }
 
+    public FeedPosition(Origin origin, String cursor, boolean whole, long restored) {
+        this(origin, cursor, whole, restored, 0);
+    }
+
+    /** That of a copy which is being loaded from a snapshot. */
+    public static FeedPosition loading(Origin origin, Optional<FeedPosition> before) {
+        return new FeedPosition(
+                origin, "", false, 0, before.map(FeedPosition::loadedSince).orElse(origin.followedSince));
+    }
+
+    /** The {@link Feed#since} of the feed whose fields all rows of the copy have. */
+    public int loadedSince() {
+        return replaces > 0 ? replaces : origin.followedSince;
+    }
+
     /** Empty for a feed that has not started. An admin's batch can set any state, and a copy is then loaded anew. */
     public static Optional<FeedPosition> of(byte[] state) {
         try {
@@ -47,12 +72,14 @@ public record FeedPosition(Origin origin, String cursor, boolean whole, long res
 
     /** Whether a feed in that state lets its job run. A copy must have been loaded with the fields that it now has. */
     public static boolean isWhole(Feed feed, byte[] state) {
-        return of(state)
-                .map(at -> at.whole && (!feed.fillsCopy() || at.origin.followedSince == feed.since()))
-                .orElse(!feed.fillsCopy());
+        return of(state).map(at -> at.isWholeFor(feed)).orElse(!feed.fillsCopy());
+    }
+
+    public boolean isWholeFor(Feed feed) {
+        return whole && (!feed.fillsCopy() || origin.followedSince == feed.since());
     }
 
     public byte[] encode() {
-        return CODEC.encode(this);
+        return (replaces > 0 ? CODEC : SHARED_CODEC).encode(this);
     }
 }

@@ -20,6 +20,6 @@ class FeedNumbersTest {
     }
 
     private static Feeds following(Feed feed) {
-        return new Feeds(List.of(), List.of(feed), List.of());
+        return new Feeds(List.of(), List.of(feed));
     }
 }

@@ -83,7 +83,8 @@ public final class AdminService {
         }
         Call call = current;
         Decision decision = call == null ? null : call.unsent;
-        if (call == null || decision == null || deploys.isHeld(decision)) return List.of();
+        if (deploys.awaitsUpdates(decision) || call == null || decision == null || deploys.isHeld(decision))
+            return List.of();
         Optional<String> objection = call.objection.get();
         if (objection.isPresent()) {
             call.refuse(objection.get());

@@ -2,6 +2,8 @@ package io.tidetable.core.controller.admin;
 
 import io.tidetable.core.controller.context.LeaderContext;
 import io.tidetable.core.controller.epoch.EpochCoordinator;
+import io.tidetable.core.controller.epoch.LastUpdates;
+import io.tidetable.core.metadata.FeedGate;
 import io.tidetable.core.metadata.Sinks;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.JobVersion;
@@ -157,6 +159,16 @@ final class Deploys {
                         .batch()
                         .filter(batch -> !batch.suits(context.state().job(), deploy))
                         .isPresent();
+    }
+
+    /** Whether the decision is a deploy that must wait for its {@link LastUpdates}. */
+    boolean awaitsUpdates(@Nullable Decision decision) {
+        List<Integer> tables = decision instanceof Decision.Deploy deploy && !isHeld(decision)
+                ? FeedGate.tablesAtRisk(deploy.catalog(), context.state())
+                : List.of();
+        return coordinator
+                .lastUpdates()
+                .await(tables, context.now(), context.state().intervalNanos());
     }
 
     /** Gives up a held deploy. Its client tries again for as long as it has time. */

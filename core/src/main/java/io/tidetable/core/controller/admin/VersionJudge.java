@@ -120,7 +120,7 @@ final class VersionJudge {
                                 .filter(not(idledSinks(next)::contains))
                                 .toList(),
                         next.dropped())
-                .withNewCopies(before, next.catalog());
+                .withCopies(before, next.catalog());
         if (!SourcePlanner.pastOf(state).hadInput() && duties.isAnotherJob()) return Optional.empty();
         return duties.problem(next.kind() == NextVersion.Kind.ROLLBACK ? "roll back" : "deploy", this::hasBacklog);
     }

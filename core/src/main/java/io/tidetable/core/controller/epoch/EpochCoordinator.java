@@ -71,6 +71,7 @@ public final class EpochCoordinator {
     private final Reports reports;
     private final Orders orders;
     private final Beat beat;
+    private final LastUpdates lastUpdates = new LastUpdates();
     private final Map<Peer, ToController.Prepared> prepared = new LinkedHashMap<>();
     private Phase phase = Phase.WAITING;
     private CommittedEpoch epoch = new CommittedEpoch(0, 0);
@@ -138,6 +139,7 @@ public final class EpochCoordinator {
         reports.ticked(now, member -> owners.contains(member) || leases.mayHaveHeldOne(member));
         early = false;
         tasks.ticked();
+        lastUpdates.ticked();
         freshness.ticked(now, reports.asked());
         ToExecutor.Tick message = input.tick(++tick, now);
         orders.sendToOwners(message, tick);
@@ -175,7 +177,10 @@ public final class EpochCoordinator {
         }
         InputAdmission.Admitted admitted = input.admit(reports, now);
         // The first epoch runs in cold code, and is late. Run now, it delays the start and not the first write.
-        quiet = admitted.onlyInput() && input.manifest().attempts().isEmpty() && epoch.epoch() > 0;
+        quiet = admitted.onlyInput()
+                && input.manifest().attempts().isEmpty()
+                && epoch.epoch() > 0
+                && !lastUpdates.areAwaited();
         if (quiet) {
             context.tally().hotKeys = List.of();
             problems.idled();
@@ -195,7 +200,7 @@ public final class EpochCoordinator {
         trial = admitted.isTrial();
         epoch = new CommittedEpoch(state.nextEpoch(), time.nextMillis());
         var message = ToExecutor.Opening.of(
-                input.open(epoch, admitted.plan(), time),
+                input.open(epoch, admitted.plan(), time, lastUpdates.opening()),
                 state.layout().owners(),
                 input.manifest().consumed(),
                 state);
@@ -210,6 +215,10 @@ public final class EpochCoordinator {
 
     public WaitingRecords waitingRecords() {
         return waitingRecords;
+    }
+
+    public LastUpdates lastUpdates() {
+        return lastUpdates;
     }
 
     public void acceptClock() {
@@ -292,6 +301,7 @@ public final class EpochCoordinator {
         // One owner reads all of a large batch, or spills for a hot key, so such an epoch says nothing of who is slow.
         if (!input.heldWorkBack() && !spilled)
             tasks.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);
+        lastUpdates.committed();
         costs.committed(prepared.values());
         outputDeadlines.committed(prepared.values());
         waitingRecords.committed(prepared.values());

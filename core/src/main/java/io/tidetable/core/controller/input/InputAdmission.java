@@ -120,10 +120,10 @@ public final class InputAdmission {
         return range -> range.stream().freesMemory(state.job().catalog());
     }
 
-    public ToExecutor.Open open(CommittedEpoch epoch, ShuffleBudgets.Plan plan, EpochTime time) {
+    public ToExecutor.Open open(CommittedEpoch epoch, ShuffleBudgets.Plan plan, EpochTime time, List<Integer> closing) {
         var news = new TimeNews(
                 behind.holds(), finished, time.followsUnmeasuredStop(), time.timersMillis(epoch.timeMillis()));
-        return new ToExecutor.Open(state.version(), epoch, manifest.attempts(), news, plan.shuffleBudget());
+        return new ToExecutor.Open(state.version(), epoch, manifest.attempts(), news, plan.shuffleBudget(), closing);
     }
 
     /** That of the last tick that was answered. */

@@ -119,6 +119,9 @@ public interface EpochRun {
     /** Before the first round. */
     void inform(TimeNews news);
 
+    /** Before the first round. */
+    void inform(CopyNews news);
+
     /** Before the first round: has that partition give an {@link Outcome}, even if it gets no input. */
     void requireOutcome(int partition);
 

@@ -1,0 +1,14 @@
+# An update just before a deploy looked up the new copy while it was empty
+
+Found by a model reading the gate of feeds.
+
+**How it showed.** In the simulator, the update's change missed its row in the copy, and the derived row stayed wrong.
+
+**Cause.** Nodes refuse such updates once they know of the deploy. Those that were already saved fell to the new job's first epoch.
+
+**Fix.** Such a deploy waits for one more epoch of the running job, whose opening closes the watched tables to updates (`LastUpdates`). A deploy must also work when epochs hang, so it waits only about 5 s. The changes that could look up a copy then become dead letters.
+Holding the updates until the load ends was rejected, since the next batch must see them.
+
+**Cost.** A deploy that adds or changes a copy takes up to two intervals longer, and updates of watched tables wait for one of those.
+
+**Test.** `FeedGateTest.noUpdateAroundADeployLooksUpTheNewCopy`, and `PublishedTableTest` for the dead letter.
