@@ -199,7 +199,11 @@ class PublishedTableTest {
             var staff = job.copyOf("theirs", "staff");
             staff.integer("level");
             var key = viewers.changes().key();
-            viewers.changes().keyBy(key).lookUp("check", staff, (_, _, _) -> {});
+            viewers.changes()
+                    .keyBy(key)
+                    .lookUp("check", staff, (_, _, _) -> {})
+                    .keyBy(key)
+                    .fold("note", job.table("notes"), (_, _, _) -> {});
         });
         rig.copies = new CopyNews(Map.of(), true);
         rig.update("viewers", "ann", BAN).commit();
