@@ -2,14 +2,12 @@
 
 Found by a model testing the clients.
 
-**Showed:** The key was dated an hour ahead. Once its fingerprint had been dropped, a retry counted as new.
+**Showed:** The key was dated an hour ahead. Once its fingerprint had been dropped, a retry counted as new. So did a key from a right clock while batch time lagged.
 
-**Cause:** A key passes as new if it is dated after all that has been forgotten, and nothing bounded that date.
+**Cause:** A key passes as new if it is dated after all that has been forgotten, and a fingerprint had the date of the key's use.
 
-**Fix:** An owner refuses a new key that is dated further ahead than the rule allows for. It compares with the later of batch time and its own clock, since batch time stands still in an idle cluster. A ULID after the year 2100 counts as a key without a time, since a long order number can look like one.
+**Fix:** The fingerprint of a key that is dated ahead of batch time [stays until that date is past](clients-random-key-taken-for-future.md).
 
-Rejected: keeping such a key until its date, which lets one sender hold memory and erasures for years. Comparing with batch time alone, which refuses every right clock after all machines have been down. So while batch time lags by more than the allowed lead, a timed key is still protected only by its fingerprint.
-
-**Cost:** A sender whose clock is over five minutes ahead can use no timed keys.
+Rejected: refusing such keys, which refused random keys too, and could not cover a lag of batch time.
 
 **Test:** `KeysFromFastClocksTest`.

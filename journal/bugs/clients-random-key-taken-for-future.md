@@ -1,9 +1,16 @@
-# Some plain idempotency keys of 26 characters get 400, as "dated ahead"
+# A random key was refused as a ULID from the future
 
-Found by a model testing the running system. It is open.
+Found by a model testing the fix for [keys from fast clocks](clients-fast-clock-uuid7-applied-twice.md).
 
-**Shows:** An idempotency key has 26 characters, and happens to read as a ULID from before 2100 that is dated ahead. The update is refused.
+**Showed:** About one in 170 keys of 26 hexadecimal digits got 400. 0.7.0 took them all.
 
-**Cause (read):** client/TimedKey.java, `millisOf`, takes any such text for a ULID, and core/wal/KnownKeys.java, `whyTooEarly`, refuses dates up to 2100. That covers the keys from about `01N` to `03Q`, so every order number of 26 digits that starts with 02 or 03.
+**Cause:** Owners refused every key that was dated ahead, and 26 characters can read as a ULID by chance.
 
-**Test:** `bugs/clients-random-key-taken-for-future`, which is expected to fail.
+**Fix:** Such an *early key* is taken. Its log entry carries the key's date (`IdLife`), and its fingerprint stays until that date is past, through checkpoints, backups and erasures.
+That also covers right clocks while batch time lags. A key of hexadecimal digits alone no longer counts as a ULID, so none is refused as too old either.
+
+Rejected: a narrower window of dates, which leaves both faults at its edges. Keeping the key's whole answer, since an erasure waits for answers.
+
+**Cost:** Early keys can hold half of the fingerprints' memory until their dates, and further ones are then refused. An erasure leaves their fingerprints, without the row's tag.
+
+**Test:** `KeysFromFastClocksTest`, `TimedKeyTest`.

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 
 /**
  * Idempotency keys that carry their time: a UUID of version 7, or a ULID. Both start with 48 bits of milliseconds. The cluster
- * refuses such a key if it is older than the keys that it knows, or dated too far ahead, so the key is never applied twice.
+ * refuses such a key if it is older than the keys that it knows, and remembers one that is dated ahead, so the key is never applied twice.
  */
 public final class TimedKey {
     private static final int UUID_CHARS = 36;
@@ -19,7 +19,9 @@ public final class TimedKey {
     private static final String ULID_DIGITS = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
     private static final Pattern UUID_V7 =
             Pattern.compile("(?i)[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}");
-    private static final Pattern ULID = Pattern.compile("(?i)[0-7][" + ULID_DIGITS + "]{25}");
+
+    /** A key of hexadecimal digits alone is a hash or a number. No ULID from 2023 to 2038 looks like that. */
+    private static final Pattern ULID = Pattern.compile("(?i)(?![0-9a-f]+$)[0-7][" + ULID_DIGITS + "]{25}");
 
     /** A key that seems older than this only looks like a timed one, as an order number with leading zeros does. */
     private static final long EARLIEST_MILLIS =

@@ -20,6 +20,8 @@ class TimedKeyTest {
         "017f22e2-79b0-4cc3-98c4-dc0c0c07398f, 0",
         "00000000000000000000004711, 0",
         "order-2027-01-08-000000017, 0",
+        "01f3a9c2d47be8015566aa90cd, 0",
+        "02f3a9c2d47be8015566aa90cd, 0",
         "case-17, 0"
     })
     void onlyAUuidOfVersionSevenAndAUlidCarryTheirTime(String key, long millis) {

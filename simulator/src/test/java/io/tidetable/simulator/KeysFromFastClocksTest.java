@@ -1,12 +1,13 @@
 package io.tidetable.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** P2: a key that carries its time is never applied twice, although the clock that dated it was ahead. */
@@ -39,16 +40,65 @@ class KeysFromFastClocksTest extends SmallEpochs {
     }
 
     @Test
-    void oneThatIsTooFarAheadToBeRecognisedLaterIsRefusedAtItsFirstUse() {
+    void oneThatIsFurtherAheadIsTakenAndNeverAppliedAgainEvenAroundItsDate() {
+        serve();
+        long events = 0;
+        answer(leader(), move(events++));
+        world.servers.forEach(server -> server.handicaps.mostKeyBytes = 0);
+        long madeMillis = state.committedMillis() + 5 * LIFETIME.toMillis();
+        assertThat(add(madeMillis)).isInstanceOf(Reply.Saved.class);
+
+        while (state.committedMillis() < madeMillis + 2 * LIFETIME.toMillis()) {
+            answer(leader(), move(events++));
+            // The key is first only in lineage, then in a checkpoint with its answer, and then without it.
+            if (events == 2 || events == 12 || events == 50) restartAll();
+            add(madeMillis);
+        }
+        LateRetriesTest.assertExpired(add(madeMillis));
+        assertThat(countNow()).isEqualTo(1 + events);
+    }
+
+    @Test
+    void anErasureOfItsRowDoesNotMakeItNew() {
+        serve();
+        long events = 0;
+        answer(leader(), move(events++));
+        long madeMillis = state.committedMillis() + Duration.ofDays(7000).toMillis();
+        assertThat(add(madeMillis)).isInstanceOf(Reply.Saved.class);
+        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(ACCOUNT.table(), ACCOUNT.bytes(), true, List.of()));
+        answer(owner(partition(ACCOUNT)), new Request.Update(0, 0, 8, 8, state.committed(), body).erasing());
+        while (events < 60) answer(leader(), move(events++));
+        restartAll();
+        while (events < 90) answer(leader(), move(events++));
+
+        LateRetriesTest.assertExpired(add(madeMillis));
+        assertThat(add(1, state.committedMillis())).isInstanceOf(Reply.Saved.class);
+    }
+
+    @Test
+    void withoutRoomForMoreOfThemTheyAreRefusedUntilTheirDatesHavePassed() {
         serve();
         answer(leader(), move(0));
+        world.servers.forEach(server -> server.handicaps.mostKeyBytes = 0);
+        long leadMillis = 5 * LIFETIME.toMillis();
+        long madeMillis = state.committedMillis() + leadMillis;
+        assertThat(add(madeMillis)).isInstanceOf(Reply.Saved.class);
+        world.timeline.runFor(LIFETIME.toNanos());
 
-        assertThat(add(state.committedMillis() + LIFETIME.toMillis()))
+        assertThat(add(1, madeMillis))
                 .isInstanceOfSatisfying(
                         Reply.Refused.class,
                         refused -> assertThat(refused.message()).contains("ahead of the cluster's time"));
-        answer(leader(), move(1));
-        assertThat(countNow()).isEqualTo(2);
+        assertThat(add(2, state.committedMillis() + LIFETIME.toMillis()))
+                .as("a key from a right clock, which is ahead of an idle cluster's batch time")
+                .isInstanceOf(Reply.Saved.class);
+
+        for (int event = 1; event < 42; event++) {
+            world.timeline.runFor(2 * LIFETIME.toNanos());
+            answer(leader(), move(event));
+        }
+        LateRetriesTest.assertExpired(add(madeMillis));
+        assertThat(add(3, state.committedMillis() + leadMillis)).isInstanceOf(Reply.Saved.class);
     }
 
     @Test
@@ -68,9 +118,8 @@ class KeysFromFastClocksTest extends SmallEpochs {
         assertThat(add(Request.Update.LATEST_KEY_MILLIS + 1)).isInstanceOf(Reply.Saved.class);
     }
 
-    /** Shows an open bug: while batch time lags far behind all clocks, a key from a right clock is protected only by its fingerprint. */
     @Test
-    void expectedToFailItIsRefusedAlsoWhileBatchTimeLags() {
+    void itIsRefusedAlsoWhileBatchTimeLags() {
         serve();
         long events = 0;
         answer(leader(), move(events++));
@@ -83,12 +132,14 @@ class KeysFromFastClocksTest extends SmallEpochs {
         assertThat(add(usedMillis + stepMillis)).isInstanceOf(Reply.Saved.class);
         while (state.committedMillis() < usedMillis + 3 * LIFETIME.toMillis()) answer(leader(), move(events++));
 
-        Reply retry = add(usedMillis + stepMillis);
-
-        assertThatThrownBy(() -> LateRetriesTest.assertExpired(retry)).isInstanceOf(AssertionError.class);
+        LateRetriesTest.assertExpired(add(usedMillis + stepMillis));
     }
 
     private Reply add(long madeMillis) {
-        return answer(owner(partition(ACCOUNT)), LateRetriesTest.update(0, madeMillis));
+        return add(0, madeMillis);
+    }
+
+    private Reply add(int key, long madeMillis) {
+        return answer(owner(partition(ACCOUNT)), LateRetriesTest.update(key, madeMillis));
     }
 }

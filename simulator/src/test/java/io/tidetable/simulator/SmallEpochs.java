@@ -171,6 +171,10 @@ abstract class SmallEpochs extends Script {
         return withLimits(usual, epochBytes, usual.tuning().backlogBytes(), keyLifetime);
     }
 
+    static Setup withKeyLifetime(Setup usual, Duration keyLifetime) {
+        return withSmallEpochs(usual, EPOCH_BYTES, keyLifetime);
+    }
+
     static Setup withSmallBacklogs(Setup usual, long backlogBytes) {
         Tuning was = usual.tuning();
         return withLimits(usual, was.epochBytes(), backlogBytes, was.keyLifetime());

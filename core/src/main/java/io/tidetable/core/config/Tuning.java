@@ -80,9 +80,9 @@ public record Tuning(
         return Math.min(epochBytes, 96L << 20) * 8 / 3;
     }
 
-    /** For how many epochs a caller's own request key is remembered. */
+    /** For how many intervals a caller's own request key is remembered. */
     public long keyEpochs(long intervalNanos) {
-        return Math.ceilDiv(keyLifetime.toNanos(), beatNanos(intervalNanos));
+        return Math.ceilDiv(keyLifetime.toNanos(), intervalNanos);
     }
 
     /** The longest time between a member's heartbeats. It grows with the cluster, since the controller must hear them all. By default it ends at half an interval. */

@@ -15,12 +15,18 @@ import java.util.stream.Stream;
  * R7: 64 bits of each idempotency key that callers have used in one partition, with the date of its use. They lie off the heap, and
  * stay until memory is needed for newer ones. A look-up is one probe, however many there are.
  *
+ * <p>An early key, which was used long before the time that it carries, has that time as its date. It would pass for a new key until
+ * then, so it stays until that date is well past.
+ *
  * <p>The table is split into {@link Shard}s by extendible hashing, so no step rebuilds more than one small shard. The ledger's writer is
  * its only user. The lock is for a checkpoint that outlasts its replica's time as the owner, and is otherwise never contended.
  */
 public final class Fingerprints {
     /** By how much the clock that dates a key may be ahead of batch time. */
     public static final long CLOCK_LEAD_SECONDS = 300;
+
+    /** For how long after its date, at most, a key without a fingerprint passes for new whatever has been forgotten. */
+    static final long NEW_KEY_SECONDS = 700;
 
     private static final int MAX_SHARD_ENTRIES = 1 << 14;
     private static final int MIN_SLOTS = 16;
@@ -134,22 +140,37 @@ public final class Fingerprints {
         return bytes;
     }
 
-    /** The date of the oldest key, in seconds; the largest long if there is none. */
-    public synchronized long oldestSeconds() {
+    /** About how much memory its early keys take, in shards where none may go at that batch time. */
+    synchronized long earlyBytes(long nowMillis) {
+        return shards().stream()
+                .filter(shard -> shard.earlyCount > 0 && shard.oldestEarlySeconds > passedSeconds(nowMillis))
+                .mapToLong(shard -> (long) shard.slots * Shard.SLOT_BYTES * shard.earlyCount / shard.count)
+                .sum();
+    }
+
+    private static long passedSeconds(long nowMillis) {
+        return nowMillis / 1000 - NEW_KEY_SECONDS;
+    }
+
+    /** The date of the oldest key that may go at that batch time, in seconds; the largest long if there is none. */
+    synchronized long oldestSeconds(long nowMillis) {
         long oldest = Long.MAX_VALUE;
-        for (Shard shard : directory) oldest = Math.min(oldest, shard.oldestSeconds);
+        for (Shard shard : directory) oldest = Math.min(oldest, shard.oldestDroppable(passedSeconds(nowMillis)));
         return oldest;
     }
 
-    /** Drops the oldest keys of one shard, and returns how many bytes that had to read. */
-    public synchronized long dropOldest() {
-        if (oldestSeconds() == Long.MAX_VALUE) return 0;
+    /** Drops the oldest such keys of one shard, and returns how many bytes that had to read. */
+    synchronized long dropOldest(long nowMillis) {
+        long oldest = oldestSeconds(nowMillis);
+        if (oldest == Long.MAX_VALUE) return 0;
+        long passed = passedSeconds(nowMillis);
         Shard shard = Stream.of(directory)
-                .min(Comparator.comparingLong(each -> each.oldestSeconds))
+                .min(Comparator.comparingLong(each -> each.oldestDroppable(passed)))
                 .orElseThrow();
-        long through = shard.oldestSeconds + (shard.newestSeconds - shard.oldestSeconds) / DROP_DIVISOR;
-        forgottenSeconds = Math.max(forgottenSeconds, through);
-        rebuild(shard, (_, seconds, _) -> seconds > through, THINNED_LOAD);
+        long through = oldest + Math.max(0, shard.newestSeconds - oldest) / DROP_DIVISOR;
+        long earlyThrough = shard.oldestEarlySeconds > passed ? 0 : oldest + (passed - oldest) / DROP_DIVISOR;
+        forgottenSeconds = Math.max(forgottenSeconds, Math.max(through, earlyThrough));
+        rebuild(shard, (_, seconds, tag) -> seconds > (RowTag.isEarly(tag) ? earlyThrough : through), THINNED_LOAD);
         return (long) shard.slots * Shard.SLOT_BYTES;
     }
 
@@ -209,7 +230,8 @@ public final class Fingerprints {
         if (shard.fingerprint(slot) == 0) {
             shard.put(slot, fingerprint, seconds, tag);
             if (shard.count >= FULL_LOAD * shard.slots) grow(shard);
-        } else if (isMark) shard.put(slot, fingerprint, Math.max(seconds, shard.seconds(slot)), tag);
+        } else if (isMark || RowTag.isEarly(tag))
+            shard.put(slot, fingerprint, Math.max(seconds, shard.seconds(slot)), tag);
         else if (!RowTag.isUnknown(tag)) shard.put(slot, fingerprint, shard.seconds(slot), tag);
     }
 

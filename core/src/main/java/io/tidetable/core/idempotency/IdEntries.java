@@ -3,6 +3,7 @@ package io.tidetable.core.idempotency;
 import io.tidetable.core.idempotency.IdempotencyTable.Applied;
 import io.tidetable.core.message.FlatEntries;
 import io.tidetable.core.message.FlatEntry;
+import io.tidetable.core.message.IdLife;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
@@ -19,7 +20,9 @@ final class IdEntries {
     static final int BODY = 2;
     static final int STAMP = 3;
     static final int POSITION = 4;
-    static final int EXPIRES = 5;
+
+    /** Its {@link IdLife}. */
+    static final int LIFE = 5;
     /** Its {@link RowTag}. Checkpoints of 0.6.0 and earlier releases lack this word. */
     static final int TAG = 6;
 
@@ -44,7 +47,8 @@ final class IdEntries {
             out[at + LOW] = entry.requestLow();
             out[at + STAMP] = entry.stamp();
             out[at + POSITION] = entry.position();
-            out[at + EXPIRES] = entry.expires();
+            // Batch time stands still in an idle cluster, so a key may only have seemed early.
+            out[at + LIFE] = IdLife.earlySeconds(entry.life()) * 1000 > timeMillis ? entry.life() : entry.expires();
             out[at + TAG] = isCallersKey(entry) ? RowTag.of(body, catalog) : RowTag.NONE;
             at += WIDTH;
             expires = Math.max(expires, entry.expires());
@@ -58,6 +62,10 @@ final class IdEntries {
             at += keys.get(out, at, keys.limit()).limit();
         }
         return new Applied(out, timeMillis, restored, erased, isRun ? expires : 0);
+    }
+
+    static long expiresAt(long[] entries, int at) {
+        return IdLife.expires(entries[at + LIFE], entries[at + STAMP]);
     }
 
     private static LongBuffer keysOf(LogEntry carrier, List<byte[]> fingerprints) {

@@ -1,11 +1,11 @@
 package io.tidetable.core.idempotency;
 
-import static io.tidetable.core.idempotency.IdEntries.EXPIRES;
 import static io.tidetable.core.idempotency.IdEntries.HIGH;
 import static io.tidetable.core.idempotency.IdEntries.LOW;
 import static io.tidetable.core.idempotency.IdEntries.STAMP;
 import static io.tidetable.core.idempotency.IdEntries.TAG;
 import static io.tidetable.core.idempotency.IdEntries.WIDTH;
+import static io.tidetable.core.idempotency.IdEntries.expiresAt;
 
 import java.util.Arrays;
 import java.util.function.LongPredicate;
@@ -50,7 +50,7 @@ final class IdPage {
         }
         System.arraycopy(source, at, entries, count * WIDTH, WIDTH);
         link(count++);
-        expires = Math.max(expires, source[at + EXPIRES]);
+        expires = Math.max(expires, expiresAt(source, at));
         if (source[at + TAG] != RowTag.NONE) lastKeyStamp = Math.max(lastKeyStamp, source[at + STAMP]);
         strays = RowTag.widen(strays, source[at + TAG]);
         if (RowTag.isErased(source[at + TAG])) oldestErasedStamp = Math.min(oldestErasedStamp, source[at + STAMP]);

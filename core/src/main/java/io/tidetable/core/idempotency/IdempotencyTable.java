@@ -1,8 +1,8 @@
 package io.tidetable.core.idempotency;
 
 import static io.tidetable.core.idempotency.IdEntries.BODY;
-import static io.tidetable.core.idempotency.IdEntries.EXPIRES;
 import static io.tidetable.core.idempotency.IdEntries.HIGH;
+import static io.tidetable.core.idempotency.IdEntries.LIFE;
 import static io.tidetable.core.idempotency.IdEntries.LOW;
 import static io.tidetable.core.idempotency.IdEntries.PAGE_ENTRIES;
 import static io.tidetable.core.idempotency.IdEntries.POSITION;
@@ -10,9 +10,11 @@ import static io.tidetable.core.idempotency.IdEntries.SHORT_LIFE_EPOCHS;
 import static io.tidetable.core.idempotency.IdEntries.STAMP;
 import static io.tidetable.core.idempotency.IdEntries.TAG;
 import static io.tidetable.core.idempotency.IdEntries.WIDTH;
+import static io.tidetable.core.idempotency.IdEntries.expiresAt;
 
 import io.tidetable.core.member.Context;
 import io.tidetable.core.message.FlatEntries;
+import io.tidetable.core.message.IdLife;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.metadata.UncountedEpochs;
 import io.tidetable.core.spi.engine.OffHeap;
@@ -40,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * whole, so nothing is ever rehashed at length and a checkpoint can read them beside the writer.
  *
  * <p>An id's life is a number of epochs, without the {@link UncountedEpochs}. Only the latest of those are known, so an id
- * also stays until batch time has gone on by as many beats.
+ * also stays until batch time has gone on by as many intervals.
  *
  * <p>Ids that clients made for themselves are many, and are hardly ever looked for. So an epoch's ids of that kind stay in the array in
  * which a worker has put them, as a run.
@@ -127,7 +129,7 @@ public final class IdempotencyTable {
     /** Runs stay so much longer, so that most commits need not look at them. */
     private static final int RUN_SLACK_EPOCHS = 8;
 
-    private final double beatMillis;
+    private final double intervalMillis;
     private final Fingerprints fingerprints;
     private final List<IdPage> pages = new ArrayList<>(0);
 
@@ -154,9 +156,8 @@ public final class IdempotencyTable {
     /** The range of the stray keys that have gone from memory since the last base checkpoint began, which may still hold them. */
     private long straysInBase = RowTag.NONE;
 
-    /** @param beatNanos the time between two epochs that are on time */
-    public IdempotencyTable(long beatNanos, OffHeap memory) {
-        beatMillis = beatNanos / 1e6 * BATCH_TIME_PACE;
+    public IdempotencyTable(long intervalNanos, OffHeap memory) {
+        intervalMillis = intervalNanos / 1e6 * BATCH_TIME_PACE;
         fingerprints = new Fingerprints(memory);
     }
 
@@ -165,12 +166,13 @@ public final class IdempotencyTable {
     }
 
     /**
-     * Every idempotency table has the answer to each used key that was made after this time. The clock that dated a key may be ahead, so
-     * the key may have been used before its date. At least half of the lifetime is left for new keys to arrive in.
+     * Each used key that was made after this time has its answer here, or is an early key. The clock that dated a key may be ahead, so
+     * the key may have been used before its date. At least half of the lifetime is left for new keys to arrive in. A long lifetime
+     * does not count in full, since the setting may have been raised after an answer had expired.
      */
     public static long answersSinceMillis(Context context) {
         return context.state().committedMillis()
-                - context.tuning().keyLifetime().toMillis()
+                - Math.min(context.tuning().keyLifetime().toMillis(), 1000 * Fingerprints.NEW_KEY_SECONDS)
                 + clockLeadMillis(context);
     }
 
@@ -231,8 +233,8 @@ public final class IdempotencyTable {
             return;
         }
         for (int at = 0; at < applied.entries.length; at += WIDTH) {
-            long life = applied.entries[at + EXPIRES] - applied.entries[at + STAMP];
-            add(applied.entries, at, applied.timeMillis + (long) Math.ceil(life * beatMillis));
+            long life = expiresAt(applied.entries, at) - applied.entries[at + STAMP];
+            add(applied.entries, at, applied.timeMillis + (long) Math.ceil(life * intervalMillis));
             addFingerprint(applied.entries, at, applied.timeMillis);
         }
         for (byte[] page : applied.restored) {
@@ -245,7 +247,7 @@ public final class IdempotencyTable {
     private void addRun(Applied applied) {
         var run = new IdPage(applied.entries);
         long life = applied.runExpires - run.firstStamp;
-        run.untilMillis = applied.timeMillis + (long) Math.ceil(life * beatMillis);
+        run.untilMillis = applied.timeMillis + (long) Math.ceil(life * intervalMillis);
         run.expires = runsExpire = Math.max(runsExpire, applied.runExpires);
         runs.add(run);
         earliestExpiry = Math.min(earliestExpiry, run.expires + RUN_SLACK_EPOCHS);
@@ -253,8 +255,11 @@ public final class IdempotencyTable {
 
     private void addFingerprint(long[] source, int at, long timeMillis) {
         long tag = source[at + TAG];
-        if (tag != RowTag.NONE && !RowTag.isErased(tag))
-            fingerprints.add(Fingerprints.of(source[at + HIGH], source[at + LOW]), timeMillis, tag);
+        if (tag == RowTag.NONE || RowTag.isErased(tag)) return;
+        long fingerprint = Fingerprints.of(source[at + HIGH], source[at + LOW]);
+        long earlyMillis = 1000 * IdLife.earlySeconds(source[at + LIFE]);
+        if (earlyMillis > 0) fingerprints.add(fingerprint, earlyMillis, RowTag.early(tag));
+        else fingerprints.add(fingerprint, timeMillis, tag);
     }
 
     /** Drops the fingerprints of those rows. Their ids stay for their life, under a tag from which a load makes no fingerprint. */
@@ -300,7 +305,7 @@ public final class IdempotencyTable {
 
     @SuppressWarnings("ReferenceEquality")
     private void add(long[] source, int at, long untilMillis) {
-        long life = source[at + EXPIRES] - source[at + STAMP];
+        long life = expiresAt(source, at) - source[at + STAMP];
         IdPage page = life <= SHORT_LIFE_EPOCHS ? openForShort : openForLong;
         // A page spans a third of its ids' life, so a look-up meets few pages however long keys live.
         if (page == null || page.count == PAGE_ENTRIES || source[at + STAMP] > page.firstStamp + life / 3) {
@@ -308,7 +313,7 @@ public final class IdempotencyTable {
             if (life <= SHORT_LIFE_EPOCHS) openForShort = page;
             else openForLong = page;
             pages.add(page);
-            earliestExpiry = Math.min(earliestExpiry, source[at + EXPIRES]);
+            earliestExpiry = Math.min(earliestExpiry, expiresAt(source, at));
         }
         if (newest != null && newest != page) expiresBeforeNewest = Math.max(expiresBeforeNewest, newest.expires);
         newest = page;
@@ -364,7 +369,7 @@ public final class IdempotencyTable {
     }
 
     private static Answer answerAt(long[] entries, int at) {
-        return new Answer(entries[at + BODY], entries[at + STAMP], entries[at + POSITION], entries[at + EXPIRES]);
+        return new Answer(entries[at + BODY], entries[at + STAMP], entries[at + POSITION], expiresAt(entries, at));
     }
 
     public List<Slice> slices() {
@@ -394,7 +399,7 @@ public final class IdempotencyTable {
                 continue;
             }
             if (untagged)
-                entry[TAG] = IdEntries.mayBeCallersKey(entry[STAMP], entry[EXPIRES]) ? RowTag.UNKNOWN : RowTag.NONE;
+                entry[TAG] = IdEntries.mayBeCallersKey(entry[STAMP], entry[LIFE]) ? RowTag.UNKNOWN : RowTag.NONE;
             add(entry, 0, untilMillis);
             addFingerprint(entry, 0, Math.max(untilMillis, leastMillis));
         }

@@ -36,14 +36,13 @@ public final class RestoredKeys {
 
     private RestoredKeys() {}
 
-    /** @param beatMillis the time between two epochs */
-    public static Request.Update carrier(long id, UsedKeys used, long epoch, double beatMillis) {
+    public static Request.Update carrier(long id, UsedKeys used, long epoch, double intervalMillis) {
         int bytes = used.keys().size() * KEY_BYTES;
         ByteBuffer out = ByteBuffer.allocate(bytes);
         ByteBuffer tags = ByteBuffer.allocate(used.keys().size() * Long.BYTES);
         for (UsedKeys.Key key : used.keys()) {
             tags.putLong(key.rowTag() == RowTag.NONE ? RowTag.UNKNOWN : key.rowTag());
-            long epochs = (long) Math.ceil(key.millisLeft() / beatMillis);
+            long epochs = (long) Math.ceil(key.millisLeft() / intervalMillis);
             // The next backup would take an id with just that life for one that a client made for itself.
             if (epochs == Limits.REQUEST_ID_EPOCHS) epochs++;
             out.putLong(key.high())

@@ -39,6 +39,7 @@ public final class RowTag {
     private static final long STRAY = STRAY_ERASED << 1;
     private static final long LEAST_HASH = STRAY << 1;
 
+    private static final long EARLY = -1L >>> BOUND_BITS;
     private static final Hasher32 NAME_HASHER = Hashing.murmur3_32();
 
     private RowTag() {}
@@ -46,6 +47,18 @@ public final class RowTag {
     /** None of the constants. */
     public static long of(String table, long keyHash) {
         return inAnyTable(keyHash ^ Integer.toUnsignedLong(NAME_HASHER.hashCharsToInt(table)));
+    }
+
+    /**
+     * The tag of an early key's fingerprint, which no erasure may drop. It keeps only the first bits of the row's tag, which are too
+     * few to confirm a guess. Nor can the fingerprint confirm one, without the random bits of the key.
+     */
+    static long early(long tag) {
+        return tag | EARLY;
+    }
+
+    static boolean isEarly(long tag) {
+        return (tag & EARLY) == EARLY;
     }
 
     /** The tag that 0.7.0 gave to the rows of that key in all tables. */
@@ -80,6 +93,7 @@ public final class RowTag {
 
     /** The first partition in which the row of a hash or of a stray key may lie. */
     public static int firstPartition(long tag, int partitions) {
+        if (isEarly(tag)) return Partitioning.ofHash(tag & ~EARLY, partitions);
         return Partitioning.ofHash(isHash(tag) ? tag : least(tag) << (Long.SIZE - BOUND_BITS), partitions);
     }
 

@@ -34,6 +34,10 @@ final class Shard {
     private final long salt;
 
     int count;
+    int earlyCount;
+    long oldestEarlySeconds = Long.MAX_VALUE;
+
+    // These leave out early keys.
     long oldestSeconds = Long.MAX_VALUE;
     long newestSeconds;
 
@@ -79,14 +83,25 @@ final class Shard {
         return (long) slots * Long.BYTES + (long) slot * DETAIL_BYTES;
     }
 
-    /** @param slot from {@link #slotOf} */
+    /** The slot comes from {@link #slotOf}. An early key that is there stays as it is. */
     void put(int slot, long fingerprint, long seconds, long tag) {
         if (fingerprint(slot) == 0) count++;
+        else if (RowTag.isEarly(tag(slot))) return;
         bytes.setAtIndex(JAVA_LONG, slot, fingerprint);
         bytes.set(JAVA_INT_UNALIGNED, details(slot), (int) seconds);
         bytes.set(JAVA_LONG_UNALIGNED, details(slot) + Integer.BYTES, tag);
-        oldestSeconds = Math.min(oldestSeconds, seconds);
-        newestSeconds = Math.max(newestSeconds, seconds);
+        if (RowTag.isEarly(tag)) {
+            earlyCount++;
+            oldestEarlySeconds = Math.min(oldestEarlySeconds, seconds);
+        } else {
+            oldestSeconds = Math.min(oldestSeconds, seconds);
+            newestSeconds = Math.max(newestSeconds, seconds);
+        }
+    }
+
+    /** The date of the oldest key that may go, if early keys may go up to that date. It is the largest long if there is none. */
+    long oldestDroppable(long passedSeconds) {
+        return oldestEarlySeconds > passedSeconds ? oldestSeconds : Math.min(oldestSeconds, oldestEarlySeconds);
     }
 
     void forEach(FingerprintPage.Visitor visitor) {

@@ -66,10 +66,10 @@ public final class FlatEntry {
         BigEndian.LONGS.set(bytes, start + STAMP, stamp);
     }
 
-    public void setId(long high, long low, long expires, LogEntry.IdKind kind) {
+    public void setId(long high, long low, long life, LogEntry.IdKind kind) {
         BigEndian.LONGS.set(bytes, start + HIGH, high);
         BigEndian.LONGS.set(bytes, start + LOW, low);
-        BigEndian.LONGS.set(bytes, start + EXPIRES, expires);
+        BigEndian.LONGS.set(bytes, start + EXPIRES, life);
         bytes[bodyEnd] = (byte) kind.ordinal();
     }
 
@@ -108,6 +108,11 @@ public final class FlatEntry {
     }
 
     public long expires() {
+        return IdLife.expires(life(), stamp());
+    }
+
+    /** As an {@link IdLife}. */
+    public long life() {
         return longAt(EXPIRES);
     }
 
@@ -143,7 +148,7 @@ public final class FlatEntry {
                 stamp(),
                 requestHigh(),
                 requestLow(),
-                expires(),
+                life(),
                 account(),
                 copyOfBody(),
                 idKind());

@@ -6,7 +6,7 @@ import io.tidetable.wire.codec.Since;
 /**
  * A logged update.
  *
- * @param expires the epoch until which its request id is remembered
+ * @param expires for how long its request id is remembered, as an {@link IdLife}
  * @param body an encoded {@link RowUpdate}
  */
 public record LogEntry(

@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * R7: the epoch numbers by which request ids do not age. An id's life is a number of epochs, which stands for as many beats.
+ * R7: the epoch numbers by which request ids do not age. An id's life is a number of epochs, which stands for as many intervals.
  * Aborted epochs use up numbers far faster than that, and clients never hear of them.
  *
  * @param gaps oldest first, with an epoch that counts between any two

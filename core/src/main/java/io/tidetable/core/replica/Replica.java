@@ -96,8 +96,7 @@ public final class Replica {
         rows = context.ports().engine().create(partition);
         peak = new PeakRows(rows);
         idempotency = new IdempotencyTable(
-                context.tuning().beatNanos(context.state().intervalNanos()),
-                context.ports().engine().keyMemory());
+                context.state().intervalNanos(), context.ports().engine().keyMemory());
     }
 
     public int partition() {

@@ -65,6 +65,7 @@ public final class Replicas {
     private volatile StandbyCount standbyCount = StandbyCount.NONE;
     private Runnable levelled = () -> {};
     private long changeDueNanos = Long.MAX_VALUE;
+    private boolean takesEarlyKeys = true;
 
     /** @param changed asks for {@link #reconcile}, because a worker has finished with a replica */
     public Replicas(Context context, Lease lease, HistoryReplicator replicator, Programs programs, Runnable changed) {
@@ -189,13 +190,22 @@ public final class Replicas {
     private void dropOldFingerprints() {
         long used = context.ports().engine().keyMemory().usedBytes();
         long most = context.host().keyMemoryBytes();
+        long nowMillis = context.state().committedMillis();
+        takesEarlyKeys = FingerprintBudget.takesEarlyKeys(
+                all().map(replica -> replica.idempotency.fingerprints()), used, most, nowMillis);
         if (!FingerprintBudget.isExceeded(used, most)) return;
         FingerprintBudget.enforce(
                 all().filter(replica -> !replica.loading && !replica.folding)
                         .map(replica -> replica.idempotency.fingerprints())
                         .toList(),
                 used,
-                most);
+                most,
+                nowMillis);
+    }
+
+    /** Whether there is room for the fingerprints of more keys that are dated ahead. */
+    public boolean takesEarlyKeys() {
+        return takesEarlyKeys;
     }
 
     public Spilling spilling() {

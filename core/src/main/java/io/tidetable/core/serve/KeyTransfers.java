@@ -44,7 +44,8 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
 
     void restore(Request.RestoreKeys request, Caller caller) {
         var state = context.state();
-        Request.Update carrier = RestoredKeys.carrier(request.id(), request.used(), state.committed(), beatMillis());
+        Request.Update carrier =
+                RestoredKeys.carrier(request.id(), request.used(), state.committed(), intervalMillis());
         updates.submit(carrier, caller, Updates.Check.NONE);
     }
 
@@ -86,21 +87,20 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
             FingerprintPage fingerprints = request.position() == FingerprintPage.END
                     ? new FingerprintPage(new byte[0], FingerprintPage.END)
                     : idempotency.fingerprints().page(request.position());
-            double beatMillis = beatMillis();
+            double intervalMillis = intervalMillis();
             long keyEpochs = context.tuning().keyEpochs(context.state().intervalNanos());
             long timeMillis = context.state().recent(1).getFirst().timeMillis();
             UncountedEpochs uncounted = context.state().uncounted();
             context.workers()
                     .run(
                             Workers.Urgency.BACKGROUND,
-                            () -> page(request, slices, fingerprints, keyEpochs, beatMillis, timeMillis, uncounted),
+                            () -> page(request, slices, fingerprints, keyEpochs, intervalMillis, timeMillis, uncounted),
                             caller::reply);
         });
     }
 
-    /** A key's life is counted in epochs, which may come twice an interval. */
-    private double beatMillis() {
-        return context.tuning().beatNanos(context.state().intervalNanos()) / 1e6;
+    private double intervalMillis() {
+        return context.state().intervalNanos() / 1e6;
     }
 
     /** Leaves out the ids that clients made for themselves, since such a request names its cluster, and any other refuses it. */
@@ -109,7 +109,7 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
             List<IdempotencyTable.Slice> slices,
             FingerprintPage fingerprints,
             long keyEpochs,
-            double beatMillis,
+            double intervalMillis,
             long timeMillis,
             UncountedEpochs uncounted) {
         List<Stamped> found = new ArrayList<>();
@@ -121,7 +121,7 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
                 if (answer.stamp() > request.epoch()) later.add(Fingerprints.of(entry.high(), entry.low()));
                 long life = answer.expires() - answer.stamp();
                 long epochsLeft = uncounted.left(answer.stamp(), answer.expires(), request.epoch());
-                long millisLeft = Math.max((long) Math.ceil(epochsLeft * beatMillis), slice.millisLeft(timeMillis));
+                long millisLeft = Math.max((long) Math.ceil(epochsLeft * intervalMillis), slice.millisLeft(timeMillis));
                 if (answer.stamp() > request.after()
                         && answer.stamp() <= request.epoch()
                         && millisLeft > 0

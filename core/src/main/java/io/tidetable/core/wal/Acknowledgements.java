@@ -22,7 +22,6 @@ final class Acknowledgements {
 
     private final ClusterState state;
     private final Spread spread;
-    private final int commitsPerInterval;
     private final @Nullable ReplicaSet[] replicaSets;
 
     /** By partition, the version of the state by which a node had last left its replica set. */
@@ -36,7 +35,6 @@ final class Acknowledgements {
     Acknowledgements(Context context, Spread spread) {
         this.spread = spread;
         state = context.state();
-        commitsPerInterval = context.tuning().commitsPerInterval();
         replicaSets = new ReplicaSet[state.partitions()];
         leftVersions = new long[state.partitions()];
     }
@@ -58,11 +56,6 @@ final class Acknowledgements {
             one.caller.reply(one.answer);
             return true;
         });
-    }
-
-    /** Clients take an id's lifetime for a number of intervals, so in epochs it would promise too much. */
-    long intervalsOf(long epochs) {
-        return epochs / commitsPerInterval;
     }
 
     /** @param partition that of the update's row */

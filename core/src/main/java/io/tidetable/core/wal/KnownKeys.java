@@ -4,7 +4,9 @@ import io.tidetable.core.idempotency.Fingerprints;
 import io.tidetable.core.idempotency.IdempotencyTable;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.replica.Replica;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.frame.FingerprintPage;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
@@ -53,20 +55,34 @@ final class KnownKeys {
                         time(madeMillis), time(Math.min(since, IdempotencyTable.answersSinceMillis(context))), ADVICE));
     }
 
-    /**
-     * Empty unless the key is dated so far ahead that it would still seem new after its fingerprint had gone. Batch time stands
-     * still in an idle cluster and may lag after an outage, so this node's clock counts too.
-     */
-    Optional<String> whyTooEarly(IncomingUpdate update) {
+    /** The date that the key's fingerprint must have if it is an early key, which would outlast its answer as a new key. Otherwise 0. */
+    long earlySeconds(IncomingUpdate update) {
         long madeMillis = update.request.keyMillis();
-        if (madeMillis == 0 || madeMillis > Request.Update.LATEST_KEY_MILLIS) return Optional.empty();
-        long nowMillis =
-                Math.max(context.state().committedMillis(), context.host().wallMillis());
-        long leadMillis = IdempotencyTable.clockLeadMillis(context);
-        if (madeMillis <= nowMillis + leadMillis) return Optional.empty();
-        return Optional.of(
-                "this key is dated over %d ms ahead of the cluster's time, %s, so a late retry could not be recognised; set the sender's clock right, and make a new key"
-                        .formatted(leadMillis, time(nowMillis)));
+        if (!update.request.hasCallersKey() || madeMillis <= 0 || madeMillis > Request.Update.LATEST_KEY_MILLIS)
+            return 0;
+        long dateMillis = madeMillis - IdempotencyTable.clockLeadMillis(context);
+        return dateMillis > context.state().committedMillis() ? FingerprintPage.seconds(dateMillis) : 0;
+    }
+
+    /**
+     * For a node without room for more early keys. Returns whether it has refused the update.
+     *
+     * @param idle whether no update waits for an epoch here. Batch time then stands still, until this update brings an epoch about.
+     */
+    boolean refuseIfEarly(IncomingUpdate update, boolean idle) {
+        long dateMillis = 1000 * earlySeconds(update);
+        boolean clockIsRight = dateMillis <= context.host().wallMillis();
+        if (dateMillis == 0 || (clockIsRight && idle)) return false;
+        update.refuse(
+                clockIsRight ? Refusal.BUSY : Refusal.INVALID,
+                "this key is dated %s, far ahead of the cluster's time, %s, and the memory for such keys is full; %s"
+                        .formatted(
+                                time(update.request.keyMillis()),
+                                time(context.state().committedMillis()),
+                                clockIsRight
+                                        ? "run accept-clock"
+                                        : "set the sender's clock right, and make a new key"));
+        return true;
     }
 
     static long fingerprint(IncomingUpdate update) {

@@ -37,8 +37,7 @@ final class Retries {
             return answerAsBefore(update, update.idLow, replica)
                     // Earlier releases logged callers' keys as they were sent, and a retry may cross the upgrade.
                     || answerAsBefore(update, request.requestLow(), replica)
-                    || refuse(update, Refusal.KEY_EXPIRED, keys.whyExpired(update, replica.idempotency()))
-                    || refuse(update, Refusal.INVALID, keys.whyTooEarly(update));
+                    || refuse(update, Refusal.KEY_EXPIRED, keys.whyExpired(update, replica.idempotency()));
         if (!isFirstTry(update, log) && answerAsBefore(update, update.idLow, replica)) return true;
         if (!lapsed(request.birth(), request.birth() + lifetime(request))) return false;
         String age = "is more than " + lifetime(request) + " epochs old";
@@ -55,7 +54,7 @@ final class Retries {
         if (!update.request.hasCallersKey()) recent.add(update.request.birth(), update.idHash());
     }
 
-    /** For how many epochs the request id is remembered. */
+    /** For how many intervals the request id is remembered. At most one epoch of each counts. */
     long lifetime(UpdateFrame request) {
         if (request.born() >= 0) return Limits.REQUEST_ID_EPOCHS;
         if (!request.hasCallersKey()) return Limits.DATED_KEY_EPOCHS;

@@ -7,6 +7,7 @@ import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.FlatEntry;
+import io.tidetable.core.message.IdLife;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.replica.Replica;
@@ -63,6 +64,7 @@ public final class Updates {
     private final UpdateInbox inbox;
     private final Verdicts verdicts;
     private final Retries retries;
+    private final KnownKeys keys;
     private final Turns turns = new Turns();
     private final IncomingUpdate[] stride = new IncomingUpdate[STRIDE];
     private final ChangeBudget changes;
@@ -94,7 +96,7 @@ public final class Updates {
         this.logs = logs;
         this.groupCommit = groupCommit;
         context.every(MEMORY_PERIOD, this::followMemory);
-        var keys = new KnownKeys(context);
+        keys = new KnownKeys(context);
         verdicts = new Verdicts(context.host(), replicas, keys, logs.sums(), logs.acknowledgements());
         retries = new Retries(context, logs.pending(), keys, verdicts);
         inbox = new UpdateInbox(context, groupCommit, this::takeBatch);
@@ -208,6 +210,8 @@ public final class Updates {
     }
 
     private void append(IncomingUpdate update, OwnedLog log, Replica replica) {
+        if (!replicas.takesEarlyKeys()
+                && keys.refuseIfEarly(update, logs.pending().weight() == 0)) return;
         Rows rows = replica.rows();
         UpdateFrame request = update.request;
         long stamp = Math.max(lastCut + 1, state.nextEpoch());
@@ -244,10 +248,12 @@ public final class Updates {
         FlatEntry entry = stamped.create(
                 bytesOf(update.caller.account()), request.bytes(), request.bodyStart(), request.bodyLength());
         entry.setPlace(log.partition, log.nextPosition++, stamp);
+        long epochs = retries.lifetime(request);
+        long earlySeconds = keys.earlySeconds(update);
         entry.setId(
                 update.idHigh(),
                 update.idLow,
-                Math.max(stamp, request.birth()) + retries.lifetime(request),
+                earlySeconds > 0 ? IdLife.ofEarlyKey(epochs, earlySeconds) : Math.max(stamp, request.birth()) + epochs,
                 update.idKind());
         int number = stamped.add(update.rowKey);
         if (log.phase != OwnedLog.Phase.ACTIVE) stamped.appendEarly(number, log.term);

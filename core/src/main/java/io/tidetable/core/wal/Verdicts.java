@@ -56,7 +56,7 @@ final class Verdicts {
                 update.request.id(),
                 stamped.stamp,
                 entry.position(),
-                acknowledgements.intervalsOf(entry.expires() - stamped.stamp),
+                entry.expires() - stamped.stamp,
                 keys.sinceMillis(update, replica, stamped.stamp));
         stamped.await(number, update.caller, saved);
     }
@@ -106,7 +106,7 @@ final class Verdicts {
     void tell(IncomingUpdate update, IdempotencyTable.Answer answer, IdempotencyTable idempotency, long committed) {
         long since = keys.sinceMillis(update, idempotency);
         long id = update.request.id();
-        long remembered = acknowledgements.intervalsOf(answer.expires() - answer.stamp());
+        long remembered = answer.expires() - answer.stamp();
         acknowledgements.send(
                 update.partition,
                 update.caller,

@@ -67,7 +67,7 @@ class FingerprintsTest {
         for (long key = 0; key < KEYS; key++) {
             use(key % 10 == 0 ? quiet : known, key);
             if (key % 500 < 499) continue;
-            FingerprintBudget.enforce(List.of(known, quiet), memory.usedBytes(), mostBytes);
+            FingerprintBudget.enforce(List.of(known, quiet), memory.usedBytes(), mostBytes, 0);
             assertThat(memory.usedBytes()).isLessThanOrEqualTo(mostBytes);
         }
 

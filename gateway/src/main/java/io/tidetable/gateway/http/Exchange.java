@@ -47,6 +47,8 @@ final class Exchange implements Call {
 
     private static final byte[] NO_BODY = {};
     private static final AsciiString SESSION = AsciiString.cached("Tidetable-Session");
+    private static final AsciiString FORWARDED = AsciiString.cached("Forwarded");
+    private static final AsciiString FORWARDED_FOR = AsciiString.cached("X-Forwarded-For");
     private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
 
     private final HttpRequest head;
@@ -133,7 +135,8 @@ final class Exchange implements Call {
         keepAlive = connectionStays;
         arrivalNanos = System.nanoTime();
         upload.complete();
-        writes.onRequest(tokens());
+        writes.onRequest(
+                tokens() + head.headers().get(FORWARDED, "") + head.headers().get(FORWARDED_FOR, ""));
     }
 
     long arrivalNanos() {

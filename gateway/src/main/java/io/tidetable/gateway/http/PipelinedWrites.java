@@ -12,7 +12,8 @@ import java.util.Map;
  * Shows a connection's writes to the reads that were sent before those writes' answers came, and so lack their tokens.
  *
  * <p>A proxy passes many clients' requests over one connection, one at a time, and those clients must not wait for one another. So
- * the writes are forgotten at each request, unless the sender has shown that it does not wait for answers. Any thread.
+ * the writes are forgotten at a request from another sender, unless requests have overlapped on the connection. A request that arrives
+ * after an answer is no sign of that, since TCP may have held it back. Any thread.
  */
 final class PipelinedWrites {
     /** An update whose stamp is so far behind another's has committed, so no read waits for it. */
@@ -34,16 +35,20 @@ final class PipelinedWrites {
 
     private final Map<JobId, InJob> jobs = new HashMap<>();
     private int unanswered;
-    private String lastTokens = "";
+    private String lastSender = "";
 
     /** It stays so, since a request that arrives after an answer has left may still have been sent before that answer came. */
     private boolean pipelines;
 
-    /** Call in the order of the requests. A sender that repeats its tokens has not seen the last answer either. */
-    synchronized void onRequest(String tokens) {
+    /**
+     * Call in the order of the requests.
+     *
+     * @param sender all that tells the request's sender from others
+     */
+    synchronized void onRequest(String sender) {
         pipelines |= unanswered++ > 0;
-        if (!pipelines && (tokens.isEmpty() || !tokens.equals(lastTokens))) jobs.clear();
-        lastTokens = tokens;
+        if (!pipelines && !sender.equals(lastSender)) jobs.clear();
+        lastSender = sender;
     }
 
     synchronized void onAnswer() {

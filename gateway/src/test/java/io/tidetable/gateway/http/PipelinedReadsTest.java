@@ -1,7 +1,6 @@
 package io.tidetable.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.gateway.TestGateway;
 import io.tidetable.wire.Reply;
@@ -75,14 +74,20 @@ class PipelinedReadsTest {
         assertThat(leastEpochs("ann")).containsOnly(0L);
     }
 
-    /** Shows an open bug: without a token, a pipelined read that TCP has held back until the update's answer looks like a proxy's. */
     @Test
-    void expectedToFailAReadWithoutATokenWaitsEvenIfItArrivesAfterTheAnswer() {
+    void norDoesOneWithoutATokenThatTheProxyNames() {
+        gateway.post(ANN, BAN, "X-Forwarded-For", "192.0.2.1");
+        gateway.get(ANN, "X-Forwarded-For", "192.0.2.2");
+
+        assertThat(leastEpochs("ann")).containsOnly(0L);
+    }
+
+    @Test
+    void aReadWithoutATokenWaitsEvenIfItArrivesAfterTheAnswer() {
         gateway.post(ANN, BAN);
         gateway.get(ANN);
 
-        assertThatThrownBy(() -> assertThat(leastEpochs("ann")).containsOnly(STAMP))
-                .isInstanceOf(AssertionError.class);
+        assertThat(leastEpochs("ann")).containsOnly(STAMP);
     }
 
     private List<Long> leastEpochs(String key) {

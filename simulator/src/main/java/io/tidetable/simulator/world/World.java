@@ -1,5 +1,6 @@
 package io.tidetable.simulator.world;
 
+import io.tidetable.core.config.Tuning;
 import io.tidetable.simulator.time.Dice;
 import io.tidetable.simulator.time.Timeline;
 import io.tidetable.simulator.time.Trace;
@@ -15,6 +16,10 @@ public final class World {
     public final Dice dice;
     public final Trace trace;
     public final Setup setup;
+
+    /** What nodes start with from now on. */
+    public Tuning tuning;
+
     public final Network network;
     public final ControlGroup control;
     public final List<Server> servers = new ArrayList<>();
@@ -27,6 +32,7 @@ public final class World {
     public World(Dice dice, Setup setup, Software software, @Nullable Consumer<String> traceLines) {
         this.dice = dice;
         this.setup = setup;
+        tuning = setup.tuning();
         this.software = software;
         this.trace = new Trace(timeline, traceLines);
         this.network = new Network(this);

@@ -64,7 +64,7 @@ final class Beat {
         dueNanos = (now - dueNanos < gapNanos / LATE_TICK_DIVISOR ? dueNanos : now) + gapNanos;
     }
 
-    /** A whole number, since request ids age by the epochs that are a beat apart. */
+    /** A whole number, since request ids age by the epochs that are an interval apart. */
     private int affordableTicksPerBeat(long intervalNanos) {
         if (recentNanos.isEmpty()) return 1;
         long usualNanos = recentNanos.stream().sorted().toList().get((recentNanos.size() - 1) / 2);

@@ -267,7 +267,9 @@ public final class EpochCoordinator {
         var commit = new Decision.Commit(
                 epoch, touched.toByteArray(), input.manifest().consumed());
         List<Decision> decisions = new ArrayList<>(state.arrears().endOfBatch());
-        requestIds.discount(state.committed(), epoch.epoch(), beatNanos()).ifPresent(decisions::add);
+        requestIds
+                .discount(state.committed(), epoch.epoch(), state.intervalNanos())
+                .ifPresent(decisions::add);
         time.resumption(epoch.timeMillis()).ifPresent(decisions::add);
         new Sinks(state).holds().ifPresent(decisions::add);
         decisions.add(commit);
@@ -280,10 +282,6 @@ public final class EpochCoordinator {
      */
     private boolean givesWayToLeaver() {
         return !leases.reads().routingHasSpread() && freshness.canDelayCommit();
-    }
-
-    private long beatNanos() {
-        return context.tuning().beatNanos(state.intervalNanos());
     }
 
     /** Tells the members of a proposal that has taken effect. Call before {@link #decided}. */
