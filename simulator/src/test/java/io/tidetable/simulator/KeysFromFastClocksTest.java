@@ -69,7 +69,7 @@ class KeysFromFastClocksTest extends SmallEpochs {
         answer(owner(partition(ACCOUNT)), new Request.Update(0, 0, 8, 8, state.committed(), body).erasing());
         while (events < 60) answer(leader(), move(events++));
         restartAll();
-        while (events < 90) answer(leader(), move(events++));
+        while (events < 160) answer(leader(), move(events++));
 
         LateRetriesTest.assertExpired(add(madeMillis));
         assertThat(add(1, state.committedMillis())).isInstanceOf(Reply.Saved.class);
