@@ -4,12 +4,14 @@ import io.tidetable.consensus.net.Kind;
 import io.tidetable.consensus.net.PooledDialer;
 import io.tidetable.consensus.voters.Report;
 import io.tidetable.consensus.voters.VoterSet;
+import io.tidetable.wire.codec.Codec;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Founds a cluster on running nodes, through their control ports. Nothing else makes a node found one. */
@@ -26,13 +28,32 @@ public final class NewCluster implements AutoCloseable {
         REFUSED
     }
 
+    /** @param absent the names of the seeds that are not waited for, by address */
+    record Permit(Map<String, String> absent) {
+        static final Codec<Permit> CODEC = Codec.of(Permit.class);
+    }
+
     private final List<String> founders;
+    private final byte[] permit;
     private final PooledDialer dialer;
     private boolean allowed;
     private String obstacle = "";
 
     public NewCluster(List<String> seeds, Optional<ControlConfig.Tls> tls) throws IOException {
-        this.founders = seeds.subList(0, VoterSet.VOTERS);
+        this(seeds, Map.of(), tls);
+    }
+
+    /**
+     * @param absent by address, the names of up to two of the first five seeds that are down. The caller must know that they hold no
+     *     cluster, and every attempt at this founding must name the same.
+     */
+    public NewCluster(List<String> seeds, Map<String, String> absent, Optional<ControlConfig.Tls> tls)
+            throws IOException {
+        this.founders = seeds.stream()
+                .limit(VoterSet.VOTERS)
+                .filter(seed -> !absent.containsKey(seed))
+                .toList();
+        this.permit = Permit.CODEC.encode(new Permit(absent));
         this.dialer = new PooledDialer(ControlConfig.sockets(tls));
     }
 
@@ -66,7 +87,8 @@ public final class NewCluster implements AutoCloseable {
         List<String> silent = new ArrayList<>();
         for (String seed : founders) {
             try {
-                byte[] report = dialer.call(seed, allowed ? Kind.FOUND : Kind.REPORT, new byte[0], CALL_TIMEOUT);
+                byte[] report = dialer.call(
+                        seed, allowed ? Kind.FOUND : Kind.REPORT, allowed ? permit : new byte[0], CALL_TIMEOUT);
                 reports.add(VoterDriver.REPORT.decode(report));
             } catch (IOException e) {
                 silent.add(seed + " (" + e.getMessage() + ")");

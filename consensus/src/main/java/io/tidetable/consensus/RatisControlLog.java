@@ -138,12 +138,13 @@ public final class RatisControlLog implements ControlLog.Owned {
     }
 
     private byte[] handle(Kind kind, byte[] body) throws IOException {
-        if ((kind == Kind.REPORT || kind == Kind.FOUND || kind == Kind.OBJECTION) && body.length > 0)
+        if ((kind == Kind.REPORT || kind == Kind.OBJECTION) && body.length > 0)
             throw new IOException("a " + kind + " request has no body");
         return switch (kind) {
             case VOTERS -> voters.handle(body);
             case REPORT -> voters.report();
-            case FOUND -> voters.allowNewCluster();
+            case FOUND ->
+                voters.allowNewCluster(NewCluster.Permit.CODEC.decode(body).absent());
             case OBJECTION -> objectionToFounding.get().orElse("").getBytes(StandardCharsets.UTF_8);
             case VOTE, APPEND, SNAPSHOT, TAKE_OVER, TERM -> host.handle(kind, body);
         };

@@ -98,8 +98,8 @@ final class VoterDriver {
         return REPORT.encode(keeper.report());
     }
 
-    synchronized byte[] allowNewCluster() {
-        keeper.allowNewCluster();
+    synchronized byte[] allowNewCluster(Map<String, String> absent) {
+        keeper.allowNewCluster(absent);
         return report();
     }
 

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,23 @@ final class QuorumRecoveryTest {
             cluster.commit("regrouped");
             cluster.awaitVoters(ALL);
             assertThat(cluster.report(1).ledger().known().quorumId()).isGreaterThan(1);
+        }
+    }
+
+    @Test
+    void aGroupThatIsFoundedWithoutTwoSeedsTakesThemInLater() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 5)) {
+            cluster.start(1, 2, 4);
+            List<String> seeds = Arrays.stream(ALL).mapToObj(cluster::address).toList();
+            var absent = Map.of(cluster.address(0), "n0", cluster.address(3), "n3");
+            try (var founding = new NewCluster(seeds, absent, Optional.empty())) {
+                assertThat(founding.found(Duration.ofSeconds(60))).isEqualTo(NewCluster.Outcome.FOUNDED);
+            }
+            cluster.commit("on three");
+            cluster.kill(1, 2, 4);
+            cluster.start(ALL);
+            cluster.commit("on five");
+            cluster.awaitVoters(ALL);
         }
     }
 

@@ -145,7 +145,7 @@ final class Roles {
                 context.now(),
                 health.vitals(
                         Math.max(rows.replicator.diskWaitNanos(), log.copies.diskWaitNanos()),
-                        rows.programs.lacksOneThatRan(),
+                        toldOfJobProblem,
                         rows.replicas.rowBudget()),
                 rows.replicas.warm(),
                 membership.joining(),

@@ -38,6 +38,9 @@ public final class Acceptor implements AutoCloseable {
     /** Connections that have not yet said who they are. */
     private static final int MAX_STRANGERS = 4096;
 
+    /** Takes and sorts connections. Peers must get through however busy clients keep the other loops. */
+    private final EventLoopGroup sorting = Transport.loops("acceptor", 1);
+
     private final EventLoopGroup loops;
     private final PeerTrust trust;
     private final Semaphore strangers = new Semaphore(MAX_STRANGERS);
@@ -56,7 +59,7 @@ public final class Acceptor implements AutoCloseable {
     public static Acceptor open(InetSocketAddress address, PeerTrust trust, int threads) throws IOException {
         Acceptor acceptor = new Acceptor(trust, threads);
         ChannelFuture bound = new ServerBootstrap()
-                .group(acceptor.loops)
+                .group(acceptor.sorting)
                 .channel(Transport.serverSocket())
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(new ChannelInitializer<>() {
@@ -92,7 +95,7 @@ public final class Acceptor implements AutoCloseable {
 
     /** Also takes the connections that this process's node hands over; see {@link Request#JOB_MAGIC}. */
     void takeFromParent() throws IOException {
-        SocketHandoff.receive(loops, client -> {
+        SocketHandoff.receive(sorting, client -> {
             client.pipeline().addLast(new ChannelInitializer<>() {
                 @Override
                 protected void initChannel(Channel channel) {
@@ -100,7 +103,7 @@ public final class Acceptor implements AutoCloseable {
                     var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
                 }
             });
-            var _ = loops.register(client);
+            var _ = sorting.register(client);
         });
     }
 
@@ -113,6 +116,7 @@ public final class Acceptor implements AutoCloseable {
     public void close() {
         // First, or a late connection could be handed to a loop that has ended, for which Netty logs a stack trace.
         listening.ifPresent(port -> port.close().awaitUninterruptibly(2, TimeUnit.SECONDS));
+        Transport.stop(sorting);
         Transport.stop(loops);
     }
 
@@ -137,6 +141,7 @@ public final class Acceptor implements AutoCloseable {
     private final class Sorter extends ByteToMessageDecoder {
         private final ReadBuffers reading;
         private final Runnable introduced;
+        private boolean moving;
 
         Sorter(ReadBuffers reading, Runnable introduced) {
             this.reading = reading;
@@ -145,27 +150,39 @@ public final class Acceptor implements AutoCloseable {
 
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-            if (in.readableBytes() < Integer.BYTES) return;
+            if (moving || in.readableBytes() < Integer.BYTES) return;
             Channel channel = context.channel();
-            Optional<Rooms> running = rooms;
+
             int magic = in.getInt(in.readerIndex());
             boolean encrypted = trust.tls().isPresent() && in.getByte(in.readerIndex()) == TLS_HANDSHAKE;
             if (magic == Admission.MAGIC) {
                 in.skipBytes(Integer.BYTES);
-                context.pipeline().addLast(Admission.handler(channel, trust, running.map(Rooms::links), introduced));
+                context.pipeline().addLast(Admission.handler(channel, trust, rooms.map(Rooms::links), introduced));
             } else if (magic == Request.JOB_MAGIC) {
                 if (in.readableBytes() < Integer.BYTES + Long.BYTES) return;
                 long job = in.skipBytes(Integer.BYTES).readLong();
                 introduced.run();
                 jobs.accept(channel, job);
-            } else if (running.isPresent() && (encrypted || magic == Request.MAGIC)) {
-                running.get().clients.accept(channel, reading, encrypted, introduced);
+            } else if (encrypted || magic == Request.MAGIC) {
+                moving = true;
+                Transport.move(channel, loops.next(), () -> admitClient(channel, encrypted));
+                return;
             } else {
                 in.skipBytes(in.readableBytes());
                 var _ = channel.close();
                 return;
             }
             context.pipeline().remove(this);
+        }
+
+        private void admitClient(Channel channel, boolean encrypted) {
+            Optional<Rooms> running = rooms;
+            if (running.isEmpty() || !channel.isOpen()) {
+                var _ = channel.close();
+                return;
+            }
+            running.get().clients.accept(channel, reading, encrypted, introduced);
+            channel.pipeline().remove(this);
         }
 
         @Override

@@ -26,6 +26,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -63,6 +64,13 @@ public final class Station implements AutoCloseable {
 
     public int port() {
         return acceptor.port();
+    }
+
+    /** Keeps the thread that serves clients from all other work, until the result is completed. */
+    public CompletableFuture<Void> occupyClientLoop() {
+        var release = new CompletableFuture<Void>();
+        acceptor.loops().execute(release::join);
+        return release;
     }
 
     /** Starts a new incarnation, which others reach at that port. */

@@ -107,7 +107,6 @@ public final class Run {
         world.timeline.every(2 * SECOND, () -> operate(nemesis));
         world.timeline.runFor(nanos + SECOND);
         nemesis.heal();
-        world.control.letHandOversSucceed();
         trial.clients.setLossRate(0);
         world.timeline.runFor(SECOND);
         if (mode == Mode.BEYOND_PROMISE) {

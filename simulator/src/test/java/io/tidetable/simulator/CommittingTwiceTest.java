@@ -35,6 +35,7 @@ class CommittingTwiceTest extends Script {
 
     @Test
     void aPauseOfNearlyAnIntervalLeavesReadsFreshAndALongerStallDoesNot() {
+        untilSent(ToExecutor.Tick.class, () -> {});
         long before = state.committed();
         world.timeline.runFor(5 * SECOND);
         assertThat(state.committed() - before).isEqualTo(20);
@@ -46,14 +47,16 @@ class CommittingTwiceTest extends Script {
                 .filter(server -> !server.equals(leader()))
                 .findFirst()
                 .orElseThrow();
+        // A retransmission would add up to 200 ms to each pause, which is more than the slack.
+        world.dice.endLongDelays();
         untilSent(ToExecutor.Tick.class, () -> paused.setPaused(true));
-        assertFreshThroughPause(paused, 550, reader, "paused for longer, at the tick");
+        assertFreshThroughPause(paused, 650, reader, "paused for longer, at the tick");
         world.timeline.runFor(5 * SECOND);
         for (int phase = 0; phase < 250; phase += 25) {
             untilSent(ToExecutor.Tick.class, () -> {});
             world.timeline.runFor(phase * MILLI);
             paused.setPaused(true);
-            assertFreshThroughPause(paused, 450, reader, "paused " + phase + " ms after a tick");
+            assertFreshThroughPause(paused, 550, reader, "paused " + phase + " ms after a tick");
             world.timeline.runFor(5 * SECOND);
         }
 

@@ -49,11 +49,11 @@ class OldJarsTest extends Script {
     }
 
     @Test
-    void checkpointsFreeThemOnceTheyAreLarge() {
+    void checkpointsFreeThemSoonAfterADeploy() {
         serve();
         for (int version = 2; version <= 4; version++) deploy(version, 12 << 20);
-        assertThat(state.jobs()).hasSize(4);
         deploy(5, 0);
+
         within(10, () -> state.jobs().size() == 1);
     }
 }

@@ -1,8 +1,6 @@
 package io.tidetable.simulator;
 
-import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Setup;
@@ -28,7 +26,7 @@ class OtherSeedsTest extends Script {
     }
 
     @Test
-    void expectedToFailANewNodeJoinsThroughAMemberWhoseOwnSeedsIncludeTheController() {
+    void aNewNodeJoinsThroughAMemberWhoseOwnSeedsIncludeTheController() {
         List<Server> founders = world.servers.subList(0, 5);
         founders.forEach(Server::start);
         within(30, () -> founders.stream().allMatch(Server::ready));
@@ -41,7 +39,7 @@ class OtherSeedsTest extends Script {
 
         added.start();
 
-        world.timeline.runFor(10 * SECOND);
-        assertThatThrownBy(() -> assertThat(added.ready()).isTrue()).isInstanceOf(AssertionError.class);
+        within(10, added::ready);
+        assertThat(state.member(added.name)).isNotNull();
     }
 }

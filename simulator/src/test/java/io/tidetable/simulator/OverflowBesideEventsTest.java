@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.LedgerJob;
+import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -45,7 +47,11 @@ class OverflowBesideEventsTest extends SmallEpochs {
         List<Reply> posted = raiseAfter(0);
         untilSent(ToExecutor.Opening.class, () -> {});
         delayShuffles(20 * MILLI);
+        // The row's owner ends last. Once it has run all rounds, an add gets its verdict instead.
+        Server owner = owner(partition(RAISED));
+        world.servers.forEach(sender -> world.network.delay(sender, owner, TrafficClass.EPOCH, 20 * MILLI));
         untilSent(step, () -> {});
+        world.servers.forEach(sender -> world.network.delay(sender, owner, TrafficClass.EPOCH, 0));
         // A steady flow of adds must not keep the epoch from committing.
         for (int i = 0; i < 20; i++) {
             add();

@@ -2,11 +2,11 @@ package io.tidetable.simulator;
 
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.AdminRequest;
+import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +52,7 @@ class UnloadableJobTest extends Script {
         world.servers.forEach(server -> server.handicaps.unloadableJobs.clear());
 
         commitAnEvent();
+        world.timeline.runFor(world.setup.tuning().stallAfter().toNanos());
         within(30, () -> world.servers.stream().allMatch(Server::ready));
         assertThat(status().problems()).noneMatch(problem -> problem.contains(PROBLEM));
     }
@@ -60,7 +61,7 @@ class UnloadableJobTest extends Script {
     @ValueSource(booleans = {false, true})
     void theOthersGoOnWithoutANodeThatCannotLoadTheRunningJob(boolean allRestart) {
         Server lacking = follower();
-        lacking.handicaps.unloadableJobs.add(1);
+        lacking.handicaps.unloadableJobs.add(LedgerJob.version(1));
         if (allRestart) {
             restartUnserved();
         } else {
@@ -85,7 +86,7 @@ class UnloadableJobTest extends Script {
     void itsLineageWaitsUntilItLoadsAgain() {
         deploy(2);
         commitAnEvent();
-        world.servers.forEach(server -> server.handicaps.unloadableJobs.add(2));
+        world.servers.forEach(server -> server.handicaps.unloadableJobs.add(LedgerJob.version(2)));
         restartUnserved();
         deploy(1);
         world.timeline.runFor(2 * SECOND);
@@ -101,29 +102,98 @@ class UnloadableJobTest extends Script {
     }
 
     @Test
-    void expectedToFailARollbackIsAWayOnFromAVersionThatHasChangedRows() {
-        deploy(2);
-        commitAnEvent();
-        world.timeline.runFor(SECOND);
-        world.servers.forEach(server -> server.handicaps.unloadableJobs.add(2));
-        restartUnserved();
-        deploy(1);
+    void aMendedJarReplaysTheLineageOfAVersionThatNoLongerLoads() {
+        Reply.Row before = runAndLoseEdition(2);
+
+        deploy(mended(2));
+
+        assertServesAgain(before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aJarThatComputesOtherRowsServesNoneAndLeavesBothWaysOpen(boolean loadsAgain) {
+        Reply.Row before = runAndLoseEdition(2);
+        long committed = state.committed();
+
+        deploy(4);
         world.timeline.runFor(30 * SECOND);
-        assertThatThrownBy(() -> assertThat(world.servers).allMatch(Server::ready))
-                .isInstanceOf(AssertionError.class);
+        assertThat(state.committed()).isEqualTo(committed);
+        assertThat(status().problems())
+                .anyMatch(problem -> problem.contains("replayed to another digest"))
+                .anyMatch(problem -> problem.contains("Version 3 replays its work"));
+
+        if (loadsAgain) world.servers.forEach(server -> server.handicaps.unloadableJobs.clear());
+        else deploy(mended(2));
+        assertServesAgain(before);
     }
 
     @Test
-    void expectedToFailTheOthersGoOnWithoutANodeThatCannotLoadANewJob() {
-        deployUnloadableOn(List.of(follower()));
-        long committed = state.committed();
-        world.timeline.runFor(60 * SECOND);
-        assertThatThrownBy(() -> assertThat(state.committed()).isGreaterThan(committed))
-                .isInstanceOf(AssertionError.class);
+    void noRecoveryNeedsAReplacedVersionForLong() {
+        deploy(2);
+        world.timeline.runFor(3 * SECOND);
+
+        world.servers.forEach(server -> server.handicaps.unloadableJobs.add(LedgerJob.version(1)));
+        restartAll();
+
+        commitAnEvent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOthersGoOnWithoutNodesThatCannotLoadANewJob(boolean controllerToo) {
+        List<Server> lacking = controllerToo ? List.of(follower(), leader()) : List.of(follower());
+        deployUnloadableOn(lacking);
+        world.timeline.runFor(10 * SECOND);
+
+        Server other = world.servers.stream()
+                .filter(server -> !lacking.contains(server))
+                .findFirst()
+                .orElseThrow();
+        assertThat(answer(other, move(offset++))).isInstanceOf(Reply.Committed.class);
+
+        lacking.forEach(server -> server.handicaps.unloadableJobs.clear());
+        within(90, () -> lacking.stream().allMatch(server -> owned(server) > 0));
+        commitAnEvent();
+    }
+
+    @Test
+    void noNodeIsFencedForANewJobThatNoneCanLoad() {
+        deployUnloadableOn(world.servers);
+        world.timeline.runFor(30 * SECOND);
+
+        assertThat(state.nodes().fenced()).isEmpty();
+    }
+
+    /** Returns the row that the edition has changed. */
+    private Reply.Row runAndLoseEdition(int edition) {
+        deploy(edition);
+        commitAnEvent();
+        var row = (Reply.Row) read(ACCOUNT, state.committed());
+        world.servers.forEach(server -> server.handicaps.unloadableJobs.add(LedgerJob.version(edition)));
+        restartUnserved();
+        return row;
+    }
+
+    private void assertServesAgain(Reply.Row before) {
+        within(
+                60,
+                () -> world.servers.stream().allMatch(Server::ready)
+                        && state.jobs().size() == 1);
+        assertThat(((Reply.Row) read(ACCOUNT, state.committed())).row()).isEqualTo(before.row());
+        commitAnEvent();
+        restartAll();
+        commitAnEvent();
+        assertThat(status().problems()).noneMatch(problem -> problem.contains(PROBLEM));
+    }
+
+    /** Another jar with the same folds. */
+    private static JobSpec mended(int edition) {
+        return new JobSpec(new byte[1], LedgerJob.version(edition).parameters());
     }
 
     private void deployUnloadableOn(List<Server> servers) {
-        servers.forEach(server -> server.handicaps.unloadableJobs.add(2));
+        servers.forEach(server -> server.handicaps.unloadableJobs.add(LedgerJob.version(2)));
         deploy(2);
         world.timeline.runFor(3 * SECOND);
     }
@@ -135,7 +205,11 @@ class UnloadableJobTest extends Script {
     }
 
     private void deploy(int edition) {
-        assertThat(answer(leader(), new AdminRequest.Deploy(0, LedgerJob.deployment(LedgerJob.version(edition)))))
+        deploy(LedgerJob.version(edition));
+    }
+
+    private void deploy(JobSpec job) {
+        assertThat(answer(leader(), new AdminRequest.Deploy(0, LedgerJob.deployment(job))))
                 .isInstanceOf(Reply.Done.class);
     }
 

@@ -1,7 +1,9 @@
 package io.tidetable.consensus.voters;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -20,14 +22,21 @@ final class QuorumRecovery {
 
     private QuorumRecovery() {}
 
-    /** Takes every answer, of whatever cluster: any trace of one rules out a new one. */
-    static Verdict ofNewCluster(Census census, List<String> founders) {
+    /**
+     * Takes every answer, of whatever cluster: any trace of one rules out a new one.
+     *
+     * @param absent by address, the names of founders whose voters stay in the group, unanswered, until the leader replaces them
+     */
+    static Verdict ofNewCluster(Census census, List<String> founders, Map<String, String> absent) {
         for (Report report : census.reports()) {
             if (report.blank()) continue;
             String theirs = report.cluster() == 0 || report.problem().isEmpty() ? "" : ": " + report.problem();
             return waiting("waiting to be admitted, since " + report.self() + " has been in a cluster" + theirs);
         }
-        List<String> missing = founders.stream()
+        List<String> present = founders.stream()
+                .filter(address -> !absent.containsKey(address))
+                .toList();
+        List<String> missing = present.stream()
                 .filter(address -> Optional.ofNullable(census.answers().get(address))
                         .filter(Report::offersToVote)
                         .isEmpty())
@@ -36,12 +45,15 @@ final class QuorumRecovery {
             return waiting(
                     "no seed that answers has been in a cluster, and a new one needs its first five seeds; waiting for "
                             + String.join(", ", missing));
-        List<Voter> voters =
-                founders.stream().map(census.answers()::get).map(Report::self).toList();
+        List<Voter> offers =
+                present.stream().map(census.answers()::get).map(Report::self).toList();
+        List<Voter> voters = new ArrayList<>(offers);
+        // Processes draw their ids at random, so none has one of these.
+        absent.forEach((address, node) -> voters.add(new Voter(node, address, 1L + founders.indexOf(address))));
         if (voters.stream().map(Voter::node).distinct().count() < VoterSet.VOTERS)
             return waiting("the first five seeds need five different node names, but are " + names(voters));
         return new Verdict.Found(
-                voters.getFirst(), Optional.empty(), nextQuorumId(census), VoterSet.of(voters), voters);
+                voters.getFirst(), Optional.empty(), nextQuorumId(census), VoterSet.of(voters), offers);
     }
 
     /**

@@ -52,6 +52,7 @@ public final class VoterManager {
     private @Nullable String leaderAddress;
     private @Nullable Long adriftSinceMillis;
     private long newClusterUntilMillis = Long.MIN_VALUE;
+    private Map<String, String> absentSeeds = Map.of();
     private boolean hurried;
     private boolean retirementUntold;
     private boolean metCluster;
@@ -143,8 +144,11 @@ public final class VoterManager {
     /**
      * An operator's word that the cluster is new. Empty disks alone do not show that, since volumes that failed to mount
      * look the same. It is never stored and soon lapses, so it cannot found a second cluster later.
+     *
+     * @param absent the names of the seeds that are not waited for, by address
      */
-    public void allowNewCluster() {
+    public void allowNewCluster(Map<String, String> absent) {
+        absentSeeds = absent;
         newClusterUntilMillis = clockMillis.getAsLong() + NEW_CLUSTER_MILLIS;
     }
 
@@ -287,7 +291,7 @@ public final class VoterManager {
         }
         if (askedLeaderOnly) return 0;
         Verdict verdict = cluster == 0
-                ? QuorumRecovery.ofNewCluster(everyone, founders())
+                ? QuorumRecovery.ofNewCluster(everyone, founders(), absentSeeds)
                 : QuorumRecovery.ofSurvivors(census, cluster, known, shelf::retired);
         switch (verdict) {
             case Verdict.Wait(String why, List<Voter> needed) -> {

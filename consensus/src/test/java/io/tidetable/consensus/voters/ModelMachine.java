@@ -74,7 +74,7 @@ final class ModelMachine implements VoterHost {
     private void round() {
         VoterManager process = keeper;
         // The operator keeps founding until the cluster has committed something.
-        if (world.history().isEmpty()) process.allowNewCluster();
+        if (world.history().isEmpty()) process.allowNewCluster(Map.of());
         pausing = false;
         world.callAll(
                 address,

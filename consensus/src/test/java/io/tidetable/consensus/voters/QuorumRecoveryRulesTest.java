@@ -96,9 +96,11 @@ final class QuorumRecoveryRulesTest {
     void anyTraceOfAClusterRulesOutANewOne() {
         List<String> founders = List.of("a", "b", "c", "d", "e");
         report("abcde", List.of());
-        assertThat(QuorumRecovery.ofNewCluster(new Census(answers), founders)).isInstanceOf(Verdict.Found.class);
+        assertThat(QuorumRecovery.ofNewCluster(new Census(answers), founders, Map.of()))
+                .isInstanceOf(Verdict.Found.class);
         report("e", FOUNDING);
-        assertThat(QuorumRecovery.ofNewCluster(new Census(answers), founders)).isInstanceOf(Verdict.Wait.class);
+        assertThat(QuorumRecovery.ofNewCluster(new Census(answers), founders, Map.of()))
+                .isInstanceOf(Verdict.Wait.class);
     }
 
     private Verdict.Found found(String retired) {

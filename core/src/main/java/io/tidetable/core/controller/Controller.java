@@ -100,14 +100,17 @@ final class Controller {
         planner = context.ports().controlLog().hasOneNode()
                 ? Planner.ofOneNode()
                 : new Planner(
-                        context.tuning().followerSpread(),
-                        context.tuning().standbys(),
-                        Math.max(Planner.MIN_NODES, context.config().seeds().size()));
+                        context.tuning().followerSpread(), context.tuning().standbys(), this::mayStart);
         admin = new AdminService(context, leases, coordinator, this::step);
         damaged = new DamagedCopies(state);
         unloaded = new UnloadedPartitions(context, tracker);
         statusReporter = new StatusReporter(context, tracker, freshness);
         outage = new Outage(context);
+    }
+
+    private boolean mayStart(int members) {
+        int seeds = Math.max(Planner.MIN_NODES, context.config().seeds().size());
+        return context.ports().names().mayStart(members, seeds);
     }
 
     LeaderContext context() {

@@ -79,11 +79,10 @@ public final class Membership {
         addresses.forEach(address -> context.sendDiscovery(address, join));
     }
 
-    /** Points a joining node at the controller, which need not be a seed. */
+    /** Points a joining node at the controller, which need not be among that node's seeds, even if it is among this one's. */
     public void redirect(Peer joining) {
         joinRequestedNanos.put(joining.name(), context.now());
-        if (invite.version() > 0 && !context.config().seeds().contains(invite.address()))
-            context.sendDiscovery(joining.address(), invite);
+        if (invite.version() > 0) context.sendDiscovery(joining.address(), invite);
     }
 
     /** The nodes that have lately asked this one how to join. The controller may be unable to hear them. */

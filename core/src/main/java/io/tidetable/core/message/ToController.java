@@ -83,7 +83,7 @@ public sealed interface ToController extends Message {
      * @param syncNanos the quickest of its last trial syncs; 0 until there have been enough of them
      * @param diskWaitNanos for how long its disk has had writes to do, and has finished none
      * @param diskFull whether a new file could not be written
-     * @param lacksJob whether it has failed to load a job version under which epochs have committed
+     * @param lacksJob whether it has failed to load a job version that it needs
      */
     record Vitals(
             long pausedNanos,

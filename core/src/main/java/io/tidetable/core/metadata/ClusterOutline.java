@@ -11,6 +11,7 @@ import java.util.Map;
  * @param drained whether an operator has drained this node
  * @param controls whether this node is the controller
  * @param addresses by name, of all nodes that have been members and are not retired. It is empty while there is no named job.
+ * @param founders how many members a new job can start on
  */
 public record ClusterOutline(
         long cluster,
@@ -19,7 +20,8 @@ public record ClusterOutline(
         NamedJobs namedJobs,
         boolean drained,
         boolean controls,
-        Map<String, String> addresses) {
+        Map<String, String> addresses,
+        int founders) {
     public static ClusterOutline of(ClusterState state, Peer self) {
         Map<String, String> addresses = new LinkedHashMap<>();
         if (!state.namedJobs.directory().jobs().isEmpty()) {
@@ -36,6 +38,7 @@ public record ClusterOutline(
                 state.namedJobs,
                 state.nodes.decommissioned.contains(self.name()),
                 self.equals(state.controller),
-                addresses);
+                addresses,
+                addresses.isEmpty() ? 0 : state.nodes.founders().size());
     }
 }

@@ -262,12 +262,9 @@ public final class ClusterState implements ControlLog.Machine {
         return jobs;
     }
 
-    /** The size of the jars that are kept only because some lineage may name them. */
-    public long oldJarBytes() {
-        long bytes = 0;
-        for (int index = 0; index < jobs.size() - 1; index++)
-            bytes += jobs.get(index).spec().jar().length;
-        return bytes;
+    /** Whether a load of the partition may have to replay an epoch of a replaced job version. */
+    public boolean needsReplacedJob(int partition) {
+        return jobs.size() > 1 && !partitions.noLineageBefore(partition, job().firstEpoch());
     }
 
     public JobVersion job() {

@@ -1,7 +1,10 @@
 package io.tidetable.core.metadata;
 
 import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.jobs.JobChange;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JointErasure;
@@ -20,8 +23,15 @@ public record NamedJobs(JobDirectory directory, List<Founding> foundings, List<J
     static final NamedJobs NONE = new NamedJobs(JobDirectory.EMPTY, List.of(), List.of());
     private static final int KEPT_ERASURES = 10_000;
 
-    /** @param seeds the addresses of the nodes whose children found the job */
-    public record Founding(long job, List<String> seeds, JobSpec first) {}
+    /**
+     * @param seeds the addresses of the nodes whose children found the job
+     * @param absent those of the first five seeds that are down. They only hold places among the voters.
+     */
+    public record Founding(
+            long job,
+            List<String> seeds,
+            JobSpec first,
+            @Since(Format.V7) List<Peer> absent) {}
 
     public Optional<Founding> founding(long job) {
         return foundings.stream().filter(founding -> founding.job == job).findFirst();
@@ -33,7 +43,7 @@ public record NamedJobs(JobDirectory directory, List<Founding> foundings, List<J
 
     NamedJobs with(Decision.AddJob add) {
         JobDirectory next = directory.with(add.job());
-        var founding = new Founding(next.lastNumber(), add.seeds(), add.first());
+        var founding = new Founding(next.lastNumber(), add.seeds(), add.first(), add.absent());
         return new NamedJobs(
                 next, Stream.concat(foundings.stream(), Stream.of(founding)).toList(), erasures);
     }

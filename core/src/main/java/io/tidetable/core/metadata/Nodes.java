@@ -78,6 +78,14 @@ public final class Nodes {
                 .toList();
     }
 
+    /** The members that a new job can start on. */
+    public List<Peer> founders() {
+        return members.values().stream()
+                .filter(member -> !member.draining() && !fencedForSilence(member.name()))
+                .map(Member::peer)
+                .toList();
+    }
+
     /** Whether an operator has drained the member. */
     public boolean decommissioned(Member member) {
         return decommissioned.contains(member.name());

@@ -89,7 +89,11 @@ final class Partitions {
     }
 
     boolean noLineageBefore(long epoch) {
-        return IntStream.range(0, heads.length).allMatch(p -> checkpoints[p].newest() >= Math.min(heads[p], epoch - 1));
+        return IntStream.range(0, heads.length).allMatch(partition -> noLineageBefore(partition, epoch));
+    }
+
+    boolean noLineageBefore(int partition, long epoch) {
+        return checkpoints[partition].newest() >= Math.min(heads[partition], epoch - 1);
     }
 
     List<Long> headList() {

@@ -64,7 +64,8 @@ final class CheckpointPace {
                 replicas.totals().debt().pressure(tuning),
                 new ReplayDebt.Total(0, 0, writingAgeNanos).pressure(tuning));
         double haste = Math.clamp((pressure - 1) / (FULL_PACE_PRESSURE - 1), 0, 1);
-        forDebt = Math.max(MIN_PACE, haste * haste);
+        boolean needsReplacedJob = serving.stream().anyMatch(replica -> state.needsReplacedJob(replica.partition()));
+        forDebt = Math.max(needsReplacedJob ? MIN_REPAIR_PACE : MIN_PACE, haste * haste);
 
         long unrepaired = serving.stream()
                 .filter(replica -> state.needsRepair(replica.partition()))

@@ -20,12 +20,10 @@ import java.util.function.ToLongFunction;
  *   <li>those that a purge waits for
  *   <li>those that have shrunk
  *   <li>while the node's replay debt is over a limit, those that owe the most
- *   <li>those whose lineage is too old
+ *   <li>those whose lineage is too old, or needs a replaced job version
  * </ol>
  */
 final class CheckpointQueue {
-    /** Every node holds the old jars several times over. Past this size, the lineage that names them is checkpointed at once. */
-    private static final long MAX_OLD_JAR_BYTES = 32 << 20;
 
     /** The debt is copied, so that a search for the deepest fetches no replica from memory. */
     private static final class Candidate {
@@ -58,8 +56,7 @@ final class CheckpointQueue {
         long committed = state.committed();
         long wholeEpoch = state.wholeEpoch();
         long mostAgeNanos = tuning.checkpointAge().toNanos();
-        long lastOldJarEpoch =
-                state.oldJarBytes() > MAX_OLD_JAR_BYTES ? state.job().firstEpoch() - 1 : 0;
+
         boolean settled = state.layout().settled();
         for (Replica replica : serving) {
             int partition = replica.partition();
@@ -82,7 +79,8 @@ final class CheckpointQueue {
             if (hasShrunk.test(replica)) shrunk.addFirst(candidate);
             if (replica.head == newest) continue;
             indebted.add(candidate);
-            if (replica.debt.ageNanos(now) > mostAgeNanos || newest < lastOldJarEpoch) aged.addFirst(candidate);
+            if (replica.debt.ageNanos(now) > mostAgeNanos || state.needsReplacedJob(partition))
+                aged.addFirst(candidate);
         }
     }
 

@@ -2,6 +2,7 @@ package io.tidetable.net.transport;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
@@ -50,6 +51,15 @@ public final class Transport {
     /** Closes the loops' connections, and waits a little for their threads to end. */
     public static void stop(EventLoopGroup loops) {
         loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    }
+
+    /** Moves a connection to another loop, and goes on there. Netty closes one that it cannot register, as when that loop has ended. */
+    public static void move(Channel channel, EventLoop loop, Runnable then) {
+        var _ = channel.deregister().addListener(_ -> {
+            var _ = loop.register(channel).addListener(registered -> {
+                if (registered.isSuccess()) then.run();
+            });
+        });
     }
 
     /** Closes a connection, unless the result is cancelled first. */

@@ -12,8 +12,10 @@ import java.util.List;
  * @param drained whether an operator has drained this node
  * @param retired the nodes that are gone for good
  * @param posted the child's events that wait at the node's HTTP port
+ * @param founders how many nodes a new job can start on
  */
-record Bulletin(JobDirectory directory, boolean drained, List<String> retired, List<Sources.Posted> posted) {
+record Bulletin(
+        JobDirectory directory, boolean drained, List<String> retired, List<Sources.Posted> posted, int founders) {
     static final Framed<Bulletin> FORM = new Framed<>(Codec.of(Bulletin.class));
     static final Duration PERIOD = Duration.ofMillis(100);
 }

@@ -49,7 +49,8 @@ public final class ChildRole implements ProcessRole {
         guard = new CrashGuard(process.folder(), Duration.ofMillis(assignment.holdMillis()));
         claims = new NameClaims(
                 job,
-                process.clients().apply(process.address().plus(-assignment.job().portOffset())));
+                process.clients().apply(process.address().plus(-assignment.job().portOffset())),
+                lifeline::bulletin);
         for (Runnable task : List.<Runnable>of(this::followNode, this::reportNames)) {
             var _ = threads.scheduleWithFixedDelay(task, 0, PERIOD.toMillis(), TimeUnit.MILLISECONDS);
         }

@@ -154,7 +154,8 @@ final class Children implements AutoCloseable {
                 outline.namedJobs().directory(),
                 outline.drained(),
                 node.controlLog().retired(),
-                posted.apply(job));
+                posted.apply(job),
+                outline.founders());
     }
 
     private static long revisionOf(ClusterOutline outline) {

@@ -4,17 +4,20 @@ import io.tidetable.consensus.ControlConfig;
 import io.tidetable.consensus.NewCluster;
 import io.tidetable.core.metadata.ClusterOutline;
 import io.tidetable.core.metadata.NamedJobs;
+import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.net.transport.Address;
 import io.tidetable.net.transport.SparseLog;
 import io.tidetable.wire.jobs.NamedJob;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Founds the jobs that are starting, while this node is the controller. A job that has started is never founded again,
@@ -35,9 +38,11 @@ final class Founder {
 
     /** The base addresses of the job's processes on the nodes of those addresses. */
     static List<String> addressesOf(NamedJob job, List<String> nodes) {
-        return nodes.stream()
-                .map(node -> Address.parse(node).plus(job.portOffset()).toString())
-                .toList();
+        return nodes.stream().map(node -> addressOf(job, node)).toList();
+    }
+
+    private static String addressOf(NamedJob job, String node) {
+        return Address.parse(node).plus(job.portOffset()).toString();
     }
 
     void review(ClusterOutline outline) {
@@ -45,12 +50,15 @@ final class Founder {
         for (NamedJobs.Founding founding : outline.namedJobs().foundings()) {
             NamedJob job =
                     outline.namedJobs().directory().numbered(founding.job()).orElseThrow();
-            if (underWay.add(job.number())) Thread.startVirtualThread(() -> found(job, founding.seeds()));
+            if (underWay.add(job.number())) Thread.startVirtualThread(() -> found(job, founding));
         }
     }
 
-    private void found(NamedJob job, List<String> seeds) {
-        try (var cluster = new NewCluster(addressesOf(job, seeds), Optional.of(tls.ofJob(job.number())))) {
+    private void found(NamedJob job, NamedJobs.Founding founding) {
+        Map<String, String> absent = founding.absent().stream()
+                .collect(Collectors.toMap(node -> addressOf(job, node.address()), Peer::name));
+        try (var cluster =
+                new NewCluster(addressesOf(job, founding.seeds()), absent, Optional.of(tls.ofJob(job.number())))) {
             while (isDue(job)) {
                 NewCluster.Outcome outcome = cluster.found(STEP);
                 if (outcome == NewCluster.Outcome.REFUSED)

@@ -7,9 +7,10 @@ import io.tidetable.core.spi.cluster.NameRegistry;
 import io.tidetable.net.transport.SparseLog;
 import io.tidetable.wire.jobs.JobNames;
 import java.util.Optional;
+import java.util.function.Supplier;
 
-/** Tells the job main which names a named job has, or is about to have. Its calls block. */
-record NameClaims(long job, ClientOptions main) implements NameRegistry {
+/** Tells the job main which names a named job has, or is about to have. A claim blocks. */
+record NameClaims(long job, ClientOptions main, Supplier<Bulletin> bulletin) implements NameRegistry {
     private static final SparseLog LOG = new SparseLog(NameClaims.class);
 
     @Override
@@ -20,6 +21,17 @@ record NameClaims(long job, ClientOptions main) implements NameRegistry {
         } catch (TidetableException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
+    }
+
+    /** The job main may replace a job that is listed as starting. Nodes that have gone down since are not waited for. */
+    @Override
+    public boolean mayStart(int members, int seeds) {
+        Bulletin latest = bulletin.get();
+        return latest.directory()
+                        .numbered(job)
+                        .filter(listed -> !listed.isStarting())
+                        .isPresent()
+                && members >= Math.min(seeds, latest.founders());
     }
 
     void report(JobNames deployed) {

@@ -3,10 +3,10 @@ package io.tidetable.node.link;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
-import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DecoderException;
 import io.tidetable.net.transport.Address;
 import io.tidetable.net.transport.SparseLog;
+import io.tidetable.net.transport.Transport;
 import io.tidetable.node.link.Handshake.Answer;
 import io.tidetable.node.link.Handshake.Hello;
 import io.tidetable.node.link.Handshake.Opening;
@@ -56,7 +56,7 @@ public final class Admission {
             return;
         }
         TcpLinks links = running.orElseThrow();
-        moveTo(links.loop(opening.from(), opening.trafficClass()), () -> {
+        Transport.move(channel, links.loop(opening.from(), opening.trafficClass()), () -> {
             // Asked again after the proof, but a refusal here spares both ends the TLS handshake.
             if (opening.to() != Handshake.ANYONE && links.prefersOwnDial(opening.from(), opening.trafficClass())) {
                 var _ = channel.close();
@@ -92,15 +92,6 @@ public final class Admission {
         var _ = exchange.send(Handshake.WELCOME, new Welcome(link.received(), proof));
         link.connected(channel, hello.received());
         channel.pipeline().remove(exchange);
-    }
-
-    /** Netty closes a connection that it cannot register, as when the incarnation has just ended. */
-    private void moveTo(EventLoop loop, Runnable then) {
-        var _ = channel.deregister().addListener(_ -> {
-            var _ = loop.register(channel).addListener(registered -> {
-                if (registered.isSuccess()) then.run();
-            });
-        });
     }
 
     private void warn(String why) {

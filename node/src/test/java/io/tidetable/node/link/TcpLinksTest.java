@@ -42,6 +42,18 @@ class TcpLinksTest {
         while (!opened.isEmpty()) opened.pop().close();
     }
 
+    @Test
+    void peersConnectWhileClientsTakeAllOfTheirThreadsTime() throws Exception {
+        Station sender = station(new Station.Setup());
+        Station receiver = station(new Station.Setup());
+        CompletableFuture<Void> release = receiver.occupyClientLoop();
+        opened.push(() -> release.complete(null));
+
+        sender.links.send(receiver.self, TrafficClass.PROMPT, message(TrafficClass.PROMPT, 0, 10));
+
+        await().until(() -> !receiver.received.isEmpty());
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void deliversOnceAndInOrderHoweverOftenConnectionsBreak(boolean tls) throws Exception {

@@ -27,8 +27,8 @@ public final class ControlGroup {
     private final Deque<byte[]> proposals = new ArrayDeque<>();
     private ControlLog.Machine machine = Node.newMachine();
     private @Nullable ControlMember leader;
-    private List<String> successors = List.of();
-    private boolean handOversSucceed;
+    private List<String> passedOver = List.of();
+    private boolean handOversMiss;
     private long electionAt;
     private boolean commitDue;
     private long stalledUntil;
@@ -86,14 +86,14 @@ public final class ControlGroup {
         });
     }
 
-    /** From now on a chosen successor answers in time, and so wins as it does with Ratis. */
-    public void letHandOversSucceed() {
-        handOversSucceed = true;
+    /** From now on no chosen successor wins while another voter can. */
+    public void letHandOversMiss() {
+        handOversMiss = true;
     }
 
-    /** Any voter may win, as when the chosen one does not answer, until {@link #letHandOversSucceed}. */
+    /** Any voter may win, as when the chosen one does not answer. */
     void handOver(List<String> preferred) {
-        successors = handOversSucceed ? preferred : List.of();
+        if (handOversMiss) passedOver = preferred;
         depose();
     }
 
@@ -124,11 +124,11 @@ public final class ControlGroup {
         voters.reformIfLost();
         List<ControlMember> electable = voters.electable();
         if (electable.isEmpty()) return;
-        List<ControlMember> preferred = electable.stream()
-                .filter(voter -> successors.contains(voter.server.name))
+        List<ControlMember> others = electable.stream()
+                .filter(voter -> !passedOver.contains(voter.server.name))
                 .toList();
-        successors = List.of();
-        leader = world.dice.pick(preferred.isEmpty() ? electable : preferred);
+        passedOver = List.of();
+        leader = world.dice.pick(others.isEmpty() ? electable : others);
         world.trace.note(leader.server + " leads");
         world.trace.count("elections", 1);
         leader.lead(snapshot());

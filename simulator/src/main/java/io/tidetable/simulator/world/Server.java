@@ -8,6 +8,7 @@ import io.tidetable.core.spi.input.Sources;
 import io.tidetable.core.spi.storage.DamageLog;
 import io.tidetable.simulator.disk.Drive;
 import io.tidetable.simulator.disk.Mount;
+import io.tidetable.wire.JobSpec;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -97,7 +98,7 @@ public final class Server {
         public boolean rejects;
 
         /** The numbers of the job versions that fail to load on it. */
-        public final Set<Integer> unloadableJobs = new HashSet<>();
+        public final Set<JobSpec> unloadableJobs = new HashSet<>();
 
         /** Nobody is told that an incarnation of it is gone, so only its silence shows that. */
         public boolean firewalled;

@@ -40,9 +40,9 @@ final class SteadyEngine implements Engine {
 
     private final OffHeapEngine real;
 
-    private final Set<Integer> unloadableJobs;
+    private final Set<JobSpec> unloadableJobs;
 
-    SteadyEngine(Job job, Set<Integer> unloadableJobs, SpillFile spill, SpillSizes sizes) {
+    SteadyEngine(Job job, Set<JobSpec> unloadableJobs, SpillFile spill, SpillSizes sizes) {
         this.real = new OffHeapEngine(_ -> job, FOLD_TWICE_EVERY, spill, sizes);
         this.unloadableJobs = unloadableJobs;
     }
@@ -65,7 +65,7 @@ final class SteadyEngine implements Engine {
     @Override
     public Program load(JobSpec job, Catalog catalog, int partitions) {
         Program program = real.load(job, catalog, partitions);
-        if (unloadableJobs.contains(catalog.version())) throw new IllegalArgumentException("a file is missing");
+        if (unloadableJobs.stream().anyMatch(job::isLike)) throw new IllegalArgumentException("a file is missing");
         return new SteadyProgram(program, LedgerJob.hangs(job));
     }
 

@@ -73,6 +73,8 @@ public final class AdminService {
         // Ahead of every request, so that no deploy is prepared for the same number.
         Optional<Decision> upgrade = deploys.upgrade();
         if (upgrade.isPresent()) return List.of(upgrade.get());
+        List<Decision> founding = directory.foundAnew();
+        if (!founding.isEmpty()) return founding;
         // The request behind a held deploy may be what lets the batch end.
         if (current != null && !waiting.isEmpty()) deploys.putOffIfHeld(current);
         if (current == null

@@ -1,8 +1,12 @@
 package io.tidetable.core.controller.admin;
 
 import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.NamedJobs;
+import io.tidetable.core.metadata.ReplicaSet;
 import io.tidetable.core.metadata.decision.Decision;
+import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.ControlLog;
+import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
@@ -12,7 +16,13 @@ import io.tidetable.wire.Request;
 import io.tidetable.wire.jobs.JobChange;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JobNames;
+import io.tidetable.wire.jobs.NamedJob;
+import io.tidetable.wire.jobs.NewJob;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Decides the requests that add, change and remove named jobs. The nodes then act on the directory by themselves. */
 final class DirectoryChanges {
@@ -23,10 +33,7 @@ final class DirectoryChanges {
     }
 
     void add(AdminCall call, AdminRequest.AddJob add) {
-        List<String> seeds = state.members().stream()
-                .filter(member -> !member.draining() && !state.nodes().fencedForSilence(member.name()))
-                .map(member -> member.peer().address())
-                .toList();
+        List<String> seeds = addressesOf(state.nodes().founders());
         if (add.first().jar().length > Limits.JAR_BYTES)
             call.refuse("a jar takes at most " + Limits.JAR_BYTES + " bytes");
         else if (seeds.size() < ControlLog.VOTERS)
@@ -34,8 +41,42 @@ final class DirectoryChanges {
                     .formatted(ControlLog.VOTERS, seeds.size()));
         else
             call.propose(
-                    new Decision.AddJob(add.job(), seeds, add.first()),
+                    new Decision.AddJob(add.job(), seeds, add.first(), List.of()),
                     () -> directory().objectionToAdding(add.job(), add.roomBytes(), namesOfMain()));
+    }
+
+    /**
+     * Lists a starting job anew if a node that was to found it is down. Such a job has done no work yet, and under a new number it
+     * has new processes and folders, so nothing is left of a founding that got halfway.
+     */
+    List<Decision> foundAnew() {
+        for (NamedJobs.Founding founding : state.namedJobs().foundings()) {
+            List<String> up = addressesOf(state.nodes().founders());
+            List<String> excused = addressesOf(founding.absent());
+            if (founding.seeds().stream()
+                    .limit(ControlLog.VOTERS)
+                    .allMatch(seed -> up.contains(seed) || excused.contains(seed))) continue;
+            Set<String> seeds = new LinkedHashSet<>(up);
+            List<Peer> absent = new ArrayList<>();
+            for (Peer node : knownNodes())
+                if (seeds.size() < ControlLog.VOTERS && seeds.add(node.address())) absent.add(node);
+            if (up.size() < ReplicaSet.SIZE || seeds.size() < ControlLog.VOTERS) continue;
+            NamedJob job = directory().numbered(founding.job()).orElseThrow();
+            var again = new NewJob(job.name(), job.resources(), job.names());
+            return List.of(
+                    new Decision.ChangeJob(new JobChange.Remove(job.number())),
+                    new Decision.AddJob(again, List.copyOf(seeds), founding.first(), absent));
+        }
+        return List.of();
+    }
+
+    private List<Peer> knownNodes() {
+        return Stream.concat(state.members().stream().map(Member::peer), state.nodes().absent().stream())
+                .toList();
+    }
+
+    private static List<String> addressesOf(List<Peer> nodes) {
+        return nodes.stream().map(Peer::address).toList();
     }
 
     void change(AdminCall call, JobChange change) {

@@ -11,8 +11,10 @@ import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.Peer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -42,7 +44,7 @@ public final class Fencing {
     /** A node that is alive has its history re-replicated once it has been fenced for this many. */
     static final int REPLACE_STALLS = 20;
 
-    private static final int PROBATION_STALLS = 4;
+    static final int PROBATION_STALLS = 4;
 
     private final LeaderContext context;
     private final ClusterState state;
@@ -52,8 +54,8 @@ public final class Fencing {
     private final Backoff backoff = new Backoff();
     private long replacedNanos;
 
-    /** When so many nodes last lacked the job that none could be fenced for it. */
-    private long jobScarceNanos;
+    /** Since when each has lacked the job while enough other nodes had it. */
+    private final Map<Peer, Long> lackingSinceNanos = new HashMap<>();
 
     public Fencing(LeaderContext context, HeartbeatTracker tracker, FailureDetector detector) {
         this.context = context;
@@ -61,7 +63,7 @@ public final class Fencing {
         this.detector = detector;
         state = context.state();
         stallNanos = context.tuning().stallAfter().toNanos();
-        replacedNanos = jobScarceNanos = context.now() - stallNanos;
+        replacedNanos = context.now() - stallNanos;
         state.nodes().fenced().forEach(node -> backoff.begin(node, PROBATION_STALLS * stallNanos, context.now()));
     }
 
@@ -73,6 +75,7 @@ public final class Fencing {
     List<Decision> review(Set<Peer> leaving) {
         List<Decision> decisions = new ArrayList<>(0);
         Set<Peer> out = new HashSet<>(leaving);
+        lackingSinceNanos.keySet().removeIf(peer -> !state.isMember(peer));
         for (Member member : state.members()) {
             Peer peer = member.peer();
             if (leaving.contains(peer)) continue;
@@ -165,11 +168,12 @@ public final class Fencing {
         return heard != null && heard.heartbeat().vitals().lacksJob();
     }
 
-    /** Nodes try to load a job again at different times. So when the job loads again everywhere, the last nodes get time to try. */
+    /** Nodes try to load a job at different times. So neither the first to fail nor the last to succeed is fenced at once. */
     private boolean lacksJobThatOthersHave(Peer peer, Set<Peer> out) {
-        if (!lacksJob(peer)) return false;
-        if (!canDoWithout(peer, out)) jobScarceNanos = context.now();
-        return context.now() - jobScarceNanos >= stallNanos;
+        if (lacksJob(peer) && canDoWithout(peer, out))
+            return context.now() - lackingSinceNanos.computeIfAbsent(peer, _ -> context.now()) >= stallNanos;
+        lackingSinceNanos.remove(peer);
+        return false;
     }
 
     private boolean canDoWithout(Peer peer, Set<Peer> out) {

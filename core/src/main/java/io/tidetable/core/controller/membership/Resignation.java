@@ -5,6 +5,7 @@ import io.tidetable.core.controller.health.HeartbeatTracker;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.spi.cluster.ControlLog;
+import io.tidetable.core.spi.cluster.Peer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class Resignation {
     private final ClusterState state;
     private final HeartbeatTracker tracker;
     private final long stallNanos;
+    private final long leastTenureNanos;
 
     /** By name, since when other members have heard a node ask to join, while a recovery waits and this one hears no heartbeat. */
     private final Map<String, Long> unheardNanos = new HashMap<>();
@@ -35,12 +37,22 @@ public final class Resignation {
         this.tracker = tracker;
         state = context.state();
         stallNanos = context.tuning().stallAfter().toNanos();
+        // Each new controller starts the fenced nodes' probation again. So after a handover that has missed the fit
+        // voters,
+        // this one stays until that can end. Otherwise the lead might pass among unfit voters for good.
+        boolean missed = staysUnfit(state.controller()) && staysUnfit(context.self());
+        leastTenureNanos = (missed ? Fencing.PROBATION_STALLS + 1 : 1) * stallNanos;
+    }
+
+    private boolean staysUnfit(Peer node) {
+        Member member = state.member(node.name());
+        return member != null && !state.nodes().fit(member) && !state.nodes().stopping(node.name());
     }
 
     /** Call often, while no proposal is in flight. */
     public void consider(boolean betweenEpochs) {
         // The lead may go to another voter that is no better. If each passed it on at once, nothing would get done.
-        if (resigned || context.sinceNanos() < stallNanos || !(unfit(betweenEpochs) || outOfReach())) return;
+        if (resigned || context.sinceNanos() < leastTenureNanos || !(unfit(betweenEpochs) || outOfReach())) return;
         ControlLog controlLog = context.ports().controlLog();
         // One that is unfit would pass the lead on again, and each new controller aborts the epoch under way.
         List<String> followers = state.nodes().fitMembers().stream()

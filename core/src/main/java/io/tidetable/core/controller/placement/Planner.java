@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,30 +22,31 @@ public final class Planner {
     public static final int MIN_NODES = 5;
 
     /** All that a plan depends on, so that an unchanged state costs no pass over the partitions. */
-    private record Grounds(Layout layout, List<Member> members, Set<String> fenced, Set<String> retired) {}
+    private record Grounds(
+            Layout layout, List<Member> members, Set<String> fenced, Set<String> retired, boolean enough) {}
 
     private final int spread;
     private final boolean standbys;
-    private final int founders;
+    private final IntPredicate mayStart;
     private final int copies;
     private final Set<String> awaited = new TreeSet<>();
     private @Nullable Grounds plannedOn;
 
-    /** @param founders how many members a new cluster waits for */
-    public Planner(int spread, boolean standbys, int founders) {
-        this(spread, standbys, founders, ReplicaSet.SIZE);
+    /** @param mayStart whether a new cluster may start with that many members */
+    public Planner(int spread, boolean standbys, IntPredicate mayStart) {
+        this(spread, standbys, mayStart, ReplicaSet.SIZE);
     }
 
     /** For a development server. */
     public static Planner ofOneNode() {
-        return new Planner(1, false, 1, 1);
+        return new Planner(1, false, _ -> true, 1);
     }
 
-    private Planner(int spread, boolean standbys, int founders, int copies) {
+    private Planner(int spread, boolean standbys, IntPredicate mayStart, int copies) {
         this.copies = copies;
         this.spread = spread;
         this.standbys = standbys;
-        this.founders = founders;
+        this.mayStart = mayStart;
     }
 
     /** R13: the absent machines that some partition cannot do without. */
@@ -54,15 +56,18 @@ public final class Planner {
 
     /** @param state as it will be after the decisions about members that go into the same record */
     public List<Decision.Assign> repairs(ClusterState state, StalledLinks stalledLinks) {
+        int members = state.members().size();
+        boolean enough = members >= copies && (!state.layout().owners().isEmpty() || mayStart.test(members));
         var grounds = new Grounds(
                 state.layout(),
                 List.copyOf(state.members()),
                 Set.copyOf(state.nodes().fenced()),
-                Set.copyOf(state.retired()));
+                Set.copyOf(state.retired()),
+                enough);
         if (grounds.equals(plannedOn)) return List.of();
         plannedOn = grounds;
         awaited.clear();
-        boolean enough = state.members().size() >= (state.layout().owners().isEmpty() ? founders : copies);
+
         var succession = new Succession(state, spread, standbys, stalledLinks);
         List<Decision.Assign> terms = new ArrayList<>();
         for (int partition = 0; partition < state.partitions(); partition++) {

@@ -107,9 +107,13 @@ public sealed interface Decision {
         }
     }
 
-    /** Lists a named job; see {@code NamedJobs}. */
+    /** Lists a named job; see {@code NamedJobs.Founding}. */
     @Tag(0x6a12)
-    record AddJob(NewJob job, List<String> seeds, JobSpec first) implements Decision {}
+    record AddJob(
+            NewJob job,
+            List<String> seeds,
+            JobSpec first,
+            @Since(Format.V7) List<Peer> absent) implements Decision {}
 
     @Tag(0x6a13)
     record ChangeJob(JobChange change) implements Decision {}

@@ -28,7 +28,7 @@ class PlannerTest {
     private Planner planner = planner(SPREAD);
 
     private static Planner planner(int spread) {
-        return new Planner(spread, true, 5);
+        return new Planner(spread, true, members -> members >= 5);
     }
 
     private void decide(List<? extends Decision> decisions) {
