@@ -54,6 +54,37 @@ class LargeRecordTest {
         assertThat(emitted).isBetween(COPIES_AT_LIMIT - 2, COPIES_AT_LIMIT + 2);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"FOLD", "FLAT_MAP"})
+    void aLoopEndsAlthoughAFilterDropsAllItsRecords(Emitting emitting) {
+        rig = new Rig(
+                job -> {
+                    var posts = job.source("posts");
+                    var author = posts.key("author");
+                    var copies = posts.integer("copies");
+                    var notes = job.schema("notes");
+                    var reader = notes.string("reader");
+                    Flow.FlatMapper loop = (post, out) -> {
+                        var note = out.blank();
+                        for (long left = post.get(copies); left > 0; left--) out.emit(note);
+                    };
+                    Flow sent = emitting == Emitting.FLAT_MAP
+                            ? posts.flatMap(notes, loop)
+                            : posts.keyBy(author)
+                                    .fold("send", job.table("authors"), notes, (post, _, out) -> loop.map(post, out));
+                    sent.filter(_ -> false).keyBy(reader).fold("deliver", job.table("inboxes"), (_, _, _) -> {});
+                },
+                2,
+                1);
+
+        rig.send("posts", post("wild", 300_000_000), post("tame", 2)).commit();
+
+        assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed).values())
+                .singleElement()
+                .asString()
+                .contains("may emit at most");
+    }
+
     @Test
     void aLoopEndsInARoundThatHasOverflowed() {
         start(Emitting.FOLD, false).shuffleBudget = saved(Origins.ALL);

@@ -3,6 +3,7 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.api.Job;
 import io.tidetable.core.config.Tuning;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.Message;
@@ -44,6 +45,14 @@ abstract class SmallEpochs extends Script {
         super(
                 Mode.FAULTS,
                 extra,
+                withSmallEpochs(setup, epochBytes, setup.tuning().keyLifetime()));
+    }
+
+    SmallEpochs(Job more, Setup setup, int epochBytes) {
+        super(
+                Mode.FAULTS,
+                Extra.NONE,
+                more,
                 withSmallEpochs(setup, epochBytes, setup.tuning().keyLifetime()));
     }
 

@@ -347,7 +347,7 @@ public final class EpochExecutor {
         for (Replica replica : owned) tasks.add(new Program.Task(replica.rows(), cut.bodies(replica.partition())));
         replicas.preparing(epoch);
         Program program = programs.current();
-        growth = new RowGrowth(context, growth);
+        growth = new RowGrowth(context, growth, updates.pendingBytes());
         EpochRun work = program.begin(epoch, open.epoch().timeMillis(), tasks, layout.routing(), context.workers());
         for (Replica replica : owned) if (replica.needsNewHead()) work.requireOutcome(replica.partition());
         return new Run(context, open, program.rounds(), groups, cut, work, growth, replicator);

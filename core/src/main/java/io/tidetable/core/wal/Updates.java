@@ -68,6 +68,7 @@ public final class Updates {
     private final Turns turns = new Turns();
     private final IncomingUpdate[] stride = new IncomingUpdate[STRIDE];
     private final ChangeBudget changes;
+    private final UpdatedRows updatedRows;
     private List<Parked> parked = new ArrayList<>();
     private long parkedBytes;
     private long lastCut;
@@ -89,6 +90,7 @@ public final class Updates {
             OwnedLogs logs,
             GroupCommit groupCommit) {
         changes = new ChangeBudget(context, programs);
+        updatedRows = new UpdatedRows(context);
         this.context = context;
         this.state = context.state();
         this.lease = lease;
@@ -235,6 +237,8 @@ public final class Updates {
             update.refuse(
                     Refusal.BUSY,
                     "an earlier release left a large batch half applied, and until it is finished nobody can tell whether this add's sum fits");
+        } else if (!updatedRows.take(update.body, rows, stamp)) {
+            update.refuse(Refusal.BUSY, "the rows of earlier updates fill the memory that is left");
         } else if (!changes.take(update.body, rows)) {
             update.refuse(Refusal.BUSY, "the changes of earlier updates fill the next epoch");
         } else {
@@ -283,6 +287,11 @@ public final class Updates {
     /** Whether memory is full, and what it keeps for updates has been used up too. */
     public boolean outOfRoom() {
         return !room.takesUpdates();
+    }
+
+    /** What the uncommitted updates take of their limit. */
+    public long pendingBytes() {
+        return logs.pending().weight();
     }
 
     /** Whether any update that has reached this node waits for an epoch. */

@@ -113,6 +113,7 @@ final class StageContext extends Pipe implements Context, EventTimeBuffer.Latene
         if (replaying) return;
         if (failure != null) throw new RecordFailedError("an earlier emit has failed");
         try {
+            shuffle.countEmit();
             next.accept(checked);
         } catch (Throwable e) {
             failure = e;

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 public class Pipe implements Emitter {
     private final Slots blank;
     private final Shape shape;
+    private final Shuffle shuffle;
     public final Branch next;
 
     public Pipe(Shape shape, List<Step> steps, Plan plan, Shuffle shuffle) {
@@ -24,6 +25,7 @@ public class Pipe implements Emitter {
 
     public Pipe(Slots blank, List<Step> steps, Plan plan, Shuffle shuffle) {
         this.blank = blank;
+        this.shuffle = shuffle;
         shape = blank.shape();
         next = junction(steps, plan, shuffle);
     }
@@ -35,6 +37,7 @@ public class Pipe implements Emitter {
 
     @Override
     public void emit(Tuple record) {
+        shuffle.countEmit();
         next.accept(checked(record));
     }
 

@@ -34,6 +34,8 @@ public final class Shuffle {
     /** A record that makes more could not be sent to another node, however small its epoch. */
     private static final long MAX_BYTES_OF_A_RECORD = ShuffleBudget.ORIGIN_BYTES;
 
+    private static final long MAX_EMITS_OF_A_RECORD = 250_000_000;
+
     /** A record that has made more is large: its output may spill, or end its read task, before the job has finished with it. */
     private static final int LARGE_RECORD_BYTES = 256 << 10;
 
@@ -58,6 +60,9 @@ public final class Shuffle {
 
     /** The records sent since the mark: | ordered: 32 | staged: 32 |. */
     private long sent;
+
+    /** The job's calls of {@code emit} since the mark. */
+    private long emits;
 
     private int nextRound;
 
@@ -149,6 +154,16 @@ public final class Shuffle {
         if (treatment == Origins.Treatment.GIVE_UP) throw givenUp();
         if ((isRecordLarge() && !makeRoomInsideRecord()) || treatment == Origins.Treatment.MUTE) drop(record);
         else send(stage, record);
+    }
+
+    /** Call for each record that the job emits. A later step may drop it, and a loop without end must still reach a limit. */
+    public void countEmit() {
+        if (++emits > MAX_EMITS_OF_A_RECORD) throw tooManyEmits();
+    }
+
+    private static RecordFailedError tooManyEmits() {
+        return new RecordFailedError(
+                "one record may emit at most " + MAX_EMITS_OF_A_RECORD + " records, even if later steps drop them");
     }
 
     private boolean isRecordLarge() {
@@ -271,7 +286,7 @@ public final class Shuffle {
 
     private static RecordFailedError givenUp() {
         return new RecordFailedError("one update or timer may make at most " + (ShuffleBudget.ORIGIN_BYTES >> 20)
-                + " MiB of records in one round, here or in later stages");
+                + " MiB of records in one round, here or in later stages, and only what the nodes have room for");
     }
 
     /** About the size of all that has been sent since the last {@link #seal}. */
@@ -289,6 +304,7 @@ public final class Shuffle {
         if (spilledSinceMark.bytes() != 0) keepSpilled();
         if (spillsAtMark) spill();
         sent = 0;
+        emits = 0;
         markedBytes = madeBytes;
     }
 

@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
  * tried whole -> committed
  * tried whole -> (a census, unless it is a batch) -> the trials of an {@link OriginSearch} -> tried whole, if it overflows
  * any of these -> pausing -> the same again, if a node has no room for it
+ * pausing -> tried without its origins -> committed or pausing, if nothing else can commit meanwhile
  * </pre>
  */
 final class LargeWork {
@@ -26,6 +27,7 @@ final class LargeWork {
     private final int events;
     private final OriginSearch search = new OriginSearch();
     private boolean needsCensus;
+    private boolean givesUpAll;
     private long pauseNanos;
     private long pausedAtNanos;
     private String lack = "";
@@ -39,6 +41,7 @@ final class LargeWork {
 
     /** For its next epoch. */
     ShuffleBudget budget(int lastDueRound) {
+        if (givesUpAll) return new ShuffleBudget(kind, Long.MAX_VALUE, ShuffleBudget.NO_ROUND, Origins.NONE);
         // An event may set a timer that is due at once and makes too much. Only an epoch without the batch can find
         // that timer.
         boolean holdsDueWork = kind.readsBatch() && search.isRepeated();
@@ -68,6 +71,15 @@ final class LargeWork {
         lack = what;
         pausedAtNanos = nowNanos;
         pauseNanos = Math.clamp(2 * pauseNanos, FIRST_PAUSE_NANOS, MAX_PAUSE_NANOS);
+    }
+
+    /**
+     * The same, for saved updates, which every epoch must apply (R6). Deletes wait behind them, so no room may ever come. After
+     * the longest pause they are therefore tried with their changes as dead letters.
+     */
+    void blocksAllCommits(String what, long nowNanos) {
+        givesUpAll = !givesUpAll && pauseNanos == MAX_PAUSE_NANOS;
+        if (!givesUpAll) foundNoRoom(what, nowNanos);
     }
 
     boolean isPausing(long nowNanos) {

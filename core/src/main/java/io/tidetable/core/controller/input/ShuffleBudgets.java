@@ -187,9 +187,13 @@ final class ShuffleBudgets {
     }
 
     private void foundNoRoom(LargeWork work, String lack, long nowNanos) {
-        work.foundNoRoom(lack, nowNanos);
         Catalog catalog = state.job().catalog();
-        if (work.kind != Work.SAVED || leftDueWork || !(catalog.hasTimers() || catalog.rowsMayExpire())) return;
+        if (work.kind == Work.SAVED && (leftDueWork || !(catalog.hasTimers() || catalog.rowsMayExpire()))) {
+            work.blocksAllCommits(lack, nowNanos);
+            return;
+        }
+        work.foundNoRoom(lack, nowNanos);
+        if (work.kind != Work.SAVED) return;
         postponed = new Postponed(work, lastDueRound, state.committed());
         first = null;
     }

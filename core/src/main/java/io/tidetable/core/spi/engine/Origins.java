@@ -9,6 +9,7 @@ import java.util.List;
  * any other origin by a negative hash of its content.
  *
  * @param trial whether the epoch only measures what the origins from {@code first} through {@code last} make. A trial is always aborted.
+ *     Any other epoch gives up the origins outside that range.
  * @param givenUp the origins that make too much, and so become dead letters, in rising order
  */
 public record Origins(boolean trial, long first, long last, List<Long> givenUp) {
@@ -16,6 +17,9 @@ public record Origins(boolean trial, long first, long last, List<Long> givenUp) 
 
     /** A trial in which no origin makes anything, and the nodes list the origins that they meet. */
     public static final Origins CENSUS = tryOnly(0, -1);
+
+    /** For an epoch that gives up every origin. */
+    public static final Origins NONE = new Origins(false, 0, -1, List.of());
 
     public enum Treatment {
         RUN,
@@ -34,7 +38,7 @@ public record Origins(boolean trial, long first, long last, List<Long> givenUp) 
     }
 
     public Treatment treatmentOf(long origin) {
-        if (origin < first || origin > last) return Treatment.MUTE;
+        if (origin < first || origin > last) return trial ? Treatment.MUTE : Treatment.GIVE_UP;
         return Collections.binarySearch(givenUp, origin) >= 0 ? Treatment.GIVE_UP : Treatment.RUN;
     }
 }
