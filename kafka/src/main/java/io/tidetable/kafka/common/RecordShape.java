@@ -4,7 +4,6 @@ import io.tidetable.client.EventBatch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Locale;
 
 /** Which names a record's value has. A JSON value has its members, also those that are null. Any other has those of its schema. */
 public final class RecordShape {
@@ -50,8 +49,8 @@ public final class RecordShape {
         if (path.startsWith(format.envelope())) format.unreadName(path).ifPresent(unread::add);
     }
 
-    /** What two spellings of one name have in common, such as unit_price and unitPrice. */
-    public static String letters(String name) {
-        return name.replace("_", "").replace("-", "").replace(" ", "").toLowerCase(Locale.ROOT);
+    /** Whether a cache that has so many names may take that one. Names come from the data, so they have no bound of their own. */
+    public static boolean mayRemember(String name, int remembered) {
+        return remembered < 1000 && name.length() <= 256;
     }
 }

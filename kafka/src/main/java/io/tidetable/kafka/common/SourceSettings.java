@@ -226,11 +226,6 @@ public record SourceSettings(
     }
 
     /** The cause of a dead letter. */
-    public String misspelt(String field, String spelling) {
-        return "the record lacks the field '%s', and the job does not read its '%s'. %s"
-                .formatted(field, spelling, misnamedAdvice(List.of(field)));
-    }
-
     public String misnamedAdvice(List<String> lacking) {
         return "If a field is misnamed, mend the job. If it is missing on purpose, and is to have its default, deploy with %s=%s"
                 .formatted(

@@ -1,6 +1,7 @@
 package io.tidetable.kafka.record;
 
 import io.tidetable.client.EventBatch;
+import io.tidetable.kafka.common.RecordFormat;
 import io.tidetable.wire.Catalog;
 import java.util.BitSet;
 import java.util.List;
@@ -19,6 +20,7 @@ public final class FieldCensus {
     private static final int NAME_CHARS = 64;
 
     private final List<Catalog.Field> declared;
+    private final Set<String> dropped;
     private final Set<String> unread = ConcurrentHashMap.newKeySet();
 
     /** Since the newest unread name first came, so that a field which its producer renames is found too. */
@@ -26,8 +28,9 @@ public final class FieldCensus {
 
     private boolean counted;
 
-    public FieldCensus(List<Catalog.Field> declared) {
-        this.declared = declared;
+    public FieldCensus(RecordFormat format) {
+        declared = format.source().fields();
+        dropped = format.dropped();
     }
 
     /** The record that is being added to the batch has this field, which the source lacks. */
@@ -60,6 +63,7 @@ public final class FieldCensus {
         return IntStream.range(0, declared.size())
                 .filter(field -> !arrived.get(field))
                 .mapToObj(field -> declared.get(field).name())
+                .filter(name -> !dropped.contains(name))
                 .toList();
     }
 

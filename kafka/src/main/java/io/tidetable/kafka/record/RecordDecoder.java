@@ -22,25 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class RecordDecoder {
     /** Sees the names of each value that is about to become an event. */
     public interface Watch {
-        /**
-         * Whether the record may be added now.
-         *
-         * @throws RefusedException to make it a dead letter
-         */
-        boolean admits(ConsumerRecord<?, ?> record, RecordShape shape);
-
-        /** The record that was last admitted has become an event. */
-        default void onEvent(RecordShape shape) {}
+        /** @throws RefusedException to make the record a dead letter */
+        void see(ConsumerRecord<?, ?> record, RecordShape shape);
     }
-
-    public enum Outcome {
-        EVENT,
-        DEAD_LETTER,
-        NOT_ADMITTED
-    }
-
-    @SuppressWarnings("serial")
-    private static final class NotAdmitted extends RuntimeException {}
 
     private static final int CAUSE_CHARS = 2048;
 
@@ -53,7 +37,6 @@ public final class RecordDecoder {
     private final FieldCensus fields;
     private final JsonValue json;
     private final @Nullable RegistryValues registered;
-    private @Nullable RecordShape admitted;
 
     /** For records that are only looked at, or that go to whichever job runs. */
     public RecordDecoder(RecordFormat format, FieldCensus fields) {
@@ -62,7 +45,7 @@ public final class RecordDecoder {
 
     /** @param kafkaFormat the one that a job must have to get the records */
     public RecordDecoder(RecordFormat format, FieldCensus fields, long kafkaFormat) {
-        this(format, fields, kafkaFormat, (_, _) -> true);
+        this(format, fields, kafkaFormat, (_, _) -> {});
     }
 
     private RecordDecoder(RecordFormat format, FieldCensus fields, long kafkaFormat, Watch usualWatch) {
@@ -89,24 +72,7 @@ public final class RecordDecoder {
                 .filter(settings -> settings.source().name().equals(source))
                 .findFirst()
                 .map(settings -> new RecordDecoder(
-                        settings.format(),
-                        new FieldCensus(settings.source().fields()),
-                        0,
-                        refusingOtherSpellings(settings)));
-    }
-
-    /** Such a record has become a dead letter so that it is not applied with a default, which a resend must not do either. */
-    private static Watch refusingOtherSpellings(SourceSettings settings) {
-        return (_, shape) -> {
-            for (int number : shape.lacking().stream().toArray()) {
-                String field = settings.source().fields().get(number).name();
-                for (String name : shape.unread())
-                    if (RecordShape.letters(name).equals(RecordShape.letters(field))
-                            && !settings.missing().contains(field))
-                        throw RefusedException.invalid(settings.misspelt(field, name));
-            }
-            return true;
-        };
+                        settings.format(), new FieldCensus(settings.format()), 0, new Spellings(settings)));
     }
 
     /** What has been added since the last {@link #clear}. */
@@ -141,26 +107,18 @@ public final class RecordDecoder {
      * @throws org.apache.kafka.common.KafkaException if the record must wait for the schema registry
      */
     public boolean add(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
-        return add(record, usualWatch) == Outcome.EVENT;
+        return add(record, usualWatch);
     }
 
-    /** The same, but the batch stays as it was if the watch does not admit the record. */
-    public Outcome add(ConsumerRecord<ByteBuffer, ByteBuffer> record, Watch watch) {
-        admitted = null;
+    /** The same, with the watch of the record's partition. */
+    public boolean add(ConsumerRecord<ByteBuffer, ByteBuffer> record, Watch watch) {
         try {
-            decode(record, shape -> {
-                if (!watch.admits(record, shape)) throw new NotAdmitted();
-                admitted = shape;
-            });
-            if (admitted != null) watch.onEvent(admitted);
-            return Outcome.EVENT;
-        } catch (NotAdmitted e) {
-            batch.discardEvent();
-            return Outcome.NOT_ADMITTED;
+            decode(record, shape -> watch.see(record, shape));
+            return true;
         } catch (RefusedException e) {
             batch.discardEvent();
             reject(KeptRecord.of(record), String.valueOf(e.getMessage()));
-            return Outcome.DEAD_LETTER;
+            return false;
         }
     }
 

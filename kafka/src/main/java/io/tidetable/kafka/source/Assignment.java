@@ -8,6 +8,7 @@ import io.tidetable.kafka.common.Topic;
 import io.tidetable.kafka.record.FieldCensus;
 import io.tidetable.kafka.record.RecordDecoder;
 import io.tidetable.kafka.upgrade.ReleasedMarks;
+import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -24,7 +26,10 @@ import org.apache.kafka.common.TopicPartition;
 final class Assignment implements AutoCloseable {
     private final List<PartitionStream> streams = new ArrayList<>();
     private final Map<Reader, Thread> readers = new LinkedHashMap<>();
-    private final FieldExaminer examiner;
+    private final Feed.Task task;
+    private final Topic topic;
+    private final FieldCensus fields;
+    private volatile FieldAlarm alarm;
 
     Assignment(
             Feed.Task task,
@@ -35,7 +40,10 @@ final class Assignment implements AutoCloseable {
             FieldCensus fields,
             Runnable endReading) {
         SourceSettings settings = task.settings();
-        examiner = new FieldExaminer(task, brokers, topic);
+        this.task = task;
+        this.topic = topic;
+        this.fields = fields;
+        alarm = new FieldAlarm(settings, List.of());
         var options = ProducerOptions.of(settings.source().name())
                 .withPendingBytes(task.pendingBytes() / Math.max(1, partitions.size()));
         partitions.forEach((partition, progress) -> streams.add(new PartitionStream(
@@ -44,7 +52,7 @@ final class Assignment implements AutoCloseable {
                 cluster,
                 () -> committed(task, topic, partition.partition()),
                 new LogCheck(tail -> Brokers.compare(settings.through(brokers), partition, tail)),
-                new FieldWatch(settings, examiner::examine),
+                new FieldWatch(settings),
                 options.withStream(topic.stream(partition.partition()), 0),
                 task.inEventTime())));
         int threads = Math.min(settings.readers(), streams.size());
@@ -87,6 +95,28 @@ final class Assignment implements AutoCloseable {
                 .filter(Objects::nonNull);
     }
 
+    /** Those that do not keep a partition from being read. Any thread. */
+    Stream<String> fieldProblems() {
+        return streams.stream()
+                .flatMap(stream ->
+                        alarm.problem(stream.partition.partition(), stream.fieldHistory(), fields.unread()).stream());
+    }
+
+    /** While a field is suspect here, learns what the topic's other partitions know of it. */
+    void compareFields() throws ExecutionException, InterruptedException {
+        if (streams.stream()
+                .flatMap(stream -> stream.fieldHistory().absences().stream())
+                .noneMatch(FieldHistory.Absence::isSuspect)) return;
+        Map<String, Reply.StreamOffset> all = task.streams(topic.namePrefix()).get();
+        alarm = new FieldAlarm(
+                task.settings(),
+                topic.all().stream()
+                        .flatMap(partition -> Stream.ofNullable(all.get(topic.stream(partition.partition()))))
+                        .filter(stream -> !stream.state().isEmpty())
+                        .map(stream -> PartitionState.of(stream.state()).fields())
+                        .toList());
+    }
+
     /** The numbers of the partitions whose logs are taken on trust. Any thread. */
     List<Integer> unproven() {
         return streams.stream()
@@ -98,7 +128,6 @@ final class Assignment implements AutoCloseable {
     /** Does not wait: a reader that goes on a little beside its successor does no harm (R1). */
     @Override
     public void close() {
-        examiner.close();
         readers.forEach((reader, thread) -> {
             reader.stop();
             thread.interrupt();

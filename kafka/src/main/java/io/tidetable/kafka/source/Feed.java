@@ -247,7 +247,10 @@ final class Feed implements AutoCloseable {
         if (problems.isEmpty() && unconfirmed != null && undescribedNanos(System.nanoTime()) > 0)
             problems.add("cannot confirm topic " + settings.topic() + ": " + unconfirmed
                     + ", so some brokers may be cut off from Kafka's controller, and lack new records");
-        if (reading != null) reading.problems().limit(MAX_PROBLEMS).forEach(problems::add);
+        if (reading != null)
+            Stream.concat(reading.problems(), reading.fieldProblems())
+                    .limit(MAX_PROBLEMS)
+                    .forEach(problems::add);
         long backlogNanos = backlogNanos();
         if (backlogNanos > task.patienceNanos() && lagOffsets() > 0) {
             problems.add(String.format(
@@ -335,7 +338,10 @@ final class Feed implements AutoCloseable {
         if (ends == null || !ends.isOf(clients.ends(), own))
             ends = new EndsProbe(clients.ends(), own, task.inEventTime());
         ends.await();
-        if (assignment != null) starting = false;
+        Assignment reading = assignment;
+        if (reading == null) return;
+        starting = false;
+        reading.compareFields();
     }
 
     private void follow(Tidetable cluster, Brokers admin, Topic described)

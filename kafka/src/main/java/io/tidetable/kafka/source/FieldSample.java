@@ -46,7 +46,7 @@ final class FieldSample {
 
     static Optional<String> judge(
             SourceSettings source, Set<String> doubted, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
-        var census = new FieldCensus(source.source().fields());
+        var census = new FieldCensus(source.format());
         var decoder = new RecordDecoder(source.format(), census);
         boolean anyEvent = false;
         // The census starts again at each unknown name that is new to it, and in the second pass none is.
@@ -57,7 +57,10 @@ final class FieldSample {
             }
         }
         // Records of another shape altogether become dead letters, which say what to set and can be sent again.
-        if (!anyEvent && census.lacking().containsAll(source.format().valueFields())) return Optional.empty();
+        if (!anyEvent
+                && source.format().valueFields().stream()
+                        .filter(field -> !source.format().dropped().contains(field))
+                        .allMatch(census.lacking()::contains)) return Optional.empty();
         List<String> missing =
                 census.lacking().stream().filter(doubted::contains).toList();
         List<String> unread = census.unread();
@@ -72,18 +75,11 @@ final class FieldSample {
                                 source.misnamedAdvice(missing)));
     }
 
-    static List<ConsumerRecord<ByteBuffer, ByteBuffer>> newest(SourceSettings source, Duration patience) {
-        return from(source, Map.of(), patience);
-    }
-
-    /** @param offsets where to begin, by partition. If it is empty, the sample is of all partitions' newest records. */
-    static List<ConsumerRecord<ByteBuffer, ByteBuffer>> from(
-            SourceSettings source, Map<Integer, Long> offsets, Duration patience) {
+    private static List<ConsumerRecord<ByteBuffer, ByteBuffer>> newest(SourceSettings source, Duration patience) {
         var bytes = new PollBudget();
         var consumer = BoundedConsumer.of(source.consumerConfig(FETCH_BYTES), bytes);
         try {
             List<TopicPartition> all = consumer.partitionsFor(source.topic(), patience).stream()
-                    .filter(each -> offsets.isEmpty() || offsets.containsKey(each.partition()))
                     .map(each -> new TopicPartition(each.topic(), each.partition()))
                     .toList();
             Map<TopicPartition, Long> starts = consumer.beginningOffsets(all, patience);
@@ -98,9 +94,7 @@ final class FieldSample {
                         partition,
                         Math.max(
                                 starts.getOrDefault(partition, 0L),
-                                offsets.getOrDefault(
-                                        partition.partition(),
-                                        ends.getOrDefault(partition, 0L) - RECORDS / sampled.size())));
+                                ends.getOrDefault(partition, 0L) - RECORDS / sampled.size()));
             List<ConsumerRecord<ByteBuffer, ByteBuffer>> records = new ArrayList<>();
             for (long size = 0;
                     size < BYTES

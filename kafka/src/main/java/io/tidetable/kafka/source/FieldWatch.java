@@ -1,188 +1,154 @@
 package io.tidetable.kafka.source;
 
-import io.tidetable.client.RefusedException;
 import io.tidetable.kafka.common.RecordShape;
 import io.tidetable.kafka.common.SourceSettings;
-import io.tidetable.kafka.record.FieldCensus;
 import io.tidetable.kafka.record.RecordDecoder;
-import io.tidetable.wire.Catalog;
+import io.tidetable.kafka.record.Spellings;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Looks for a misnamed field in the records of one partition, before they are applied. The sign is a record that lacks a field, and
- * has a <i>stranger</i> to that field: an unread name that has never come together with it.
- *
- * <ul>
- *   <li>If no applied record has lacked the field, or the stranger is another spelling of it, the record waits as a {@link FieldDoubt}.
- *   <li>Once that doubt has passed, a record with another spelling is a dead letter, and any other record is applied.
- *   <li>If an optional field then stays away for far longer than ever before, that is reported.
- * </ul>
- *
- * One thread, but for {@link #problem}.
+ * Keeps a partition's {@link FieldHistory}, from which {@link FieldAlarm} tells whether a field may have been renamed. It holds no record
+ * back, because the first record of a new kind looks just like the first after a rename. One thread.
  */
 final class FieldWatch implements RecordDecoder.Watch {
-    private static final int MAX_NAMES = 1000, MAX_NAME_CHARS = 256;
-
-    /** An absence is reported from this many records on, if it is this many times the longest before it. */
-    private static final int LONG_ABSENCE = 100, LONGER_BY = 20;
-
-    /** Of an unread name: the fields that it has come together with, and those of which it is another spelling. */
-    private record Name(BitSet companions, BitSet spells) {}
-
-    /** The runs of records that have lacked one field. */
-    private static final class Absence {
-        long lastRecord = -1;
-        long length;
-        long longestBefore;
+    /** As in {@link FieldHistory.Absence}. */
+    private static final class Runs {
+        long outlasted = FieldHistory.FIRST_NAMES;
+        long strangers;
+        long run;
+        long longestRun;
+        long fromOffset;
     }
 
-    private final SourceSettings settings;
-    private final List<Catalog.Field> fields;
-    private final Consumer<FieldDoubt> examine;
-    private final Map<String, Name> names = new HashMap<>();
-    private final Map<String, BitSet> spellings = new HashMap<>();
-    private final List<Absence> absences;
-    private final BitSet lacked = new BitSet();
-    private final BitSet confirmed = new BitSet();
-    private final BitSet present = new BitSet();
-    private long records;
-    private long knownRecords;
-    private int absentField = -1;
+    private final Spellings spellings;
+    private final int fields;
 
-    private volatile @Nullable FieldDoubt doubt;
-    private volatile @Nullable String absenceProblem;
+    /** The fields that the job reads from the value, but for those that are missing on purpose. */
+    private final BitSet watched = new BitSet();
 
-    FieldWatch(SourceSettings settings, Consumer<FieldDoubt> examine) {
-        this.settings = settings;
-        this.examine = examine;
-        fields = settings.source().fields();
-        absences = Stream.generate(Absence::new).limit(fields.size()).toList();
-        for (int field = 0; field < fields.size(); field++)
-            spellings
-                    .computeIfAbsent(RecordShape.letters(fields.get(field).name()), _ -> new BitSet())
-                    .set(field);
+    /** The hashes of the names that the job reads. */
+    private final List<Integer> read = new ArrayList<>();
+
+    private final List<Integer> names = new ArrayList<>();
+    private final Map<String, Long> bits = new HashMap<>();
+    private final List<Runs> runs = new ArrayList<>();
+    private final BitSet inRun = new BitSet();
+    private int knownFields;
+    private int firstNames;
+
+    FieldWatch(SourceSettings settings) {
+        spellings = new Spellings(settings);
+        fields = settings.source().fields().size();
+        new RecordShape(settings.format()).lacking().stream().forEach(field -> {
+            String name = settings.source().fields().get(field).name();
+            read.add(FieldHistory.hash(name));
+            watched.set(field, !settings.missing().contains(name));
+        });
+        startFrom(FieldHistory.NONE);
     }
 
     void startFrom(FieldHistory stored) {
-        lacked.or(stored.lacked());
-        knownRecords = stored.records();
+        knownFields = stored.fields();
+        firstNames = stored.firstNames();
+        names.clear();
+        names.addAll(stored.names());
+        bits.clear();
+        inRun.clear();
+        runs.clear();
+        while (runs.size() < fields) runs.add(new Runs());
+        long readSince = 0;
+        for (int name : read)
+            if (names.contains(name)) readSince |= FieldHistory.bitOf(names.indexOf(name), firstNames);
+        // Their places stay taken, by a hash that no name has.
+        names.replaceAll(name -> read.contains(name) ? FieldHistory.NO_NAME : name);
+        for (FieldHistory.Absence absence : stored.absences()) {
+            if (!watched.get(absence.field())) continue;
+            Runs field = runs.get(absence.field());
+            field.outlasted = absence.outlasted();
+            field.longestRun = absence.longestRun();
+            // A job that has been mended reads one of the strangers.
+            if (absence.run() == 0 || (absence.strangers() & readSince) != 0) continue;
+            field.strangers = absence.strangers();
+            field.run = absence.run();
+            field.fromOffset = absence.fromOffset();
+            inRun.set(absence.field());
+        }
     }
 
     FieldHistory history() {
-        return FieldHistory.of(knownRecords, lacked);
-    }
-
-    /** Whether a record that was not admitted must go on waiting. */
-    boolean holdsBack() {
-        FieldDoubt open = doubt;
-        if (open == null || !open.hasPassed()) return open != null;
-        confirmed.or(open.fields());
-        doubt = null;
-        return false;
-    }
-
-    @Override
-    public boolean admits(ConsumerRecord<?, ?> record, RecordShape shape) {
-        BitSet lacking = shape.lacking();
-        if (lacking.isEmpty() || shape.unread().isEmpty()) return true;
-        Map<Integer, FieldDoubt.Sign> signs = new TreeMap<>();
-        for (int field = lacking.nextSetBit(0); field >= 0; field = lacking.nextSetBit(field + 1)) {
-            // That makes a dead letter anyway.
-            if (fields.get(field).required()) return true;
-            String spelling = otherSpelling(field, shape);
-            boolean optional = lacked.get(field) || confirmed.get(field) || knownRecords < FieldHistory.ENOUGH;
-            if ((spelling == null && optional)
-                    || settings.missing().contains(fields.get(field).name())) continue;
-            if (confirmed.get(field))
-                throw RefusedException.invalid(
-                        settings.misspelt(fields.get(field).name(), Objects.requireNonNull(spelling)));
-            List<String> strangers = spelling == null ? strangers(field, shape) : List.of(spelling);
-            if (!strangers.isEmpty()) signs.put(field, new FieldDoubt.Sign(strangers, spelling != null));
-        }
-        if (signs.isEmpty()) return true;
-        var raised = new FieldDoubt(settings, FieldDoubt.Place.of(record), signs);
-        doubt = raised;
-        examine.accept(raised);
-        return false;
-    }
-
-    @Override
-    public void onEvent(RecordShape shape) {
-        records++;
-        knownRecords++;
-        BitSet lacking = shape.lacking();
-        lacked.or(lacking);
-        if (!shape.unread().isEmpty()) {
-            present.set(0, fields.size());
-            present.andNot(lacking);
-            for (String name : shape.unread()) about(name).companions.or(present);
-        }
-        if (absentField >= 0 && !lacking.get(absentField)) {
-            absentField = -1;
-            absenceProblem = null;
-        }
-        for (int field = lacking.nextSetBit(0); field >= 0; field = lacking.nextSetBit(field + 1))
-            onAbsent(field, shape);
-    }
-
-    private void onAbsent(int field, RecordShape shape) {
-        Absence absence = absences.get(field);
-        if (absence.lastRecord != records - 1) {
-            absence.longestBefore = Math.max(absence.longestBefore, absence.length);
-            absence.length = 0;
-        }
-        absence.lastRecord = records;
-        boolean hasCome = ++absence.length < records;
-        if (!hasCome || absence.length != Math.max(LONG_ABSENCE, LONGER_BY * absence.longestBefore)) return;
-        List<String> strangers = strangers(field, shape);
-        if (strangers.isEmpty() || settings.missing().contains(fields.get(field).name())) return;
-        absentField = field;
-        absenceProblem =
-                "the field '%s' has stopped arriving, so it has its default, and the job does not read the records' %s. %s"
-                        .formatted(fields.get(field).name(), FieldCensus.some(strangers), advice(field));
-    }
-
-    private List<String> strangers(int field, RecordShape shape) {
-        return shape.unread().stream()
-                .filter(name -> !about(name).companions.get(field))
-                .distinct()
-                .limit(MAX_NAMES)
+        List<FieldHistory.Absence> absences = IntStream.range(0, fields)
+                .filter(field -> inRun.get(field)
+                        || runs.get(field).longestRun > 0
+                        || runs.get(field).outlasted != FieldHistory.FIRST_NAMES)
+                .mapToObj(field -> {
+                    Runs of = runs.get(field);
+                    return new FieldHistory.Absence(
+                            field, of.outlasted, of.strangers, of.run, of.longestRun, of.fromOffset);
+                })
+                .sorted(Comparator.comparing(absence -> !absence.isSuspect()))
                 .toList();
+        return new FieldHistory(knownFields, List.copyOf(names), firstNames, absences).fitted();
     }
 
-    private @Nullable String otherSpelling(int field, RecordShape shape) {
-        for (String name : shape.unread()) {
-            Name known = about(name);
-            if (known.spells.get(field) && !known.companions.get(field)) return name;
+    @Override
+    public void see(ConsumerRecord<?, ?> record, RecordShape shape) {
+        BitSet lacking = shape.lacking();
+        if (knownFields < fields) seeFirst(shape);
+        for (int field = inRun.nextSetBit(0); field >= 0; field = inRun.nextSetBit(field + 1))
+            if (!lacking.get(field)) endRun(field);
+        if (shape.unread().isEmpty() || !lacking.intersects(watched)) return;
+        long unread = 0;
+        for (String name : shape.unread()) unread |= bitOf(name);
+        for (int field = lacking.nextSetBit(0); field >= 0; field = lacking.nextSetBit(field + 1)) {
+            if (!watched.get(field)) continue;
+            Runs of = runs.get(field);
+            if (of.run++ == 0) of.fromOffset = record.offset();
+            of.strangers |= unread & ~of.outlasted;
+            inRun.set(field);
         }
-        return null;
+        spellings.see(record, shape);
     }
 
-    private Name about(String name) {
-        Name known = names.get(name);
+    /** The partition's first record, or the first since a deploy has added fields. A field that has yet to come has outlasted nothing. */
+    private void seeFirst(RecordShape shape) {
+        if (knownFields == 0) {
+            shape.unread().stream()
+                    .map(FieldHistory::hash)
+                    .distinct()
+                    .limit(FieldHistory.MAX_NAMES)
+                    .forEach(names::add);
+            firstNames = names.size();
+        }
+        shape.lacking().stream()
+                .filter(field -> field >= knownFields && watched.get(field))
+                .forEach(field -> runs.get(field).outlasted = 0);
+        knownFields = fields;
+    }
+
+    private void endRun(int field) {
+        Runs of = runs.get(field);
+        of.outlasted |= of.strangers;
+        of.longestRun = Math.max(of.longestRun, of.run);
+        of.strangers = 0;
+        of.run = 0;
+        of.fromOffset = 0;
+        inRun.clear(field);
+    }
+
+    private long bitOf(String name) {
+        Long known = bits.get(name);
         if (known != null) return known;
-        known = new Name(new BitSet(), spellings.getOrDefault(RecordShape.letters(name), new BitSet()));
-        if (names.size() < MAX_NAMES && name.length() <= MAX_NAME_CHARS) names.put(name, known);
-        return known;
-    }
-
-    private String advice(int field) {
-        return settings.misnamedAdvice(List.of(fields.get(field).name()));
-    }
-
-    /** Any thread. */
-    @Nullable
-    String problem() {
-        FieldDoubt open = doubt;
-        return open == null ? absenceProblem : open.problem();
+        int hash = FieldHistory.hash(name);
+        if (names.size() < FieldHistory.MAX_NAMES && !names.contains(hash)) names.add(hash);
+        long bit = FieldHistory.bitOf(names.indexOf(hash), firstNames);
+        if (RecordShape.mayRemember(name, bits.size())) bits.put(name, bit);
+        return bit;
     }
 }

@@ -90,7 +90,8 @@ public final class KafkaSources implements Sources, AutoCloseable {
                         List.copyOf(running.keySet()),
                         new FormerReadings(
                                 FormerReadings.sourcesIn(next.catalog()),
-                                past.join().kafkaStreams()))
+                                past.join().kafkaStreams()),
+                        next.kind() == NextVersion.Kind.ROLLBACK)
                 .require(sources);
     }
 
@@ -167,8 +168,7 @@ public final class KafkaSources implements Sources, AutoCloseable {
     }
 
     private FieldCensus fieldsOf(SourceSettings settings) {
-        return running.computeIfAbsent(
-                settings, _ -> new FieldCensus(settings.source().fields()));
+        return running.computeIfAbsent(settings, _ -> new FieldCensus(settings.format()));
     }
 
     @Override

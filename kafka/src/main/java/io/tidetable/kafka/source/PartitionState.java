@@ -63,7 +63,7 @@ record PartitionState(
                 tail,
                 new EpochHistory(at.leaderEpoch(), Position.of(marks.epochEnd())),
                 Backfill.History.NONE,
-                at.offset() == 0 ? FieldHistory.NEW : FieldHistory.UNKNOWN);
+                FieldHistory.NONE);
     }
 
     /** @param records all between this state's position and that one */

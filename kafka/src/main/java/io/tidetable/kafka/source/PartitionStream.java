@@ -75,6 +75,7 @@ final class PartitionStream {
     private long resumeNanos = System.nanoTime();
     private AtomicBoolean broken = new AtomicBoolean();
     private volatile @Nullable String problem;
+    private volatile FieldHistory fieldHistory = FieldHistory.NONE;
 
     /** @param committed asks the cluster where the partition stands. The answer is empty if its stream has been closed. */
     PartitionStream(
@@ -105,7 +106,7 @@ final class PartitionStream {
             if (progress.hasUncommitted()) return false;
             rewindAfter(Duration.ZERO);
         }
-        if (producer != null) return finishJump(events) && !isHeldUp(producer) && !fields.holdsBack();
+        if (producer != null) return finishJump(events) && !isHeldUp(producer);
         if (System.nanoTime() - resumeNanos < 0) return false;
         if (position == null) position = committed.get();
         if (!position.isDone()) return false;
@@ -124,8 +125,9 @@ final class PartitionStream {
         handed = stored;
         check.startFrom(stored.tail());
         fields.startFrom(stored.fields());
+        fieldHistory = fields.history();
         seek.accept(stored.next());
-        return !fields.holdsBack();
+        return true;
     }
 
     private boolean isHeldUp(Producer sender) {
@@ -154,23 +156,14 @@ final class PartitionStream {
      * Adds the records to the batch, which then covers every offset before {@code next}. A full batch is sent. The caller must
      * {@link #flush} the rest before it uses the decoder for anything else.
      *
-     * @return as {@link #flush} does, and also false if it has stopped at a record that must wait
+     * @return as {@link #flush} does
      */
     boolean add(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, OffsetAndMetadata next, RecordDecoder events)
             throws InterruptedException {
         int first = 0;
         for (int end = 1; end <= records.size(); end++) {
             ConsumerRecord<ByteBuffer, ByteBuffer> record = records.get(end - 1);
-            if (events.add(record, fields) == RecordDecoder.Outcome.NOT_ADMITTED) {
-                var before = records.subList(first, end - 1);
-                if (!before.isEmpty())
-                    onDecoded(
-                            before,
-                            before.getLast().offset() + 1,
-                            before.getLast().leaderEpoch());
-                var _ = flush(events);
-                return false;
-            }
+            var _ = events.add(record, fields);
             if (events.batch().sizeBytes() < BATCH_BYTES) continue;
             onDecoded(records.subList(first, end), record.offset() + 1, record.leaderEpoch());
             if (!flush(events)) return false;
@@ -205,6 +198,7 @@ final class PartitionStream {
                 : !inEventTime || progress.awaitCommits(() -> sender.hasRoomFor(events.batch()));
         lackedBytes = fits ? 0 : Math.min(2 * events.batch().sizeBytes(), options.pendingBytes());
         if (!fits) {
+            fields.startFrom(fieldHistory);
             events.clear();
             return false;
         }
@@ -238,10 +232,11 @@ final class PartitionStream {
         long to = after.next().streamOffset();
         if (producer != null && to > producer.nextOffset()) {
             AtomicBoolean flag = broken;
+            fieldHistory = fields.history();
             CompletableFuture<Long> sent = producer.send(
                     events.batch(),
                     to,
-                    after.with(progress.history()).with(fields.history()).toStreamState());
+                    after.with(progress.history()).with(fieldHistory).toStreamState());
             handed = after;
             sentBytes += events.batch().sizeBytes();
             progress.onHanded(to, System.nanoTime());
@@ -300,7 +295,11 @@ final class PartitionStream {
     /** Any thread. */
     @Nullable
     String problem() {
-        String own = problem;
-        return own != null ? own : fields.problem();
+        return problem;
+    }
+
+    /** As of the last batch that the producer was given. Any thread. */
+    FieldHistory fieldHistory() {
+        return fieldHistory;
     }
 }

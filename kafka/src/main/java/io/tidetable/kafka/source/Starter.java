@@ -199,7 +199,6 @@ record Starter(Feed.Task task, Tidetable cluster) {
         if (to.streamOffset() == from) return CompletableFuture.completedFuture(from);
         StreamState state = PartitionState.begin(topic.id(), to, false, ReleasedMarks.NONE)
                 .with(history)
-                .with(FieldHistory.NEW)
                 .toStreamState();
         return cluster.send(
                 stream,

@@ -28,8 +28,9 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  *
  * @param running the sources of the version that is replaced. One that stays as it is must not hold up a deploy, which may be the
  *     cure for something else.
+ * @param rollsBack whether the version has run before. Its fields are not looked for then, since a rollback cannot set {@code missing}.
  */
-record TopicProbe(Job job, List<SourceSettings> running, FormerReadings former) {
+record TopicProbe(Job job, List<SourceSettings> running, FormerReadings former, boolean rollsBack) {
     /** What the job has done so far. */
     enum Job {
         /** Its cluster is being founded, and may be older than its topics. */
@@ -44,7 +45,7 @@ record TopicProbe(Job job, List<SourceSettings> running, FormerReadings former) 
     private static final long LONG_HISTORY = 100_000;
 
     static TopicProbe ofFirstVersion(Job job) {
-        return new TopicProbe(job, List.of(), new FormerReadings(Map.of(), List.of()));
+        return new TopicProbe(job, List.of(), new FormerReadings(Map.of(), List.of()), false);
     }
 
     /** @throws IllegalArgumentException naming the source and the cause, and no secret */
@@ -65,10 +66,11 @@ record TopicProbe(Job job, List<SourceSettings> running, FormerReadings former) 
                         new SchemaRegistry(registry.get()).requireLogin();
                         return Optional.empty();
                     });
-                objections.ask(
-                        source,
-                        source::explain,
-                        () -> FieldSample.objection(source, source.newFields(running), Objections.SILENCE));
+                if (!rollsBack)
+                    objections.ask(
+                            source,
+                            source::explain,
+                            () -> FieldSample.objection(source, source.newFields(running), Objections.SILENCE));
             }
             objections.requireNone();
         }

@@ -16,12 +16,13 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 
 class FieldCensusTest {
-    private final List<Catalog.Field> fields = Stream.of("cents", "unit_price")
+    private final List<Catalog.Field> fields = Stream.of("cents", "unit_price", "former")
             .map(name -> new Catalog.Field(name, FieldType.INTEGER, 8, List.of(), Long.MIN_VALUE, false))
             .toList();
-    private final FieldCensus census = new FieldCensus(fields);
-    private final RecordDecoder decoder = new RecordDecoder(
-            RecordFormat.parse(new Catalog.Source("orders", fields, true), 0, Set.of(), Map.of()), census);
+    private final RecordFormat format =
+            RecordFormat.parse(new Catalog.Source("orders", fields, true), 0, Set.of("former"), Map.of());
+    private final FieldCensus census = new FieldCensus(format);
+    private final RecordDecoder decoder = new RecordDecoder(format, census);
 
     private void read(String... values) {
         for (String value : values)
@@ -37,6 +38,13 @@ class FieldCensusTest {
         read("{\"unit_price\": 0, \"unitPrice\": 2}");
         assertThat(census.note(Set.of())).isEmpty();
         assertThat(census.unread()).containsExactly("unitPrice");
+    }
+
+    @Test
+    void aFieldThatTheJobHasDroppedIsUnreadAndNotAbsent() {
+        read("{\"cents\": 1, \"unit_price\": 2, \"former\": 3}");
+        assertThat(census.unread()).containsExactly("former");
+        assertThat(census.absent()).isEmpty();
     }
 
     @Test

@@ -187,9 +187,9 @@ class RecordDecoderTest {
     }
 
     private void use(Map<String, String> settings, Catalog.Field... fields) {
-        census = new FieldCensus(List.of(fields));
-        decoder = new RecordDecoder(
-                RecordFormat.parse(new Catalog.Source("events", List.of(fields), true), 0, Set.of(), settings), census);
+        var format = RecordFormat.parse(new Catalog.Source("events", List.of(fields), true), 0, Set.of(), settings);
+        census = new FieldCensus(format);
+        decoder = new RecordDecoder(format, census);
     }
 
     private static ConsumerRecord<ByteBuffer, ByteBuffer> record(String value) {

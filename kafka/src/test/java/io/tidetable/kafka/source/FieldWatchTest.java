@@ -7,136 +7,149 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.record.FieldCensus;
 import io.tidetable.kafka.record.RecordDecoder;
-import io.tidetable.kafka.record.RecordDecoder.Outcome;
+import io.tidetable.kafka.upgrade.ReleasedMarks;
+import io.tidetable.wire.batch.StreamState;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 
-/** One partition of a source with the fields id and unit_price. */
+/** One partition of a source with the fields id and unit_price. Each step has a new reader, which knows only the stored state. */
 class FieldWatchTest {
     private static final String WHOLE = "{'id': 1, 'unit_price': 5, 'extra': 0}";
     private static final String WITHOUT = "{'id': 1, 'extra': 0}";
+    private static final String BOTH = "{'id': 1, 'unit_price': 5, 'amount': 5, 'extra': 0}";
     private static final String RENAMED = "{'id': 1, 'amount': 5, 'extra': 0}";
+    private static final String CANCELLED = "{'id': 1, 'reason': 'late'}";
 
-    private final List<ConsumerRecord<ByteBuffer, ByteBuffer>> log = new ArrayList<>();
-    private final List<Outcome> outcomes = new ArrayList<>();
-    private final List<FieldDoubt> doubts = new ArrayList<>();
     private SourceSettings settings = FieldSampleTest.source(List.of("id", "unit_price"));
-    private FieldWatch watch = watchFrom(FieldHistory.NEW);
+    private final List<String> unread = new ArrayList<>();
+    private final List<FieldHistory> otherPartitions = new ArrayList<>();
+    private FieldHistory history = FieldHistory.NONE;
+    private int offset;
+    private int deadLetters;
 
     @Test
-    void theFirstRecordOfATopicWaitsIfItMisnamesAFieldUntilThatIsMissingOnPurpose() {
-        produce(3, RENAMED);
-        assertThat(outcomes).isEmpty();
-        assertThat(watch.problem()).contains("offset 0", "[unit_price]", "amount", "kafka.events.missing=unit_price");
-
+    void aFieldThatTheFirstRecordMisnamesIsReportedUntilItIsMissingOnPurpose() {
+        assertThat(read(1, RENAMED)).contains("offset 0", "[unit_price]", "amount", "kafka.events.missing=unit_price");
         settings = FieldSampleTest.source(List.of("id", "unit_price"), "missing", "unit_price");
-        watch = watchFrom(watch.history());
-        produce(1, RENAMED);
-        assertAllApplied();
+        assertThat(read(0, RENAMED)).isEmpty();
+        assertThat(read(2000, RENAMED)).isEmpty();
     }
 
     @Test
-    void aLaterRenameStopsAtItsFirstRecordAlsoForTheNextReaderAndInAnArray() {
-        produce(5, WHOLE);
-        produce(3, "[" + RENAMED + "]");
-        watch = watchFrom(watch.history());
-        produce(1, RENAMED);
-        assertThat(outcomes).hasSize(5);
-        assertThat(watch.problem()).contains("offset 5");
+    void aRenameIsReportedFromItsFirstRecordUntilTheJobReadsTheNewName() {
+        read(5, WHOLE);
+        assertThat(read(1, "[" + RENAMED + "]")).contains("offset 5", "read: [amount]");
+        assertThat(read(0, RENAMED)).contains("offset 5");
+        settings = FieldSampleTest.source(List.of("id", "unit_price", "amount"));
+        assertThat(read(0, RENAMED)).isEmpty();
+        assertThat(read(10, RENAMED)).isEmpty();
     }
 
     @Test
-    void aNewKindOfRecordWaitsOnlyUntilTheFieldComesAgainAndOnlyOnce() {
-        produce(5, WHOLE);
-        produce(1, RENAMED);
-        produce(1, WHOLE);
-        watch = watchFrom(watch.history());
-        produce(500, RENAMED);
-        assertAllApplied();
+    void soIsThatOfAnOptionalFieldWhoseNamesCameTogetherForAWhile() {
+        for (String value : List.of(WHOLE, WITHOUT, WHOLE, BOTH, WITHOUT, BOTH))
+            assertThat(read(3, value)).isEmpty();
+        assertThat(read(1, RENAMED)).contains("offset 18", "amount");
     }
 
     @Test
-    void optionalFieldsExtraFieldsAndNullsRaiseNoDoubt() {
-        produce(1, "{'id': 1, 'unit_price': null, 'other': 0}");
-        produce(1, WHOLE);
-        produce(500, WITHOUT);
-        produce(500, "{'id': 1, 'newer': 0}");
-        assertAllApplied();
-        assertThat(doubts).isEmpty();
+    void ifBothNamesCameFromTheStartItIsReportedOnceTheOldOneStaysAway() {
+        read(5, BOTH);
+        assertThat(read(FieldHistory.Absence.LONG_RUN, RENAMED)).contains("offset 5", "amount");
     }
 
     @Test
-    void anotherSpellingIsNeverAppliedEvenIfTheFieldIsOptional() {
-        produce(1, "{'id': 1}");
-        produce(1, "{'id': 1, 'unitPrice': 5}");
-        assertThat(watch.problem()).contains("unitPrice");
-        produce(1, WHOLE);
-        assertThat(outcomes).containsExactly(Outcome.EVENT, Outcome.DEAD_LETTER, Outcome.EVENT);
+    void aNewKindOfRecordIsAppliedAndIsOrdinaryOnceTheFieldHasComeAgain() {
+        read(5, WHOLE);
+        read(100, CANCELLED);
+        assertThat(read(1, WHOLE)).isEmpty();
+        assertThat(read(1500, CANCELLED)).isEmpty();
+        assertThat(deadLetters).isZero();
+        assertThat(read(1, RENAMED)).contains("read: [amount]");
     }
 
     @Test
-    void aRenameThatProducersMakeOneByOneIsReportedOnceTheFieldStaysAway() {
-        renameOneByOne();
-        assertThat(watch.problem()).contains("'unit_price' has stopped arriving", "amount");
-        produce(1, WHOLE);
-        assertAllApplied();
+    void itIsOrdinaryInTheOtherPartitionsToo() {
+        for (String value : List.of(WHOLE, CANCELLED, WHOLE)) read(1, value);
+        otherPartitions.add(history);
+        history = FieldHistory.NONE;
+        assertThat(read(1, CANCELLED)).isEmpty();
+        assertThat(read(1, RENAMED)).contains("amount");
     }
 
     @Test
-    void expectedToFailNoRecordOfSuchARenameIsApplied() {
-        renameOneByOne();
-        assertThatThrownBy(() ->
-                        assertThat(outcomes).filteredOn(Outcome.EVENT::equals).hasSizeLessThan(3))
-                .isInstanceOf(AssertionError.class);
+    void optionalFieldsExtraFieldsAndNullsAreOrdinary() {
+        assertThat(read(1, WHOLE)).isEmpty();
+        assertThat(read(2000, "{'id': 1, 'unit_price': null, 'other': 0}")).isEmpty();
+        assertThat(read(2000, "{'id': 1}")).isEmpty();
+        assertThat(read(500, WITHOUT)).isEmpty();
+        assertThat(deadLetters).isZero();
     }
 
     @Test
-    void aReadingOfAnEarlierReleaseFirstLearnsWhichFieldsAreOptional() {
-        watch = watchFrom(FieldHistory.UNKNOWN);
-        produce(FieldHistory.ENOUGH + 1, WITHOUT);
-        assertAllApplied();
-        produce(1, "{'key': 1}");
-        assertThat(watch.problem()).contains("[id]");
+    void anotherSpellingIsNeverApplied() {
+        read(1, "{'id': 1}");
+        assertThat(read(1, "{'id': 1, 'unitPrice': 5}")).contains("unitPrice");
+        read(1, WHOLE);
+        read(1, "{'id': 1, 'unitPrice': 5}");
+        assertThat(deadLetters).isEqualTo(2);
     }
 
-    private void renameOneByOne() {
-        for (String value : List.of(WHOLE, RENAMED, WHOLE)) produce(1, value);
-        produce(100, RENAMED);
+    @Test
+    void theHistoryOfAWideSourceFitsIntoAStreamsState() {
+        settings = FieldSampleTest.source(
+                IntStream.range(0, 500).mapToObj(i -> "f" + i).toList());
+        String wide =
+                IntStream.range(0, 500).mapToObj("'n%d': 0"::formatted).collect(Collectors.joining(",", "{", "}"));
+        assertThat(read(1, wide)).contains("f0");
+        var far = new Position(800_000, 9_000_000_000_000L);
+        var tail = new ReadTail(
+                Collections.nCopies(ReadTail.RECENT_RECORDS, new RecordFingerprint(far.offset(), -1, true)),
+                Long.MIN_VALUE,
+                Long.MIN_VALUE,
+                true);
+        var state = new PartitionState(
+                "x".repeat(22),
+                far,
+                true,
+                tail,
+                new EpochHistory(800_000, far),
+                new Backfill.History(far.offset(), far.offset()),
+                history);
+        assertThat(state.toStreamState().bytes()).hasSizeLessThan(StreamState.MAX_BYTES);
     }
 
-    private void assertAllApplied() {
-        assertThat(outcomes).hasSameSizeAs(log).containsOnly(Outcome.EVENT);
-        assertThat(watch.problem()).isNull();
+    /** The records are just those of a topic with two kinds of record. */
+    @Test
+    void expectedToFailARenameIsReportedWhileOtherProducersStillSendTheOldName() {
+        for (String value : List.of(WHOLE, RENAMED, WHOLE)) read(1, value);
+        String problem = read(1, RENAMED);
+        assertThatThrownBy(() -> assertThat(problem).contains("amount")).isInstanceOf(AssertionError.class);
     }
 
-    private FieldWatch watchFrom(FieldHistory stored) {
-        var next = new FieldWatch(settings, doubts::add);
-        next.startFrom(stored);
-        return next;
-    }
-
-    /** And reads as far as the watch allows. */
-    private void produce(int count, String value) {
-        for (int i = 0; i < count; i++)
-            log.add(new ConsumerRecord<>(
-                    "orders",
-                    0,
-                    log.size(),
-                    null,
-                    ByteBuffer.wrap(value.replace('\'', '"').getBytes(UTF_8))));
-        var decoder = new RecordDecoder(
-                settings.format(), new FieldCensus(settings.source().fields()));
-        while (outcomes.size() < log.size()) {
-            if (watch.holdsBack()) doubts.getLast().weigh(FieldDoubt.Witness.among(settings, log));
-            if (watch.holdsBack()) return;
-            int before = decoder.batch().count();
-            Outcome outcome = decoder.add(log.get(outcomes.size()), watch);
-            if (outcome == Outcome.NOT_ADMITTED)
-                assertThat(decoder.batch().count()).isEqualTo(before);
-            else outcomes.add(outcome);
+    /** Returns what the status then says. */
+    private String read(int count, String value) {
+        var watch = new FieldWatch(settings);
+        watch.startFrom(history);
+        var census = new FieldCensus(settings.format());
+        var decoder = new RecordDecoder(settings.format(), census);
+        for (int i = 0; i < count; i++) {
+            var bytes = ByteBuffer.wrap(value.replace('\'', '"').getBytes(UTF_8));
+            if (!decoder.add(new ConsumerRecord<>("orders", 0, offset++, null, bytes), watch)) deadLetters++;
         }
+        unread.addAll(census.unread());
+        history = PartitionState.of(PartitionState.begin("id", Position.of(0), false, ReleasedMarks.NONE)
+                        .with(watch.history())
+                        .toStreamState())
+                .fields();
+        return new FieldAlarm(settings, otherPartitions)
+                .problem(0, history, unread.stream().distinct().toList())
+                .orElse("");
     }
 }

@@ -37,7 +37,7 @@ class PushedBackPartitionTest {
 
     private static final PartitionState START = PartitionState.begin("id", Position.of(0), false, ReleasedMarks.NONE);
 
-    private final RecordDecoder events = new RecordDecoder(SETTINGS.format(), new FieldCensus(FIELDS));
+    private final RecordDecoder events = new RecordDecoder(SETTINGS.format(), new FieldCensus(SETTINGS.format()));
     private final List<CompletableFuture<Long>> sent = new ArrayList<>();
     private long nextOffset;
     private boolean full;
@@ -69,7 +69,7 @@ class PushedBackPartitionTest {
                 cluster,
                 () -> CompletableFuture.completedFuture(Optional.of(START)),
                 new LogCheck(_ -> LogCheck.Evidence.NONE),
-                new FieldWatch(SETTINGS, _ -> {}),
+                new FieldWatch(SETTINGS),
                 ProducerOptions.of("events").withStream("clicks-0", 0),
                 true);
         assertThat(mayFetch()).isTrue();

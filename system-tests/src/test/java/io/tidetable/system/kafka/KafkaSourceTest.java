@@ -261,17 +261,19 @@ class KafkaSourceTest extends KafkaFixture {
     }
 
     @Test
-    void aFieldThatIsRenamedLaterStopsItsPartitionAndIsNamedInStatusAndMetrics() throws Exception {
+    void aFieldThatIsSpeltAnewIsNotAppliedAsItsDefaultAndIsNamedInStatusAndMetrics() throws Exception {
         broker.createTopic(topic, 1);
         deploy();
         send(0, 1, 3);
         producer.send(new ProducerRecord<>(topic, event(0, 3).value().replace("watch_ms", "watchMs")))
                 .get();
-        awaitProblem("waits at offset 3: the records from there on lack the fields [watch_ms]");
+        awaitProblem("the records from offset 3 on lack the fields [watch_ms]");
         assertThat(client.status().join().healthy()).isFalse();
         awaitEvents(0, LongStream.rangeClosed(1, 3));
 
         deploy("missing", "watch_ms");
+        producer.send(new ProducerRecord<>(topic, event(0, 3).value().replace("watch_ms", "watchMs")))
+                .get();
         awaitEvents(0, LongStream.rangeClosed(0, 3));
         soon().until(() -> client.status().join().healthy());
         soon().untilAsserted(() -> assertThat(metrics())
@@ -290,6 +292,22 @@ class KafkaSourceTest extends KafkaFixture {
         send(1, 1, 2);
         awaitEvents(0, LongStream.of(0));
         awaitEvents(1, LongStream.of(1, 2));
+        soon().until(() -> client.status().join().healthy());
+    }
+
+    @Test
+    void aRecordOfAnotherKindIsAppliedAndANewReaderSuspectsItUntilTheFieldComesAgain() throws Exception {
+        broker.createTopic(topic, 1);
+        deploy();
+        send(0, 1, 2);
+        producer.send(new ProducerRecord<>(topic, event(0, 3).value().replace("watch_ms", "reason")))
+                .get();
+        awaitEvents(0, LongStream.rangeClosed(0, 2));
+        stopReading();
+        deploy();
+        awaitProblem("the records from offset 2 on lack the fields [watch_ms]");
+        send(0, 3, 3);
+        soon().until(() -> client.status().join().healthy());
     }
 
     @Test

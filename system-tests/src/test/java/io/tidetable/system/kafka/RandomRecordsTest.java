@@ -51,9 +51,8 @@ class RandomRecordsTest {
                 registry.url(),
                 "schema.registry.basic.auth.user.info",
                 StubRegistry.USER_INFO);
-        var decoder = new RecordDecoder(
-                RecordFormat.parse(new Catalog.Source("events", fields, true), 0, Set.of(), settings),
-                new FieldCensus(fields));
+        var parsed = RecordFormat.parse(new Catalog.Source("events", fields, true), 0, Set.of(), settings);
+        var decoder = new RecordDecoder(parsed, new FieldCensus(parsed));
         for (int i = 0; i < RECORDS; i++) {
             byte[] value = schema.nextValue();
             Map<String, Object> found = schema.read(value);

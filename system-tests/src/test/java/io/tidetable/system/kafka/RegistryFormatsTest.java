@@ -349,9 +349,9 @@ class RegistryFormatsTest {
         Map<String, String> settings = new HashMap<>(Map.of(
                 "schema.registry.url", registry.url(), "schema.registry.basic.auth.user.info", StubRegistry.USER_INFO));
         for (int i = 0; i < pairs.length; i += 2) settings.put(pairs[i], pairs[i + 1]);
-        census = new FieldCensus(fields);
-        decoder = new RecordDecoder(
-                RecordFormat.parse(new Catalog.Source("events", fields, true), 0, Set.of(), settings), census);
+        var format = RecordFormat.parse(new Catalog.Source("events", fields, true), 0, Set.of(), settings);
+        census = new FieldCensus(format);
+        decoder = new RecordDecoder(format, census);
     }
 
     private static Catalog.Field field(String declared) {

@@ -1,0 +1,54 @@
+package io.tidetable.kafka.record;
+
+import io.tidetable.client.RefusedException;
+import io.tidetable.kafka.common.RecordShape;
+import io.tidetable.kafka.common.SourceSettings;
+import io.tidetable.wire.Catalog;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/** Makes a dead letter of a record that spells a field in another way, such as unitPrice for unit_price. One thread. */
+public final class Spellings implements RecordDecoder.Watch {
+    private final SourceSettings settings;
+    private final Map<String, Integer> fieldsByLetters = new HashMap<>();
+
+    /** The field that each unread name spells, or -1. */
+    private final Map<String, Integer> spelt = new HashMap<>();
+
+    public Spellings(SourceSettings settings) {
+        this.settings = settings;
+        List<Catalog.Field> fields = settings.source().fields();
+        new RecordShape(settings.format())
+                .lacking().stream()
+                        .filter(field ->
+                                !settings.missing().contains(fields.get(field).name()))
+                        .forEach(field ->
+                                fieldsByLetters.put(letters(fields.get(field).name()), field));
+    }
+
+    @Override
+    public void see(ConsumerRecord<?, ?> record, RecordShape shape) {
+        for (String name : shape.unread()) {
+            int number = fieldSpeltBy(name);
+            if (number < 0 || !shape.lacking().get(number)) continue;
+            String field = settings.source().fields().get(number).name();
+            throw RefusedException.invalid("the record lacks the field '%s', and the job does not read its '%s'. %s"
+                    .formatted(field, name, settings.misnamedAdvice(List.of(field))));
+        }
+    }
+
+    private int fieldSpeltBy(String name) {
+        Integer known = spelt.get(name);
+        if (known != null) return known;
+        int field = fieldsByLetters.getOrDefault(letters(name), -1);
+        if (RecordShape.mayRemember(name, spelt.size())) spelt.put(name, field);
+        return field;
+    }
+
+    private static String letters(String name) {
+        return name.replace("_", "").replace("-", "").replace(" ", "").toLowerCase(Locale.ROOT);
+    }
+}
