@@ -1,9 +1,22 @@
-# Wrong zone makes others late
+# One sender's wrong time zone made other senders' events late
 
-Found by a model testing the running system. It is open.
+Found by a model testing the running system.
 
-**Shows:** One sender's event is dated less than a day too new, as by a wrong time zone. The watermark follows it, and other senders' ordered events become late.
+**Showed:** one event was dated two hours too new. Once another sender had been silent for a while, its ordered events were refused as late.
 
-**Cause (read):** only a leap of over a day is refused, and the watermark passes a silent stream.
+**Causes:**
 
-**Test:** `bugs/time-wrong-zone-makes-others-late`, which is expected to fail.
+- The watermark went to the newest time of any stream when the others were silent.
+- A read task ignored a wrong date only if it lay further ahead than the task's events covered. In a replay of a sparse topic they cover hours.
+- A Kafka record that was read alone, or last, counted at once. A live one from the future counted as the present, which passed records that take minutes to arrive.
+
+**Fix:** a step of over 14 minutes is a jump. A jump from which the stream comes back is ignored, and a Kafka partition gets ten seconds to come back. A jump passes no other stream until its own events cover more than the lateness, since rightly dated they could not have passed it either.
+The new rules start only at a new kind of report, which released lineage lacks, so that replays as before.
+
+**Rejected:** refusing the jump, since files of different hours are replayed side by side, and Kafka cannot be refused. A silent stream that holds the watermark for good, since a stream of posts never says that it has finished.
+
+**Left:** a stream that stays in the wrong zone gives the very events of a stream that is really ahead. It passes the streams that are silent for their whole wait. So does a record after which its Kafka partition is silent for ten seconds, if there is no other stream.
+
+**Cost:** one more report for each read task. After a real gap, a Kafka partition's watermark waits ten seconds. One last event no longer ends a replay while other streams are open: send two, further apart than the lateness.
+
+**Test:** `WrongZoneTest`.

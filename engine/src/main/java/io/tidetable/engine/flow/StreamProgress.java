@@ -6,6 +6,7 @@ import io.tidetable.core.spi.engine.Program;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.plan.SourceWatermark;
+import io.tidetable.engine.plan.TimeReport;
 import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.batch.BatchKind;
@@ -13,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -82,21 +84,70 @@ public final class StreamProgress {
         Slots report = reports.get(clock);
         long stream = EpochRun.StreamHash.hash(input.stream());
         long latenessMillis = own.row().latenessMillis();
-        long[] leaps = takeLastLeap(latenessMillis);
+        boolean shared = input.kind() == BatchKind.KAFKA_RECORDS;
+        TimeReport ofLeap = shared ? TimeReport.SHARED_LEAP : TimeReport.LEAP;
+        long jumpMillis = Math.max(latenessMillis, SourceWatermark.JUMP_MILLIS);
+        dropJumps(latenessMillis, jumpMillis);
+        int jump = lastJump(jumpMillis);
+        shuffle.send(first, fill(report, stream, TimeReport.LONE.of(loneTime(jump, latenessMillis))));
+        long[] leaps = takeLastLeap(latenessMillis, shared ? jump : 0);
         dropLeaps(latenessMillis);
         long newest = newestUpTo(Long.MAX_VALUE);
+        boolean mayAllBeWrong = shared && newest - oldest() <= jumpMillis;
+        LongUnaryOperator offer = mayAllBeWrong ? TimeReport.SHARED_OFFER::of : SourceWatermark::offer;
         long newestByCalendar = newestUpTo(System.currentTimeMillis());
         long reported = Math.max(oldest(), newestUpTo(lastTimeMillis.getAsLong()));
-        shuffle.send(first, fill(report, stream, reported));
-        if (newestByCalendar > reported)
-            shuffle.send(stage, fill(report, stream, SourceWatermark.offer(newestByCalendar)));
+        shuffle.send(first, fill(report, stream, mayAllBeWrong ? TimeReport.SHARED_TIME.of(reported) : reported));
+        if (newestByCalendar > reported) shuffle.send(stage, fill(report, stream, offer.applyAsLong(newestByCalendar)));
         if (newest > Math.max(reported, newestByCalendar))
-            shuffle.send(stage, fill(report, stream, SourceWatermark.offer(newest)));
-        for (long leap : leaps) shuffle.send(stage, fill(report, stream, SourceWatermark.leap(leap)));
+            shuffle.send(stage, fill(report, stream, offer.applyAsLong(newest)));
+        for (long leap : leaps) shuffle.send(stage, fill(report, stream, ofLeap.of(leap)));
         clock = NO_CLOCK;
         ended = 0;
         times.trim();
         times.truncate(0);
+    }
+
+    /**
+     * Leaves out each time that is a jump ahead of a later event's, however much time the task covers. A later event that is older than
+     * most does not count, since it may be a straggler.
+     */
+    private void dropJumps(long latenessMillis, long jumpMillis) {
+        if (!stepsBackByOver(jumpMillis)) return;
+        long[] all = IntStream.range(0, times.size()).mapToLong(times::get).toArray();
+        long usual = LongStream.of(all).sorted().toArray()[(all.length - 1) / 2] - latenessMillis;
+        long least = Long.MAX_VALUE;
+        int kept = all.length;
+        for (int i = all.length - 1; i >= 0; i--) {
+            if (all[i] >= usual) least = Math.min(least, all[i]);
+            if (all[i] - least <= jumpMillis) times.set(--kept, all[i]);
+        }
+        times.removeFirst(kept);
+    }
+
+    private boolean stepsBackByOver(long millis) {
+        long newest = 0;
+        for (int i = 0; i < times.size(); i++) {
+            newest = Math.max(newest, times.get(i));
+            if (newest - times.get(i) > millis) return true;
+        }
+        return false;
+    }
+
+    /** The place of the last time that is a jump ahead of all before it, or 0. */
+    private int lastJump(long jumpMillis) {
+        int jump = 0;
+        long newest = times.get(0);
+        for (int i = 1; i < times.size(); i++) {
+            if (times.get(i) - newest > jumpMillis) jump = i;
+            newest = Math.max(newest, times.get(i));
+        }
+        return jump;
+    }
+
+    /** As {@link TimeReport#LONE} has it. */
+    private long loneTime(int jump, long latenessMillis) {
+        return newestUpTo(Long.MAX_VALUE) - times.get(jump) <= latenessMillis ? times.get(jump) : 0;
     }
 
     /**
@@ -117,8 +168,10 @@ public final class StreamProgress {
     /**
      * Takes away the few times at the end that follow a leap, since only later events can tell whether the stream comes back.
      * Returns the newest of them, and the newest that seem to be past.
+     *
+     * @param jump the place of a step that is a leap however many times follow it, or 0
      */
-    private long[] takeLastLeap(long latenessMillis) {
+    private long[] takeLastLeap(long latenessMillis, int jump) {
         long oldest = oldest();
         int start = 0;
         long least = Long.MAX_VALUE;
@@ -127,6 +180,7 @@ public final class StreamProgress {
             long before = times.get(i - 1);
             if (least - before > Math.max(latenessMillis, before - oldest)) start = i;
         }
+        if (jump > 0 && (start == 0 || jump < start)) start = jump;
         if (start == 0) return new long[0];
         long[] after =
                 IntStream.range(start, times.size()).mapToLong(times::get).toArray();

@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 
 /**
@@ -46,10 +47,8 @@ public final class SourceWatermark implements EventTime {
 
     private static final int MAX_BYTES = WatermarkStreams.MAX_ENTRIES * Entry.BYTES;
 
-    /** The report of a leap has its time added to this, which is far below the offer of any time that a calendar shows. */
-    private static final long LEAP = -(3L << 61);
-
-    private static final long MAX_LEAP = 1L << 50;
+    /** A longer step in event time is a jump, which a wrong time zone may have caused. Zones differ by a quarter of an hour or more. */
+    public static final long JUMP_MILLIS = Duration.ofMinutes(14).toMillis();
 
     /** For how long a leap waits for the next events of a stream that has a backlog. A bulk producer may have been left open. */
     private static final long LEAP_PATIENCE_MILLIS = 10_000;
@@ -188,12 +187,9 @@ public final class SourceWatermark implements EventTime {
         return BACKLOG - time;
     }
 
-    /**
-     * Stands in a report for a time to which a stream has leapt at the end of a read task. It counts at once, unless the stream
-     * has a backlog. Its next events then show whether the gap was real or the date was wrong.
-     */
-    public static long leap(long time) {
-        return LEAP + Math.min(time, MAX_LEAP);
+    /** The newest time of a silent stream that the watermark waits for, because only one other stream's jump would pass it. */
+    public OptionalLong leftBehind(RowView row) {
+        return read(row).leading.leftBehind(row.get(time), latenessMillis);
     }
 
     KeyedFlow.Fold foldOf(Report kind) {
@@ -202,33 +198,88 @@ public final class SourceWatermark implements EventTime {
             switch (kind) {
                 case SENT -> report(report, row, context, -extraMillis);
                 case PROGRESS -> report(report, row, context, 0);
-                case FINISHED -> {
-                    if (row.length(streams) > 0) append(row, Entry.finished(report.get(reportedStream)));
-                }
+                case FINISHED -> finish(report.get(reportedStream), row, context);
             }
         };
     }
 
+    private void finish(long stream, Row row, Context context) {
+        if (row.length(streams) == 0) return;
+        boolean idle = isIdle(row);
+        if (idle && leftBehind(row).isPresent()) row.setTimer(tick, context.timeMillis());
+        append(row, Entry.finished(stream));
+        if (idle) rewrite(row, read(row).all());
+    }
+
     private void makeRoom(Row row) {
-        if (row.length(streams) < MAX_BYTES) return;
-        List<Entry> entries = read(row).thinned();
+        if (row.length(streams) >= MAX_BYTES) rewrite(row, read(row).thinned());
+    }
+
+    private void rewrite(Row row, List<Entry> entries) {
         if (awaitsInput(row)) entries.addFirst(OUTAGE);
         row.set(streams, pack(entries));
     }
 
+    private boolean isLeading(RowView row, int entry) {
+        long silence = 0;
+        for (int i = 2 * Long.BYTES; i < Entry.BYTES; i++)
+            silence = silence << Byte.SIZE | (row.byteAt(streams, entry * Entry.BYTES + i) & 0xff);
+        return LeadingStreams.owns(silence);
+    }
+
+    /** Whether it has forgotten every stream. */
+    private boolean isIdle(RowView row) {
+        int leading = 0;
+        while (isLeading(row, leading)) leading++;
+        return row.length(streams) == leading * Entry.BYTES;
+    }
+
+    /** Whether that time is far ahead of all earlier ones, and is not about the present. */
+    private boolean isJump(long reported, Row row, Context context) {
+        long step = Math.min(reported, context.timeMillis()) - row.get(newest);
+        if (reported > context.timeMillis() + JUMP_MILLIS) return step > latenessMillis;
+        return reported < context.timeMillis() - JUMP_MILLIS && step > Math.max(latenessMillis, JUMP_MILLIS);
+    }
+
     /** @param silenceMillis the silence that a stream which has given events starts with */
     private void report(Tuple report, Row row, Context context, long silenceMillis) {
-        long reported = report.get(reportedTime);
-        if (reported > LEAP && reported <= LEAP + MAX_LEAP) {
-            if (reported - LEAP <= context.timeMillis() && row.length(streams) > 0)
-                append(row, new Entry(report.get(reportedStream), offer(reported - LEAP), 0));
+        long stream = report.get(reportedStream);
+        long number = report.get(reportedTime);
+        TimeReport.kindOf(number)
+                .ifPresentOrElse(
+                        kind -> report(kind, stream, kind.timeIn(number), row, context),
+                        () -> report(stream, number, row, context, silenceMillis));
+    }
+
+    private void report(TimeReport kind, long stream, long reported, Row row, Context context) {
+        long given = Math.min(reported, context.timeMillis());
+        if (kind == TimeReport.LONE) {
+            if (!isLeading(row, awaitsInput(row) ? 1 : 0)) {
+                List<Entry> entries = read(row).thinned();
+                entries.addFirst(LeadingStreams.NO_JUMP);
+                rewrite(row, entries);
+            }
+            if (isJump(reported, row, context)) append(row, LeadingStreams.jump(stream, given));
             return;
         }
+        if (reported > given && kind != TimeReport.SHARED_TIME) return;
+        if (kind != TimeReport.LEAP && patienceMillis > 0 && row.get(newest) > 0 && isJump(reported, row, context)) {
+            report(stream, 0, row, context, 0);
+            makeRoom(row);
+            append(row, new Entry(stream, offer(given), -patienceMillis));
+        } else if (kind == TimeReport.SHARED_TIME || kind == TimeReport.SHARED_OFFER) {
+            report(stream, reported, row, context, 0);
+        } else if (!isIdle(row)) {
+            append(row, new Entry(stream, offer(reported), 0));
+        }
+    }
+
+    private void report(long stream, long reported, Row row, Context context, long silenceMillis) {
         if (reported < BACKLOG) {
             reported = offer(reported);
             if (reported > context.timeMillis()) return;
         }
-        if (reported == BACKLOG && report.get(reportedStream) == OUTAGE_STREAM) {
+        if (reported == BACKLOG && stream == OUTAGE_STREAM) {
             List<Entry> known = read(row).all();
             known.addFirst(OUTAGE);
             row.set(streams, pack(known));
@@ -240,7 +291,8 @@ public final class SourceWatermark implements EventTime {
         long silent = reported == BACKLOG ? patienceMillis - AFTER_BACKLOG_MILLIS : silenceMillis;
         if (given > row.get(newest)) row.set(newest, given);
         if (row.length(streams) == 0) row.set(streams, pack(List.of(UNHEARD)));
-        append(row, new Entry(report.get(reportedStream), given, silent));
+        else if (isIdle(row)) append(row, UNHEARD);
+        append(row, new Entry(stream, given, silent));
         if (row.timer(tick) == 0) row.setTimer(tick, context.timeMillis());
     }
 
@@ -256,20 +308,26 @@ public final class SourceWatermark implements EventTime {
         WatermarkStreams known = read(row);
         List<Entry> doubted = new ArrayList<>();
         for (Entry leap : known.leaps.values()) {
-            if (known.backlogs.contains(leap.id()) && leap.silentMillis() < LEAP_PATIENCE_MILLIS)
+            if (leap.silentMillis() < (known.backlogs.contains(leap.id()) ? LEAP_PATIENCE_MILLIS : 0))
                 doubted.add(leap.silentFor(passed));
             else known.believe(leap);
         }
+        if (known.tookJumpBack) row.set(newest, known.newest());
         for (long leap : known.believed) if (leap > row.get(newest)) row.set(newest, leap);
+        known.leading.update(known.streams.values(), row.get(newest), known.leaps.keySet(), latenessMillis);
         List<Entry> heard = known.streams.values().stream()
                 .map(stream -> awaitsInput && stream.newest() > 0 ? stream : stream.silentFor(passed))
                 .filter(stream -> stream.silentMillis() < patienceMillis)
                 .collect(Collectors.toCollection(ArrayList::new));
         long slowest = heard.stream().mapToLong(Entry::newest).min().orElse(row.get(newest));
+        slowest = Math.min(
+                slowest, known.leading.leftBehind(row.get(time), latenessMillis).orElse(slowest));
         if (slowest > latenessMillis) row.set(time, Math.max(row.get(time), slowest - latenessMillis));
-        if (awaitsInput && !heard.isEmpty()) heard.addFirst(OUTAGE);
+        List<Entry> kept = new ArrayList<>(awaitsInput && !heard.isEmpty() ? List.of(OUTAGE) : List.of());
+        kept.addAll(known.leading.entries());
         heard.addAll(doubted);
-        row.set(streams, pack(heard));
+        kept.addAll(heard);
+        row.set(streams, pack(kept));
         if (!heard.isEmpty()) row.setTimer(tick, context.timeMillis());
     }
 

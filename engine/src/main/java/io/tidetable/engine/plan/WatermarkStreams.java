@@ -33,7 +33,8 @@ final class WatermarkStreams {
 
     /**
      * @param newest an {@link SourceWatermark#offer} if this stands for a leap that the clock has yet to believe
-     * @param silentMillis the clock forgets the stream once this reaches its patience. It starts below 0 for a stream that gets longer.
+     * @param silentMillis the clock forgets the stream once this reaches its patience. It starts below 0 for a stream that gets longer,
+     *     and for a leap that waits even if its stream has no backlog.
      */
     record Entry(long id, long newest, long silentMillis) {
         static final int BYTES = 3 * Long.BYTES;
@@ -48,6 +49,12 @@ final class WatermarkStreams {
 
         Entry and(Entry other) {
             return new Entry(id, Math.max(newest, other.newest), Math.min(silentMillis, other.silentMillis));
+        }
+
+        /** The newer of two leaps. A wait without a backlog goes on, or it would never end while the stream stays there. */
+        Entry andLeap(Entry later) {
+            if (later.silentMillis < 0) return new Entry(id, Math.min(newest, later.newest), silentMillis);
+            return newest < later.newest ? this : later;
         }
 
         Entry silentFor(long moreMillis) {
@@ -66,15 +73,27 @@ final class WatermarkStreams {
     /** The times of the leaps that have turned out to be real. */
     final List<Long> believed = new ArrayList<>();
 
+    final LeadingStreams leading = new LeadingStreams();
+
+    /** Whether a stream has come back from a jump that had counted. */
+    boolean tookJumpBack;
+
     /** @param backlogSilenceMillis the silence that the entry of a backlog has */
     WatermarkStreams(byte[] entries, long latenessMillis, long backlogSilenceMillis) {
         for (ByteBuffer in = ByteBuffer.wrap(entries); in.remaining() >= Entry.BYTES; ) {
             Entry entry = new Entry(in.getLong(), in.getLong(), in.getLong());
-            if (entry.isLeap()) {
-                leaps.merge(entry.id, entry, (one, other) -> one.newest < other.newest ? one : other);
+            if (LeadingStreams.owns(entry.silentMillis)) {
+                leading.read(entry);
+            } else if (entry.isLeap()) {
+                leaps.merge(entry.id, entry, Entry::andLeap);
             } else if (entry.silentMillis == FINISHED) {
                 streams.remove(entry.id);
+                leading.onFinished(entry.id);
             } else if (!entry.equals(OUTAGE)) {
+                if (leading.takesBack(entry, streams.getOrDefault(entry.id, entry).newest, latenessMillis)) {
+                    streams.remove(entry.id);
+                    tookJumpBack = true;
+                }
                 streams.merge(entry.id, entry, Entry::and);
                 if (entry.newest == 0 && entry.silentMillis == backlogSilenceMillis) backlogs.add(entry.id);
                 Entry leap = entry.newest > 0 ? leaps.remove(entry.id) : null;
@@ -89,8 +108,14 @@ final class WatermarkStreams {
         streams.computeIfPresent(leap.id, (id, stream) -> stream.and(new Entry(id, time, stream.silentMillis)));
     }
 
+    /** Of all streams that it remembers. */
+    long newest() {
+        return all().stream().mapToLong(Entry::newest).max().orElse(0);
+    }
+
     List<Entry> all() {
-        List<Entry> all = new ArrayList<>(streams.values());
+        List<Entry> all = new ArrayList<>(leading.entries());
+        all.addAll(streams.values());
         all.addAll(leaps.values());
         return all;
     }
@@ -105,7 +130,8 @@ final class WatermarkStreams {
         List<Entry> byTime = streams.values().stream()
                 .sorted(Comparator.comparingLong(Entry::newest))
                 .toList();
-        List<Entry> kept = new ArrayList<>(byTime.subList(0, Math.min(SLOWEST_KEPT, byTime.size())));
+        List<Entry> kept = new ArrayList<>(leading.entries());
+        kept.addAll(byTime.subList(0, Math.min(SLOWEST_KEPT, byTime.size())));
         for (int from = SLOWEST_KEPT; from < byTime.size(); from += GROUP) {
             List<Entry> group = byTime.subList(from, Math.min(from + GROUP, byTime.size()));
             Entry slowest = group.getFirst();

@@ -47,6 +47,9 @@ public final class EpochTimers {
 
     public volatile List<WatermarkPosition> clocks = List.of();
 
+    /** The sources whose watermark waits for a silent stream, because another stream's dates may be wrong. */
+    public final Set<String> doubtJump = new ConcurrentSkipListSet<>();
+
     public volatile boolean keyCrowded;
 
     private volatile boolean keepsDeadLetters;
@@ -106,6 +109,11 @@ public final class EpochTimers {
             notes.add(
                     "records wait in table '%s' for a stage that the job no longer has, and are not folded until it is back"
                             .formatted(table));
+        for (String source : doubtJump)
+            notes.add(
+                    ("one stream of source '%s' has jumped far ahead in event time, as by a wrong time zone. The watermark waits"
+                                    + " for the others until more events confirm the jump, or you close those streams")
+                            .formatted(source));
         for (int number = 0; number < watermarks.now.length; number++) {
             Timing.Clock clock = plan.timing().clocks().get(number);
             long time = watermarks.now[number];

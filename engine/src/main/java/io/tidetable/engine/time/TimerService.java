@@ -88,6 +88,7 @@ public final class TimerService {
             int source = clock.inlet();
             long time = clock.row().timeIn(rowOf(clock, task));
             if (clock.row().awaitsStart(rowOf(clock, task))) timers.epoch.watermarks.announceStart(number);
+            if (clock.row().leftBehind(rowOf(clock, task)).isPresent()) timers.epoch.doubtJump.add(clock.source());
             states.add(new SlowestStreams.Clock(
                     source,
                     streams.get(number),

@@ -299,14 +299,14 @@ class KafkaSourceTest extends KafkaFixture {
     void aRecordOfAnotherKindIsAppliedAndANewReaderSuspectsItUntilTheFieldComesAgain() throws Exception {
         broker.createTopic(topic, 1);
         deploy();
-        send(0, 1, 2);
+        send(0, 1, 3);
         producer.send(new ProducerRecord<>(topic, event(0, 3).value().replace("watch_ms", "reason")))
                 .get();
-        awaitEvents(0, LongStream.rangeClosed(0, 2));
+        awaitEvents(0, LongStream.rangeClosed(0, 3));
         stopReading();
         deploy();
-        awaitProblem("the records from offset 2 on lack the fields [watch_ms]");
-        send(0, 3, 3);
+        awaitProblem("the records from offset 3 on lack the fields [watch_ms]");
+        send(0, 4, 4);
         soon().until(() -> client.status().join().healthy());
     }
 

@@ -1,0 +1,44 @@
+package io.tidetable.engine.plan;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The reports to a {@link SourceWatermark} that say more than a stream's newest time. Each kind has a range of numbers of its own, far
+ * below the {@linkplain SourceWatermark#offer offer} of any time that a calendar shows. Lineage holds those numbers, so the order is fixed.
+ */
+public enum TimeReport {
+    /**
+     * A time to which a stream has leapt at the end of a read task. It counts at once, unless the stream has a backlog. Its next events
+     * then show whether the gap was real or the date was wrong.
+     */
+    LEAP,
+
+    /** Comes first from each read task. It has the first time after the task's last jump, if the events from there cover no more than the lateness, and else 0. */
+    LONE,
+
+    /** A Kafka partition's time. Many senders share a partition, so after a jump the watermark waits for the records of the others. */
+    SHARED_TIME,
+
+    SHARED_OFFER,
+    SHARED_LEAP;
+
+    private static final List<TimeReport> ALL = List.of(values());
+    private static final long MAX_TIME = 1L << 50;
+
+    @SuppressWarnings("EnumOrdinal")
+    private final long zero = -(3L << 61) - ordinal() * 2 * MAX_TIME;
+
+    public long of(long time) {
+        return zero + Math.min(time, MAX_TIME);
+    }
+
+    long timeIn(long report) {
+        return report - zero;
+    }
+
+    static Optional<TimeReport> kindOf(long report) {
+        for (TimeReport kind : ALL) if (report >= kind.zero && report <= kind.zero + MAX_TIME) return Optional.of(kind);
+        return Optional.empty();
+    }
+}
