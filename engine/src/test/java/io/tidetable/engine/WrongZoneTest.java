@@ -122,7 +122,7 @@ class WrongZoneTest {
     @Test
     void soMayALiveOneWhoseRecordsTakeTwoMinutesToArrive() {
         for (int second = 0; second < 40; second++)
-            read(PRESENT - 2 * MINUTE + 1000 * second + (second % 4 == 2 ? ZONE : 0));
+            read(PRESENT - 2 * MINUTE + 1000L * second + (second % 4 == 2 ? ZONE : 0));
         assertThat(watermarkAfter(30)).isEqualTo(PRESENT - 2 * MINUTE + 39_000 - LATENESS);
     }
 
@@ -131,7 +131,7 @@ class WrongZoneTest {
         read(NOON);
         read(NOON + ZONE);
         assertThat(watermarkAfter(12)).isEqualTo(NOON + ZONE - LATENESS);
-        for (int second = 0; second < 15; second++) read(PRESENT + ZONE + 1000 * second);
+        for (int second = 0; second < 15; second++) read(PRESENT + ZONE + 1000L * second);
         assertThat(watermarkAfter(0)).isGreaterThan(PRESENT - LATENESS);
     }
 

@@ -27,7 +27,7 @@ public enum TimeReport {
     private static final long MAX_TIME = 1L << 50;
 
     @SuppressWarnings("EnumOrdinal")
-    private final long zero = -(3L << 61) - ordinal() * 2 * MAX_TIME;
+    private final long zero = -(3L << 61) - ordinal() * 2L * MAX_TIME;
 
     public long of(long time) {
         return zero + Math.min(time, MAX_TIME);

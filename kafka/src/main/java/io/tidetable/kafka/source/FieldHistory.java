@@ -51,7 +51,7 @@ record FieldHistory(int fields, List<Integer> names, int firstNames, List<Absenc
 
     /** Short, to keep the state small. */
     static int hash(String name) {
-        return name.hashCode() * 0x9E3779B1 >>> 12;
+        return (name.hashCode() * 0x9E3779B1) >>> 12;
     }
 
     /** @param place among the names, or -1 if they had no room for it. The last ones share a bit. */
