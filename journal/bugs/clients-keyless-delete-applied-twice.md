@@ -9,6 +9,7 @@ Found by a model testing the clients.
 **Fix:** None, so this is a known issue. The manual now asks for a key on every update that may be sent again.
 
 Rejected: demanding a key, as for an add. 0.7.0's manual offers a delete without one, so moderation tools that follow it would stop deleting at the upgrade, also those that never retry. Taking an equal request within some time for a retry would drop a true second delete.
+Refusing only such a repeat fails for the same reason: a delete, five events and a second delete are the same bytes on the same connections as this bug, and the node's write of the lost answer succeeds. So a tool that deletes twice on purpose would fail now and then.
 
 **Cost:** None.
 

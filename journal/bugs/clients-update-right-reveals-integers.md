@@ -10,6 +10,9 @@ Found by a model testing the clients.
 
 Rejected: hiding the verdict, which would acknowledge an update that was not applied. A much lower bound, which would refuse honest counts of bytes or nanoseconds.
 
+No full fix exists while such an account may add. Whether an add applies depends on the value, and an update that is acknowledged must apply. Any other limit or a saturating add only moves the edge, or breaks that promise.
+A budget for an account's adds would slow the approach, but not for a field that is near its limit already.
+
 **Cost:** Such an account cannot add more than 281 trillion at once.
 
 **Test:** `BlindUpdatesTest`.

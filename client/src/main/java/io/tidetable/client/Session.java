@@ -88,7 +88,8 @@ public interface Session {
 
     /**
      * Makes later reads show this committed epoch or a newer one, such as the epoch that a producer was given. It must be an epoch
-     * of this object's job, or of a producer from the same client. For another job's epoch, go {@link #through} that job's client.
+     * of this object's job. A session of main also takes the epoch of any events that the same client has sent. For another job's epoch,
+     * go {@link #through} that job's client.
      */
     void advanceTo(long epoch);
 

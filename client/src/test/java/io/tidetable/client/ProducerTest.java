@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class ProducerTest extends ProducerFixture {
@@ -77,6 +78,21 @@ class ProducerTest extends ProducerFixture {
         assertThat(await(epoch)).isEqualTo(30);
         assertThat(second.node()).isNotEqualTo(slow.node());
         assertThat(producer.counters().hedges()).isPositive();
+    }
+
+    @Test
+    void aNodeThatStaysBusyIsLeftWhileEpochsAdvance() {
+        cluster.intervalMillis = 100;
+        cluster.epochsPerMap = 1;
+        var busy = new AtomicInteger(-1);
+        cluster.script = got -> {
+            busy.compareAndSet(-1, got.node());
+            if (got.node() == busy.get()) got.refuse(Refusal.BUSY);
+            else commit(got, new Reply.Mark(30, 0, 2));
+        };
+        Producer producer = cluster.connect().producer(options.withTimeout(Duration.ofSeconds(20)));
+
+        assertThat(await(send(producer))).isEqualTo(30);
     }
 
     @Test

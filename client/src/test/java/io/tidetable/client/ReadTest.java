@@ -151,6 +151,19 @@ class ReadTest {
         assertThat(result.rows()).extracting(row -> row.getLong("count")).containsExactly(26L, 26L);
     }
 
+    /** The owner that was behind has meanwhile got a later epoch, which is fresh. */
+    @Test
+    void aRowThatIsReadAgainAtAStaleEpochIsStaleToo() {
+        cluster.script = got -> {
+            boolean exact = got.read().exact();
+            got.reply(id -> new Reply.Row(id, exact ? 21 : 20 + got.node(), !exact, 1, true, count(1)));
+        };
+        var reads = new ReadSet().add(Selection.all("t"), A.key()).add(Selection.all("t"), B.key());
+        RowSet rows = Futures.await(session.readEachAsync(reads));
+
+        assertThat(List.of(rows.stale(0), rows.stale(1))).containsOnly(true);
+    }
+
     @Test
     void aReadFollowsAMove() {
         cluster.move(2, 1);

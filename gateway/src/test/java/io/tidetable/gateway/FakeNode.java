@@ -68,6 +68,7 @@ public final class FakeNode implements AutoCloseable {
     private long epoch = 1;
 
     public volatile boolean stale;
+    public volatile boolean ownsPartition = true;
     public volatile Catalog catalog = CATALOG;
     public volatile JobDirectory jobs = JobDirectory.EMPTY;
 
@@ -196,7 +197,14 @@ public final class FakeNode implements AutoCloseable {
         return switch (request) {
             case Request.GetMap _ ->
                 new Reply.ClusterMap(
-                        id, CLUSTER, 1, epoch, 500, List.of(new Reply.Endpoint("n0", address())), List.of(0), catalog);
+                        id,
+                        CLUSTER,
+                        1,
+                        epoch,
+                        500,
+                        List.of(new Reply.Endpoint("n0", address())),
+                        List.of(ownsPartition ? 0 : -1),
+                        catalog);
             case Request.GetStandbys _ -> new Reply.Standbys(id, 1, List.of(), List.of());
             case Request.Read read -> {
                 ByteArrayOutputStream packed = new ByteArrayOutputStream();

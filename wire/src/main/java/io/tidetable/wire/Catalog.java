@@ -239,7 +239,7 @@ public record Catalog(
     }
 
     /** Such a table is named after its source, and several jobs may have a source of one name. */
-    private boolean showsAClock(String table) {
+    public boolean showsAClock(String table) {
         return table.endsWith("_time") && sourceIndex(TIMER_PREFIX + table.replaceFirst("_time$", TICK_SUFFIX)) >= 0;
     }
 

@@ -280,8 +280,19 @@ public sealed interface Reply {
     @Tag(0x4c70)
     record Checksums(long id, List<StreamChecksums> streams) implements Reply {}
 
-    /** Where a stream stands, with all that resends are compared with. */
-    record StreamChecksums(StreamOffset position, List<Checksum> checksums) {}
+    /**
+     * Where a stream stands, with all that resends are compared with.
+     *
+     * @param owner the account that owns it, or ""
+     */
+    record StreamChecksums(
+            StreamOffset position,
+            List<Checksum> checksums,
+            @Since(Format.V7) String owner) {
+        public StreamChecksums(StreamOffset position, List<Checksum> checksums) {
+            this(position, checksums, "");
+        }
+    }
 
     /**
      * @param through the last epoch whose keys are among these

@@ -174,6 +174,7 @@ public final class RowUpdateReader {
             if (add() && field.type() != FieldType.INTEGER && field.type() != FieldType.DOUBLE)
                 throw FieldChecks.invalid(field, "is not a number, so nothing can be added to it");
             FieldChecks.value(field, bytes, valueStart, cursor);
+            if (field.holdsList() && !isCondition()) FieldChecks.list(field, bytes, valueStart, cursor);
         }
         if (cursor < end) throw new MalformedException("bytes are left over after an update");
         if (delete() == changes)

@@ -3,10 +3,12 @@ package io.tidetable.core.serve;
 import io.tidetable.core.metadata.decision.Span;
 import io.tidetable.core.read.View;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldChecks;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.batch.BatchKind;
+import io.tidetable.wire.catalog.Deadlines;
 import io.tidetable.wire.codec.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -51,10 +53,15 @@ final class RequestChecks {
                     "table '" + table + "' is a copy of another job's table, so only its feed can write it");
     }
 
-    static void importsNoCopy(Request.Produce batch, View view) {
-        String source = view.catalog().sources().get(batch.source()).name();
-        if (batch.count() > 0 && source.startsWith(Catalog.IMPORT_PREFIX) && !view.beingRestored())
-            notACopy(source.substring(Catalog.IMPORT_PREFIX.length()), view.catalog());
+    /** A restore brings back whatever the tables held. */
+    static void imported(Request.Produce batch, View view) {
+        Catalog.Source source = view.catalog().sources().get(batch.source());
+        if (batch.count() == 0 || !source.name().startsWith(Catalog.IMPORT_PREFIX) || view.beingRestored()) return;
+        notACopy(source.name().substring(Catalog.IMPORT_PREFIX.length()), view.catalog());
+        BatchKind kind = batch.options().kind();
+        require(kind != BatchKind.KAFKA_RECORDS, "an import takes rows, and no Kafka records");
+        FieldChecks.lists(
+                kind == BatchKind.DATED_ROWS ? Deadlines.insert(source.fields(), 1) : source.fields(), batch.events());
     }
 
     static void liveSource(int source, Catalog catalog) {

@@ -169,7 +169,7 @@ public final class RequestRouter {
                 if (!RestoreGate.restoresOutput(produce, view))
                     RequestChecks.liveSource(produce.source(), view.catalog());
                 RestoreGate.passBatch(produce, view);
-                RequestChecks.importsNoCopy(produce, view);
+                RequestChecks.imported(produce, view);
                 Optional<String> forbidden = caller.forbids(
                         produce, view.catalog().sources().get(produce.source()).name());
                 if (forbidden.isPresent())

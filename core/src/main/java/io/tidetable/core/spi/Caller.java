@@ -34,6 +34,15 @@ public interface Caller {
         return Optional.empty();
     }
 
+    /**
+     * The account that owns a stream once this caller has moved it on. It is empty if the caller may not do that. Any thread.
+     *
+     * @param owner the account that owns the stream so far, or "" if none does
+     */
+    default Optional<String> nextOwner(String stream, String owner) {
+        return Optional.of(owner);
+    }
+
     /** Whether the client is of a release before 0.7.0. On the thread that brought its request. */
     default boolean isOfEarlierRelease() {
         return false;

@@ -9,6 +9,7 @@ import io.tidetable.wire.Reply;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -73,13 +74,15 @@ record ClusterCommands(Connection connection, String self) {
     }
 
     private static List<Shard> shardsOf(Reply.ClusterMap map) {
-        List<Reply.Endpoint> owners = map.owners().stream()
-                .filter(owner -> owner >= 0)
-                .distinct()
-                .map(map.nodes()::get)
+        // During a recovery no partition may have an owner, and some clients take an error here for a server without
+        // cluster mode.
+        Set<Integer> owning = map.owners().stream().filter(owner -> owner >= 0).collect(Collectors.toSet());
+        List<Reply.Endpoint> owners = IntStream.range(0, map.nodes().size())
+                .filter(node -> owning.isEmpty() || owning.contains(node))
+                .mapToObj(map.nodes()::get)
                 .sorted(Comparator.comparing(Reply.Endpoint::node))
                 .toList();
-        if (owners.isEmpty()) throw Failure.Kind.UNAVAILABLE.because("no node owns a partition yet");
+        if (owners.isEmpty()) throw Failure.Kind.UNAVAILABLE.because("no node has joined the cluster yet");
         return IntStream.range(0, owners.size())
                 .mapToObj(i -> new Shard(owners.get(i), i * SLOTS / owners.size(), (i + 1) * SLOTS / owners.size() - 1))
                 .toList();

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -59,6 +60,14 @@ public record Account(String name, Set<Right> rights, Set<Grant> limited) {
                                 grant.scope() != Grant.Scope.JOB || grant.name().equals(job))
                         .map(grant -> grant.scope() == Grant.Scope.JOB ? Grant.of(grant.right()) : grant)
                         .toList());
+    }
+
+    /** This account without the rights that are limited to one of those tables. */
+    public Account withoutTables(Predicate<String> tables) {
+        Predicate<Grant> goes = grant -> grant.scope() == Grant.Scope.TABLE && tables.test(grant.name());
+        return limited.stream().anyMatch(goes)
+                ? of(name, grants().filter(goes.negate()).toList())
+                : this;
     }
 
     /** What both this account and that one may do. */

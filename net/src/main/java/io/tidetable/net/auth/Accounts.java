@@ -22,7 +22,7 @@ public final class Accounts {
     private record Watch(String account, Channel connection) {}
 
     private final boolean open;
-    private final Map<String, AccountsFile.Entry> builtIn = new HashMap<>();
+    private final Map<String, AccountsFile.Entry> builtIn = new ConcurrentHashMap<>();
     private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
     private volatile Map<String, AccountsFile.Entry> entries = Map.of();
 
@@ -107,6 +107,20 @@ public final class Accounts {
         if (watches.add(watch)) connection.closeFuture().addListener(_ -> watches.remove(watch));
         // A reload since the first look may have missed the watch.
         return authenticate(name, secret);
+    }
+
+    /**
+     * The account that owns a stream once that caller has moved it on, or "" for none. It is empty if the caller may not do that.
+     * A stream belongs to the first account that sends to it, for as long as that account exists.
+     */
+    public Optional<String> nextOwner(Account caller, String stream, String owner) {
+        if (entries.containsKey(owner))
+            return owner.equals(caller.name()) || caller.may(Right.ADMIN) ? Optional.of(owner) : Optional.empty();
+        // The built-in streams need a second right, and all who have that right share them.
+        boolean claims = entries.containsKey(caller.name())
+                && !builtIn.containsKey(caller.name())
+                && Right.alsoNeededFor("", stream).isEmpty();
+        return Optional.of(claims ? caller.name() : owner);
     }
 
     /** Whether callers need no credentials. */

@@ -8,6 +8,7 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.UpdateIntake;
 import io.tidetable.core.spi.engine.Lookups;
+import io.tidetable.net.auth.Accounts;
 import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.SparseLog;
 import io.tidetable.net.transport.Transport;
@@ -129,6 +130,14 @@ public final class ClientPort implements AutoCloseable {
         return policy.catalog().get();
     }
 
+    String job() {
+        return policy.job();
+    }
+
+    Accounts accounts() {
+        return policy.accounts();
+    }
+
     ClientLimits limits() {
         return policy.limits();
     }
@@ -147,7 +156,7 @@ public final class ClientPort implements AutoCloseable {
                     Refusal.BUSY, "this node has its limit of " + limits().connections() + " connections");
         return policy.accounts()
                 .authenticate(hello.account(), hello.secret(), channel)
-                .<Greeting>map(account -> new Greeting.Welcomed(account.inJob(policy.job())))
+                .<Greeting>map(Greeting.Welcomed::new)
                 .orElseGet(() -> new Greeting.TurnedAway(
                         Refusal.UNAUTHENTICATED,
                         hello.account().isEmpty() ? "this node needs credentials" : "unknown account or wrong secret"));

@@ -19,6 +19,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.frame.UpdateFrame;
+import io.tidetable.wire.jobs.JobDirectory;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -56,6 +57,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     private volatile long cluster;
     private boolean turnedAway;
     private boolean mayRead;
+    private boolean mayReadAllJobs;
     private boolean mayUpdate;
     private @Nullable ArrivedUpdates arriving;
     private Dialect dialect = Dialect.CURRENT;
@@ -119,8 +121,16 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     @Override
+    public Optional<String> nextOwner(String stream, String owner) {
+        return port.accounts().nextOwner(Objects.requireNonNull(account), stream, owner);
+    }
+
+    @Override
     public boolean mayRead(String table) {
-        return Objects.requireNonNull(account).mayOn(Right.READ, table);
+        return Objects.requireNonNull(account).may(Right.READ)
+                || port.catalog()
+                        .filter(catalog -> accountFor(catalog).mayOn(Right.READ, table))
+                        .isPresent();
     }
 
     @Override
@@ -297,9 +307,11 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         switch (greeting) {
             case Greeting.TurnedAway(Refusal reason, String message) -> refuse(request.id(), reason, message);
             case Greeting.Welcomed(Account known) -> {
-                account = known;
-                mayRead = known.may(Right.READ);
-                mayUpdate = known.may(Right.UPDATE);
+                Account here = known.inJob(port.job());
+                account = here;
+                mayReadAllJobs = known.may(Right.READ);
+                mayRead = here.may(Right.READ);
+                mayUpdate = here.may(Right.UPDATE);
                 dialect = Dialect.of(((Request.Hello) request).wireVersion());
                 write(new Reply.Clock(request.id(), System.nanoTime()));
             }
@@ -322,8 +334,9 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
 
     private boolean isAllowed(Account caller, Request request) {
         Right right = Right.neededFor(request).orElse(null);
+        // A node's meters count the requests for all jobs.
         boolean allowed = right == null
-                || caller.may(right)
+                || (request instanceof Request.GetMetrics ? mayReadAllJobs : caller.may(right))
                 || isOwnKafkaStream(caller, request)
                 || mayOnItsTable(right, request);
         if ((request instanceof Request.Ticketed ticketed ? ticketed.request() : request)
@@ -342,10 +355,15 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     private boolean mayOnItsTable(Right right, Request request) {
-        Account caller = Objects.requireNonNull(account);
         return port.catalog()
-                .filter(catalog -> TableRights.allow(caller, right, request, catalog))
+                .filter(catalog -> TableRights.allow(accountFor(catalog), right, request, catalog))
                 .isPresent();
+    }
+
+    /** Several jobs may have a watermark's table of one name. In a right, as in a read, that name alone means the table of main. */
+    private Account accountFor(Catalog catalog) {
+        Account caller = Objects.requireNonNull(account);
+        return port.job().equals(JobDirectory.MAIN) ? caller : caller.withoutTables(catalog::showsAClock);
     }
 
     private void take(Request request) {
@@ -378,9 +396,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     private void write(Reply reply) {
         port.meters().count(reply);
         replies.add(
-                reply instanceof Reply.ClusterMap map
-                        ? TableRights.shownTo(Objects.requireNonNull(account), map)
-                        : reply,
+                reply instanceof Reply.ClusterMap map ? TableRights.shownTo(accountFor(map.catalog()), map) : reply,
                 dialect);
     }
 }

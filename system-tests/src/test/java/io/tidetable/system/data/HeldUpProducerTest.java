@@ -1,22 +1,20 @@
 package io.tidetable.system.data;
 
+import static io.tidetable.system.support.JammedChannel.LARGE_BYTES;
+import static io.tidetable.system.support.JammedChannel.jam;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
-import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ReadResult;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
+import io.tidetable.system.support.JammedChannel;
 import io.tidetable.system.support.LedgerJob;
 import io.tidetable.tools.cluster.LocalCluster;
 import io.tidetable.wire.Limits;
@@ -36,7 +34,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** P6 on real nodes, for events that a Java producer has been given and that no node has seen. */
 @Timeout(180)
 class HeldUpProducerTest {
-    private static final int LARGE_BYTES = 10_000;
 
     @TempDir
     static Path folder;
@@ -45,26 +42,6 @@ class HeldUpProducerTest {
     private static Tidetable readers;
     private static Tidetable senders;
     private static EventLoopGroup sendersLoop;
-    private static volatile CompletableFuture<Void> jam = CompletableFuture.completedFuture(null);
-
-    /** A connection on which a large write, and all after it, waits for the end of the jam. */
-    public static final class JammedChannel extends NioSocketChannel {
-        private CompletableFuture<?> behind = CompletableFuture.completedFuture(null);
-
-        public JammedChannel() {
-            pipeline().addLast(new ChannelOutboundHandlerAdapter() {
-                @Override
-                public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-                    if (((ByteBuf) message).readableBytes() >= LARGE_BYTES) behind = behind.thenCompose(_ -> jam);
-                    behind = behind.thenRunAsync(
-                            () -> {
-                                var _ = context.writeAndFlush(message, promise);
-                            },
-                            context.executor());
-                }
-            });
-        }
-    }
 
     @BeforeAll
     static void start() throws IOException {

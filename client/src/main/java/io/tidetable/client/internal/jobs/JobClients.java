@@ -57,7 +57,7 @@ public final class JobClients {
         return main.map().jobs();
     }
 
-    /** Call when the client of main hands out a named job's producer or output, whose user need not know of that job. */
+    /** Call when the user is to get a named job's epochs, for events or from an output. */
     public void mixEpochs() {
         // A node's ports always know the job.
         mixesEpochs = dispatcher.options().home() == null;

@@ -5,7 +5,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Decides when a producer turns to another node: its oldest batch is late, though the cluster commits epochs. Under
- * overload every node is late, so each hedge doubles the patience, until an acknowledgement is on time again.
+ * overload every node is late, so each hedge doubles the patience, and each acknowledgement takes back the doublings that it did not need.
  */
 final class Hedge {
     private static final int PATIENCE_INTERVALS = 3;
@@ -45,7 +45,7 @@ final class Hedge {
     }
 
     void onCommitted(long waitedNanos) {
-        if (waitedNanos < 2 * interval()) doublings = 0;
+        while (doublings > 0 && waitedNanos < interval() << doublings) doublings--;
     }
 
     private long interval() {

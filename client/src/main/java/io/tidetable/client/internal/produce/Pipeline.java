@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a stream's uncommitted batches, and sends them in order to one node. When that node is busy it goes back to the
- * refused batch, with a smaller window. When the node fails or is late it sends them all to another. Event loop only.
+ * refused batch, with a smaller window. When the node fails, is late or stays busy, it sends them all to another. Event loop only.
  */
 final class Pipeline implements ProgressReporter.Stream {
     private static final long TICK_MILLIS = 50;
@@ -56,6 +56,9 @@ final class Pipeline implements ProgressReporter.Stream {
     private long progressNanos;
     /** From when the next batch counts as lag, while its caller waits for room. */
     private OptionalLong expectedNanos = OptionalLong.empty();
+
+    /** Since when its node has kept refusing the oldest batch, for a reason that another node need not have. */
+    private OptionalLong refusedNanos = OptionalLong.empty();
 
     private boolean paused;
 
@@ -212,9 +215,10 @@ final class Pipeline implements ProgressReporter.Stream {
             return;
         }
         Slot awaited = pending.oldestAwaited();
-        if (awaited != null) {
+        if (awaited != null || refusedNanos.isPresent()) {
+            long sinceNanos = refusedNanos.orElse(awaited == null ? now : awaited.sentNanos);
             if (!dispatcher.view().members().contains(node)) moveOn(node + " left the cluster");
-            else if (hedge.due(now - Math.max(awaited.sentNanos, progressNanos), now)) {
+            else if (hedge.due(now - Math.max(sinceNanos, progressNanos), now)) {
                 hedges.increment();
                 moveOn(node + " was late");
             }
@@ -236,6 +240,7 @@ final class Pipeline implements ProgressReporter.Stream {
         dispatcher.links().suspect(node, now);
         dispatcher.wantMap(now);
         node = null;
+        refusedNanos = OptionalLong.empty();
         turn++;
         windowBytes = options.pendingBytes();
         // In an outage it goes from node to node. A window's worth for each would swamp this thread, and so silence its
@@ -261,6 +266,9 @@ final class Pipeline implements ProgressReporter.Stream {
             completeAnswered();
             if (failure != null) return;
         }
+        if (refusal.detail() != RefusalDetail.NONE) refusedNanos = OptionalLong.empty();
+        else if (refusedNanos.isEmpty() && pending.answeredBelow(slot.batch.from()))
+            refusedNanos = OptionalLong.of(slot.sentNanos);
         if (refusal.reason() == Refusal.BUSY) {
             goBackTo(slot);
             windowBytes = pending.sentBytes();
@@ -300,6 +308,7 @@ final class Pipeline implements ProgressReporter.Stream {
         pending.leaveWindow(slot);
         slot.epoch = reply.epoch();
         answered = true;
+        refusedNanos = OptionalLong.empty();
         replayed.heard(reply, sentTo);
         try {
             marks.onCommitted(reply.marks(), slot.batch.to(), sentTo);

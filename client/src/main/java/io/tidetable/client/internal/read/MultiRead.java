@@ -50,6 +50,10 @@ public final class MultiRead {
     private long epoch;
     private boolean exact;
     private boolean epochGone;
+
+    /** Whether any owner has called its newest epoch fresh. One that is asked for an exact epoch may judge by a later one. */
+    private boolean foundFresh;
+
     private int nextPlace;
     private int groupSize;
     private int awaited;
@@ -200,7 +204,8 @@ public final class MultiRead {
             long ticket, long rowEpoch, boolean stale, Schema schema, byte @Nullable [] bytes, int from, int length) {
         if (!awaits(ticket)) return;
         int place = placeOf(ticket);
-        rows.answer(place, rowEpoch, stale, schema);
+        foundFresh |= !exact && !stale;
+        rows.answer(place, rowEpoch, stale || !foundFresh, schema);
         try {
             if (bytes != null) rows.fill(place, bytes, from, length);
             if (bytes != null && watcher != null) watcher.accept(rows, place);

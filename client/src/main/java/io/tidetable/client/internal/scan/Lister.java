@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
  * The cursor has 53 bits, since some Redis clients hold it in a double, and a rounded one would leave rows out:
  *
  * <pre>
- * | the epoch's low bits: 15 | partition, and the high bits of the next row's {@link Partitioning#rank}: 38 |
+ * | the epoch's low bits, mixed with the job's id: 15 | partition, and the high bits of the next row's {@link Partitioning#rank}: 38 |
  * </pre>
  *
  * So a page ends only at a multiple of {@link #step}.
@@ -97,7 +97,7 @@ public final class Lister {
             throw RefusedException.invalid("that is no cursor of this cluster");
         if (cursor >>> PLACE_BITS > EPOCH_MASK) throw gone();
         if (cursor == Listing.NO_CURSOR) return begin(calls, query, keep, firstEpoch);
-        long epoch = resume(calls, cursor >>> PLACE_BITS);
+        long epoch = resume(calls, (cursor >>> PLACE_BITS) ^ salt(calls));
         var pinned = new Request.Query.Pinned(Request.Pin.ofListings(epoch));
         return new Lister(calls, query, keep, pinned, epoch, place).fill(query.limit());
     }
@@ -134,6 +134,13 @@ public final class Lister {
         } finally {
             pinning.cancel(false);
         }
+    }
+
+    /** Two jobs' epochs may have the same numbers. With this, another job's cursor names an epoch that this job is most unlikely to keep. */
+    private static long salt(QueryCalls calls) {
+        return calls.dispatcher().view().job().isMain()
+                ? 0
+                : 1 + Math.floorMod(calls.topology().cluster(), EPOCH_MASK);
     }
 
     /** How many ranks one value of the cursor covers: 1 up to 64 partitions, and 64 with 4,096. */
@@ -178,7 +185,7 @@ public final class Lister {
         return new Listing(
                 epoch,
                 rows,
-                place == end ? Listing.NO_CURSOR : (epoch & EPOCH_MASK) << PLACE_BITS | place / step,
+                place == end ? Listing.NO_CURSOR : ((epoch & EPOCH_MASK) ^ salt(calls)) << PLACE_BITS | place / step,
                 stale);
     }
 

@@ -14,8 +14,6 @@ import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.RowSet;
 import io.tidetable.client.Saved;
-import io.tidetable.client.Schema;
-import io.tidetable.client.Selection;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
@@ -24,39 +22,26 @@ import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.read.AcknowledgedEpoch;
 import io.tidetable.client.internal.read.MultiRead;
 import io.tidetable.client.internal.read.NewestEpoch;
-import io.tidetable.client.internal.read.ReadCall;
 import io.tidetable.client.internal.read.ReadLists;
 import io.tidetable.client.internal.scan.OutputRead;
-import io.tidetable.client.internal.scan.QueryCalls;
-import io.tidetable.client.internal.scan.QueryRunner;
-import io.tidetable.wire.Limits;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.RowUpdate;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A view of a session's state, with a deadline and a choice of overlay. */
+/** A view of a session's state, with a deadline and a choice of overlay. It finds each call's job, where {@link CallsInJob} makes the call. */
 public final class ClientSession implements Session {
-    /** How far behind the newest known epoch every working node can be taken to be. */
-    private static final int SETTLED_EPOCHS = 2;
-
-    private static final CompletableFuture<Void> MOVED = CompletableFuture.completedFuture(null);
 
     /** The part of a call that runs in the job of its tables. */
     private interface Step<T> {
@@ -75,6 +60,7 @@ public final class ClientSession implements Session {
     private final Duration timeout;
     private final boolean overlay;
     private final ReadOptions options;
+    private final CallsInJob calls;
 
     public ClientSession(ReadLists lists, Routing routing) {
         this(lists, routing, new JobPositions(), new AtomicInteger(), null, false, ReadOptions.PLAIN);
@@ -98,6 +84,7 @@ public final class ClientSession implements Session {
         timeout = ownTimeout != null ? ownTimeout : dispatcher.options().timeout();
         this.overlay = overlay;
         this.options = options;
+        calls = new CallsInJob(lists, state, callsUnderWay, overlay, options);
     }
 
     @Override
@@ -152,14 +139,14 @@ public final class ClientSession implements Session {
     public CompletableFuture<RowSet> readAsync(ReadSet reads, @Nullable ObjIntConsumer<RowSet> arrived) {
         return read(
                 tablesOf(reads),
-                (there, deadline) ->
-                        there.start(reads, there.state.leastEpoch(reads), deadline, read -> read.watchedBy(arrived)));
+                (there, deadline) -> there.calls.start(
+                        reads, there.state.leastEpoch(reads), deadline, read -> read.watchedBy(arrived)));
     }
 
     @Override
     public CompletableFuture<RowSet> readEachAsync(ReadSet reads) {
         Step<RowSet> each = (there, deadline) ->
-                there.start(reads, there.state.leastEpoch(reads), deadline, MultiRead::failingApart);
+                there.calls.start(reads, there.state.leastEpoch(reads), deadline, MultiRead::failingApart);
         // A row of an unknown table, or of another job than the first row's, fails by itself.
         boolean elsewhere =
                 reads.size() > 0 && routing.isNamedJobs(reads.selection(0).table());
@@ -184,33 +171,21 @@ public final class ClientSession implements Session {
     @Override
     public CompletableFuture<Long> syncAsync() {
         return state.owedSync()
-                .settleBy(() -> moveTo(AcknowledgedEpoch.find(dispatcher, ownTimeout)))
+                .settleBy(() -> calls.moveTo(AcknowledgedEpoch.find(dispatcher, ownTimeout)))
                 .thenApply(this::oweOtherJobs);
     }
 
     @Override
     public CompletableFuture<Long> catchUpAsync() {
-        return moveTo(NewestEpoch.poll(dispatcher)
+        return calls.moveTo(NewestEpoch.poll(dispatcher)
                         .exceptionallyCompose(unanswered -> AcknowledgedEpoch.orNewest(dispatcher, ownTimeout)))
                 .thenApply(this::oweOtherJobs);
-    }
-
-    private CompletableFuture<Long> moveTo(CompletableFuture<Long> found) {
-        return found.thenCompose(epoch -> observe(epoch).thenApply(revealed -> epoch));
     }
 
     /** A pool catches up in each job by itself. Otherwise each new connection would hold up the others' reads. */
     private long oweOtherJobs(long epoch) {
         if (!options.pooled()) positions.onSyncedIn(jobId().number());
         return epoch;
-    }
-
-    /** Moves the session to that epoch. A pool's session moves only once the epoch is revealed, or all its reads would wait for that. */
-    private CompletableFuture<Void> observe(long epoch) {
-        CompletableFuture<Void> revealed = options.pooled() ? lists.spread().await(epoch) : MOVED;
-        if (!revealed.isDone()) return revealed.thenRun(() -> state.onRead(epoch));
-        state.onRead(epoch);
-        return MOVED;
     }
 
     @Override
@@ -231,24 +206,11 @@ public final class ClientSession implements Session {
             ClientSession there = dispatcher.await(
                     () -> inJobOf(tables, deadline, synced((found, left) -> CompletableFuture.completedFuture(found))));
             try {
-                return there.queryOwn(query, keep, deadline);
+                return there.calls.query(query, keep, deadline);
             } catch (RefusedException e) {
                 if (!first || !there.choosesAgain(tables)) throw e;
             }
         }
-    }
-
-    private Listing queryOwn(Query query, Predicate<Listing.Entry> keep, Deadline deadline) {
-        // The account may have updated any of the table's rows.
-        Query asked = options.updates() == ReadOptions.Updates.ANY ? query : query.sync();
-        boolean needsLease = options.pooled() || options.updates() == ReadOptions.Updates.OWN;
-        Listing page = QueryRunner.answer(
-                new QueryCalls(dispatcher, () -> deadline, needsLease),
-                asked,
-                keep,
-                state.leastEpoch(query.table()::equals));
-        var unused = observe(page.epoch());
-        return page;
     }
 
     @Override
@@ -342,21 +304,8 @@ public final class ClientSession implements Session {
     /** Every kind of read passes through here, and so first makes up the sync that its job is owed. */
     private static <T> Step<T> synced(Step<T> read) {
         return (there, deadline) -> there.state.owedSync().isOwed()
-                ? there.makeUpSync(deadline).thenCompose(done -> read.run(there, deadline))
+                ? there.calls.makeUpSync(deadline).thenCompose(done -> read.run(there, deadline))
                 : read.run(there, deadline);
-    }
-
-    /** A sync that another read has started ends by that read's deadline, which may come before this one. */
-    private CompletableFuture<Void> makeUpSync(Deadline deadline) {
-        var isOwn = new AtomicBoolean();
-        CompletableFuture<Void> sync = state.owedSync().settleTogether(() -> {
-            isOwn.set(true);
-            return moveTo(AcknowledgedEpoch.find(dispatcher, deadline.left()));
-        });
-        return deadline.limit(sync, dispatcher, "this read follows a sync, and its job has not synced in time")
-                .exceptionallyCompose(failure -> isOwn.get() || deadline.hasPassed() || dispatcher.closed()
-                        ? CompletableFuture.failedFuture(failure)
-                        : makeUpSync(deadline));
     }
 
     /** Runs a call in the job of its tables, and once more if it was refused by a job that has lost them. */
@@ -395,103 +344,15 @@ public final class ClientSession implements Session {
                 .thenCompose(job -> step.run(through(job), deadline));
     }
 
-    /** Counts a call in, and says whether it may be held: only if its caller shows that it does not wait for each answer. */
-    private boolean begin(boolean async) {
-        return callsUnderWay.getAndIncrement() > 0 && async;
-    }
-
     private CompletableFuture<ReadResult> readOne(RowKey key, @Nullable List<String> fields, boolean async) {
-        return read(List.of(key.table()), (there, deadline) -> there.readOwn(key, fields, async, deadline));
-    }
-
-    private CompletableFuture<ReadResult> readOwn(
-            RowKey key, @Nullable List<String> fields, boolean async, Deadline deadline) {
-        SessionState.Need need = state.need(key, overlay);
-        var call = new ReadCall(dispatcher, key, fetched(fields, need), need.epoch(), false, options) {
-            @Override
-            public ReadResult present(ReadResult pure) {
-                var unused = observe(pure.epoch());
-                return overlaid(key, fields, need, pure);
-            }
-
-            @Override
-            public void onEnd() {
-                callsUnderWay.decrementAndGet();
-            }
-        };
-        return dispatcher.submit(call, deadline.left(), begin(async));
-    }
-
-    private CompletableFuture<RowSet> start(
-            ReadSet reads, long leastEpoch, Deadline deadline, UnaryOperator<MultiRead> setUp) {
-        if (reads.size() == 0 || reads.size() > Limits.READ_KEYS)
-            return CompletableFuture.failedFuture(
-                    RefusedException.invalid("a read takes 1 to " + Limits.READ_KEYS + " keys, not " + reads.size()));
-        return setUp.apply(new MultiRead(lists, reads, options))
-                .start(leastEpoch, deadline.left())
-                .thenApply(rows -> {
-                    var unused = observe(rows.epoch());
-                    return rows;
-                });
+        return read(List.of(key.table()), (there, deadline) -> there.calls.read(key, fields, async, deadline));
     }
 
     private CompletableFuture<MultiReadResult> readAll(
             List<RowKey> keys, @Nullable List<String> fields, @Nullable ObjIntConsumer<RowSet> arrived) {
         return read(
                 keys.stream().map(RowKey::table).distinct().toList(),
-                (there, deadline) -> there.readAllOwn(keys, fields, arrived, deadline));
-    }
-
-    private CompletableFuture<MultiReadResult> readAllOwn(
-            List<RowKey> keys,
-            @Nullable List<String> fields,
-            @Nullable ObjIntConsumer<RowSet> arrived,
-            Deadline deadline) {
-        List<SessionState.Need> needs = new ArrayList<>(keys.size());
-        var reads = new ReadSet();
-        long least = 0;
-        for (RowKey key : keys) {
-            SessionState.Need need = state.need(key, overlay);
-            needs.add(need);
-            reads.add(new Selection(key.table(), fetched(fields, need)), key.key());
-            least = Math.max(least, need.epoch());
-        }
-        return start(reads, least, deadline, read -> read.watchedBy(arrived))
-                .thenApply(rows -> join(IntStream.range(0, keys.size())
-                        .mapToObj(i -> overlaid(
-                                keys.get(i),
-                                fields,
-                                needs.get(i),
-                                new ReadResult(rows.epoch(), rows.stale(i), false, rows.row(i))))
-                        .toList()));
-    }
-
-    /** Whether an update applies can depend on any field, so updates are laid over the whole row. */
-    private static @Nullable List<String> fetched(@Nullable List<String> fields, SessionState.Need need) {
-        return need.overlay().isEmpty() ? fields : null;
-    }
-
-    private static MultiReadResult join(List<ReadResult> results) {
-        List<@Nullable Row> rows = new ArrayList<>();
-        results.forEach(result -> rows.add(result.row()));
-        return new MultiReadResult(
-                results.get(0).epoch(),
-                results.stream().anyMatch(ReadResult::stale),
-                results.stream().anyMatch(ReadResult::overlaid),
-                rows);
-    }
-
-    private ReadResult overlaid(RowKey key, @Nullable List<String> fields, SessionState.Need need, ReadResult pure) {
-        if (need.overlay().isEmpty()) return pure;
-        Schema table = dispatcher.view().topology().table(key.table());
-        Schema chosen = new Selection(key.table(), fields).in(table);
-        ReadResult whole = Overlay.apply(pure, table, need.overlay());
-        Row row = whole.row() == null
-                ? null
-                : new Row(
-                        chosen,
-                        chosen.projection().apply(table.fields(), whole.row().packed()));
-        return new ReadResult(whole.epoch(), whole.stale(), whole.overlaid(), row);
+                (there, deadline) -> there.calls.readAll(keys, fields, arrived, deadline));
     }
 
     private CompletableFuture<Saved> write(Update update, boolean async) {
@@ -499,9 +360,9 @@ public final class ClientSession implements Session {
                 List.of(update.row().table()),
                 (there, deadline) ->
                         update.suits(there.dispatcher.view().topology().cluster())
-                                ? there.writeOwn(update, async, deadline)
+                                ? there.calls.write(update, async, deadline)
                                 : withOtherJobsKey(update, deadline)
-                                        .thenCompose(keyed -> there.writeOwn(keyed, async, deadline)));
+                                        .thenCompose(keyed -> there.calls.write(keyed, async, deadline)));
     }
 
     /** The key of another cluster or of a removed job stays as it is, to be refused: a restore may have brought its update here. */
@@ -511,33 +372,5 @@ public final class ClientSession implements Session {
                         dispatcher,
                         "the job that made this key was not found in time")
                 .thenApply(found -> found ? update.withKeyByTime() : update);
-    }
-
-    private CompletableFuture<Saved> writeOwn(Update update, boolean async, Deadline deadline) {
-        var call = new UpdateCall(dispatcher, update) {
-            CompletableFuture<Void> moved = MOVED;
-
-            @Override
-            public void onJudged(long epoch) {
-                moved = observe(epoch);
-            }
-
-            @Override
-            public void onSaved(RowUpdate body, Saved saved) {
-                state.onSaved(
-                        new SessionState.Own(update.row(), body, saved),
-                        dispatcher.view().epoch() - SETTLED_EPOCHS);
-            }
-
-            @Override
-            public void onEnd() {
-                callsUnderWay.decrementAndGet();
-            }
-        };
-        CompletableFuture<Saved> answer = dispatcher.submit(call, deadline.left(), begin(async));
-        if (!options.pooled()) return answer;
-        return answer.handle((saved, failure) -> call)
-                .thenCompose(ended -> ended.moved)
-                .thenCompose(done -> answer);
     }
 }

@@ -20,6 +20,16 @@ class HedgeTest {
         assertThat(hedgedAt(time -> time / 2000)).isEqualTo(2200);
     }
 
+    @Test
+    void afterAnOutageTheFirstSlowCommitTakesBackMostOfThePatience() {
+        var hedge = new Hedge(() -> 500, () -> now / 500, time -> {});
+        for (; now < 100_000; now += 50) hedge.due(now, now);
+        assertThat(hedge.patienceNanos()).isEqualTo(48_000);
+
+        hedge.onCommitted(1200);
+        assertThat(hedge.patienceNanos()).isEqualTo(3000);
+    }
+
     private long hedgedAt(LongUnaryOperator epochAt) {
         var hedge = new Hedge(() -> 500, () -> epochAt.applyAsLong(now), time -> {});
         while (now < 10_000 && !hedge.due(now, now)) now += 50;
