@@ -75,5 +75,6 @@ public final class Plays implements Job {
             record.set(steps.key(), change, changes.key());
             record.set(step, change.get(after) - change.get(before));
         });
+        totals.publish(Duration.ofMinutes(10), sum);
     }
 }
