@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -33,6 +34,13 @@ class FatalCodeTest {
         /** The system property that counts the calls for which the heap is still short. */
         static final String SHORTAGES = "tidetable.test.shortages";
 
+        private static final ReentrantLock LOCK = new ReentrantLock();
+
+        /** It is first used after an allocation has been refused. */
+        private static final class Late {
+            static final String[] NAMES = new String[10_000];
+        }
+
         @Override
         public void define(JobBuilder job) {
             String place = job.parameter("place", "");
@@ -49,6 +57,8 @@ class FatalCodeTest {
                     .map(mapped, (event, to) -> to.set(name, pass.test("map", event.get(key)) ? event.get(key) : ""))
                     .keyBy(name)
                     .fold("count", counts, (event, row, _) -> {
+                        if (event.get(name).equals("ann") && (LOCK.isHeldByCurrentThread() || Late.NAMES.length == 0))
+                            return;
                         row.add(count, 1);
                         var _ = pass.test("fold", event.get(name));
                     });
@@ -74,6 +84,15 @@ class FatalCodeTest {
             switch (way) {
                 case "array" -> huge = new long[huge].length;
                 case "matrix" -> huge = new double[huge][1 << 20].length;
+                case "tidy" -> {
+                    LOCK.lock();
+                    try {
+                        return fail("matrix");
+                    } finally {
+                        for (int i = 0; i < Late.NAMES.length; i++) Late.NAMES[i] = "name " + i;
+                        LOCK.unlock();
+                    }
+                }
                 case "string" -> huge = "ab".repeat(huge).length();
                 case "exit" -> System.exit(7);
                 case "halt" -> Runtime.getRuntime().halt(8);
@@ -108,6 +127,11 @@ class FatalCodeTest {
     @Test
     void aFoldThatCatchesTheLackOfHeapFailsAllTheSame() throws IOException {
         assertThat(soleLetter("fold", "caught")).contains("caught the error");
+    }
+
+    @Test
+    void aFoldThatLacksHeapCanStillTidyUpAndLoadClasses() throws IOException {
+        assertThat(soleLetter("fold", "tidy")).contains("can be spared");
     }
 
     @ParameterizedTest

@@ -11,11 +11,15 @@ import org.jspecify.annotations.Nullable;
  * of the heap free as it has allocated, up to a reserve, and never less than the small reserve.
  * Garbage counts as free, so code that only makes garbage never fails.
  *
+ * <p>Two kinds of code may use up all but the last reserve, since an error in them would outlast the record. One tidies up after a
+ * refusal, as a {@code finally} does. The other is a class's initialiser, which the JVM never runs a second time.
+ *
  * <p>One thread uses a budget at a time.
  */
 public final class HeapBudget {
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
     private static final long BYTES_BETWEEN_CHECKS = HEAP_BYTES / 128;
+    private static final long LAST_RESERVE_BYTES = HEAP_BYTES / 32;
     private static final long UNKNOWN = -1;
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     private static final ThreadLocal<HeapBudget> CURRENT = ThreadLocal.withInitial(HeapBudget::new);
@@ -40,7 +44,7 @@ public final class HeapBudget {
     private long startBytes = UNKNOWN;
 
     private long checkedBytes;
-    private boolean ranOut;
+    private int refusals;
 
     public static HeapBudget ofThisThread() {
         return CURRENT.get();
@@ -64,17 +68,17 @@ public final class HeapBudget {
 
     public void nextRecord() {
         startBytes = UNKNOWN;
-        ranOut = false;
+        refusals = 0;
     }
 
     /** An allocation has been refused. The record fails even if its code catches the error, since a replay may have room. */
     public void noteRefusal() {
-        ranOut = countsRecords;
+        if (countsRecords) refusals++;
     }
 
     /** The record's failure, given what its code threw. */
     public @Nullable Throwable takeFailure(@Nullable Throwable thrown) {
-        if (!ranOut) return thrown;
+        if (refusals == 0) return thrown;
         nextRecord();
         return thrown instanceof OutOfMemoryError
                 ? thrown
@@ -83,13 +87,17 @@ public final class HeapBudget {
 
     /** @throws JobHeapError if the job's code may not go on to allocate that much more */
     public void check(long comingBytes) {
-        if (ranOut) throw new JobHeapError("the job's code went on after it had run out of heap");
+        if (refusals > 1 && !JobFrames.isInitialisingAClass())
+            throw new JobHeapError("the job's code went on after it had run out of heap");
         long allocated = THREADS.getCurrentThreadAllocatedBytes();
         if (startBytes == UNKNOWN) startBytes = allocated;
         // The last check may have been on another thread.
         if (Math.abs(allocated - checkedBytes) + comingBytes < BYTES_BETWEEN_CHECKS) return;
         long taken = allocated - startBytes + comingBytes;
-        if (!canFree(comingBytes + Math.clamp(taken, Reserve.SMALL.bytes, reserve.bytes))) {
+        long toLeave = Math.clamp(taken, Reserve.SMALL.bytes, reserve.bytes);
+        if (refusals > 0 || (freeBytes() < comingBytes + toLeave && JobFrames.isInitialisingAClass()))
+            toLeave = LAST_RESERVE_BYTES;
+        if (!canFree(comingBytes + toLeave)) {
             noteRefusal();
             throw new JobHeapError(
                     "the job's code needs more of the heap of %d MiB than can be spared".formatted(HEAP_BYTES >> 20));
@@ -107,10 +115,11 @@ public final class HeapBudget {
     /** They hold replaced versions of the job. The JVM promises to clear them only before it refuses an allocation. */
     @SuppressWarnings("ReachabilityFenceUsage") // The fence only keeps the compiler from dropping the allocation.
     private void clearSoftReferences() {
+        int before = refusals;
         try {
             Reference.reachabilityFence(new long[(int) Math.min(HEAP_BYTES / Long.BYTES, Integer.MAX_VALUE - 8)]);
         } catch (OutOfMemoryError _) {
-            ranOut = false;
+            refusals = before;
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tidetable.engine.heap;
 
 import io.tidetable.engine.memory.RowMemoryError;
+import java.lang.constant.ConstantDescs;
 import java.util.List;
 
 /** Tells from a stack whether a job's code is to blame for running out of memory. */
@@ -19,6 +20,11 @@ public final class JobFrames {
 
     public static boolean areOnThisThread() {
         return areIn(new Throwable().getStackTrace());
+    }
+
+    static boolean isInitialisingAClass() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals(ConstantDescs.CLASS_INIT_NAME)));
     }
 
     /** The JVM gives only its first few such errors a stack. A node has already ended if one of the others was its own. */

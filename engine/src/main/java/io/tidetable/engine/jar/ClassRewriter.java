@@ -2,6 +2,8 @@ package io.tidetable.engine.jar;
 
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_long;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import java.lang.classfile.Attributes;
@@ -73,7 +75,7 @@ final class ClassRewriter {
 
     private static void rewrite(CodeAttribute body, CodeBuilder out) {
         body.forEach(step -> {
-            if (body.codeLength() <= MAX_CHECKED_CODE_BYTES) checkHeapBefore(step, out);
+            if (body.codeLength() <= MAX_CHECKED_CODE_BYTES) checkHeapBefore(step, body.maxLocals(), out);
             switch (step) {
                 case InvokeInstruction call -> redirect(call, out);
                 case InvokeDynamicInstruction site -> redirect(site, out);
@@ -85,22 +87,20 @@ final class ClassRewriter {
     }
 
     /** Each new object of the job's own classes is counted too, since its constructor calls one of the JDK. */
-    private static void checkHeapBefore(CodeElement step, CodeBuilder out) {
+    private static void checkHeapBefore(CodeElement step, int freeSlot, CodeBuilder out) {
         switch (step) {
             case NewPrimitiveArrayInstruction array -> checkArray(array.typeKind(), out);
             case NewReferenceArrayInstruction _ -> checkArray(TypeKind.REFERENCE, out);
-            case NewMultiArrayInstruction array
-            when array.dimensions() > 1 ->
-                out.dup2()
-                        .loadConstant(bytesOf(elementOf(array)))
-                        .invokestatic(CALLS, "beforeMatrix", MTD_void.insertParameterTypes(0, CD_int, CD_int, CD_int));
+            case NewMultiArrayInstruction array -> checkArrays(array, freeSlot, out);
             case InvokeDynamicInstruction _ -> out.invokestatic(CALLS, "beforeAllocation", MTD_void);
             case InvokeInstruction call when mayAllocate(call) -> out.invokestatic(CALLS, "beforeAllocation", MTD_void);
             default -> {}
         }
     }
 
+    /** A call without arguments or a result, such as {@code unlock} or {@code clear}, must run even if the heap is short. */
     private static boolean mayAllocate(InvokeInstruction call) {
+        if (call.typeSymbol().equals(MTD_void) && !call.name().equalsString(INIT_NAME)) return false;
         String owner = call.owner().asInternalName();
         return owner.startsWith("java")
                 && !(VALUE_CLASSES.contains(owner)
@@ -110,6 +110,17 @@ final class ClassRewriter {
     private static void checkArray(TypeKind element, CodeBuilder out) {
         out.loadConstant(bytesOf(element))
                 .invokestatic(CALLS, "beforeArray", MethodTypeDesc.of(CD_int, CD_int, CD_int));
+    }
+
+    /** The lengths are on the stack, with the innermost on top. They wait in unused local variables meanwhile. */
+    private static void checkArrays(NewMultiArrayInstruction array, int freeSlot, CodeBuilder out) {
+        int end = freeSlot + array.dimensions();
+        for (int slot = freeSlot; slot < end; slot++) out.istore(slot);
+        out.loadConstant((long) bytesOf(elementOf(array)));
+        for (int slot = freeSlot; slot < end; slot++)
+            out.iload(slot).invokestatic(CALLS, "arrayBytes", MethodTypeDesc.of(CD_long, CD_long, CD_int));
+        out.invokestatic(CALLS, "beforeBytes", MTD_void.insertParameterTypes(0, CD_long));
+        for (int slot = end - 1; slot >= freeSlot; slot--) out.iload(slot);
     }
 
     private static TypeKind elementOf(NewMultiArrayInstruction array) {

@@ -8,6 +8,9 @@ public final class JobCalls {
     /** A check costs as much as a few dozen small allocations. */
     private static final int CALLS_BETWEEN_CHECKS = 32;
 
+    /** An array's header, and the reference to it. */
+    private static final int ARRAY_OVERHEAD_BYTES = 24;
+
     private static final long LARGE_ARRAY_BYTES = 64 << 10;
     private static final long MORE_THAN_ANY_HEAP = 1L << 50;
     private static final int COUNTERS = 256;
@@ -27,13 +30,15 @@ public final class JobCalls {
 
     /** Returns the length. */
     public static int beforeArray(int length, int elementBytes) {
-        beforeMatrix(1, length, elementBytes);
+        beforeBytes(arrayBytes(elementBytes, length));
         return length;
     }
 
-    /** For an array's last two dimensions. */
-    public static void beforeMatrix(int rows, int columns, int elementBytes) {
-        long bytes = Math.clamp((long) rows * columns, 0, MORE_THAN_ANY_HEAP) * elementBytes;
+    public static long arrayBytes(long elementBytes, int length) {
+        return ARRAY_OVERHEAD_BYTES + (long) Math.clamp((double) elementBytes * length, 0, (double) MORE_THAN_ANY_HEAP);
+    }
+
+    public static void beforeBytes(long bytes) {
         if (bytes < LARGE_ARRAY_BYTES) beforeAllocation();
         else HeapBudget.ofThisThread().check(bytes);
     }

@@ -9,9 +9,11 @@ import io.tidetable.tools.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,7 +47,7 @@ class GreedyJobTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"array", "presized", "blocks", "entries", "stream", "exit"})
+    @ValueSource(strings = {"array", "cube", "presized", "blocks", "entries", "stream", "exit"})
     void theEventBecomesADeadLetter(String way) throws IOException {
         try (Tidetable client =
                 Tidetable.connect(teams.cluster().clientOptions().withTimeout(Teams.PATIENCE))) {
@@ -57,6 +59,19 @@ class GreedyJobTest {
                     .containsEntry("beside " + way, 1L)
                     .doesNotContainKey(way);
             assertThat(letters()).isEqualTo(before + 1);
+        }
+    }
+
+    @Test
+    void aClassThatAGreedyEventFirstUsesStillLoads() throws IOException {
+        List<String> keys = IntStream.range(0, 100).mapToObj(n -> "model" + n).toList();
+        try (Tidetable client =
+                Tidetable.connect(teams.cluster().clientOptions().withTimeout(Teams.PATIENCE))) {
+            Teams.add(client, "filler", 0, List.of("filler"), 1).join();
+
+            Teams.add(client, "models", 0, keys, 1).join();
+
+            assertThat(Teams.sums(client, "sums").keySet()).containsAll(keys);
         }
     }
 

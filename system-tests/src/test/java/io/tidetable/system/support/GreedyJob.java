@@ -12,6 +12,11 @@ import java.util.stream.LongStream;
 /** Counts events by key. Some keys name a way to take all of the heap, or to end the process. So may the parameter {@code define}. */
 public final class GreedyJob implements Job {
     private static final int HUGE = 1_700_000_000;
+    private static final int BLOCK_BYTES = 1 << 14;
+
+    private static final class Model {
+        static final byte[] WEIGHTS = new byte[(int) (Runtime.getRuntime().maxMemory() / 8)];
+    }
 
     @Override
     public void define(JobBuilder job) {
@@ -27,8 +32,19 @@ public final class GreedyJob implements Job {
     private static int size(String way) {
         Map<Long, String> entries = new HashMap<>();
         List<byte[]> blocks = new ArrayList<>(way.equals("presized") ? HUGE : 0);
+        if (way.startsWith("model")) return 1 + Model.WEIGHTS[0];
         switch (way) {
             case "array" -> blocks.add(new byte[HUGE]);
+            case "cube" -> {
+                return new double[1_000_000][24][60].length;
+            }
+            case "filler" -> {
+                Runtime heap = Runtime.getRuntime();
+                System.gc();
+                long room = heap.maxMemory() / 3 * 2 - (heap.totalMemory() - heap.freeMemory());
+                while ((long) blocks.size() * BLOCK_BYTES < room) blocks.add(new byte[BLOCK_BYTES]);
+                return 1 + Model.WEIGHTS[0] + blocks.getFirst()[0];
+            }
             case "blocks" -> {
                 while (blocks.size() < HUGE) blocks.add(new byte[1 << 20]);
             }

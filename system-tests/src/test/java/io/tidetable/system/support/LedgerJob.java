@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
@@ -51,13 +52,18 @@ public final class LedgerJob implements Job {
         return writeJar(LedgerJob.class, file);
     }
 
-    /** For a job that is one class. */
+    /** For a job that is one class, and those declared in it. */
     public static Path writeJar(Class<? extends Job> job, Path file) throws IOException {
-        String path = job.getName().replace('.', '/') + ".class";
-        try (var jar = new JarOutputStream(Files.newOutputStream(file));
-                InputStream code = job.getResourceAsStream("/" + path)) {
-            jar.putNextEntry(new JarEntry(path));
-            code.transferTo(jar);
+        List<Class<?>> classes = new ArrayList<>(List.of(job));
+        classes.addAll(List.of(job.getDeclaredClasses()));
+        try (var jar = new JarOutputStream(Files.newOutputStream(file))) {
+            for (Class<?> each : classes) {
+                String path = each.getName().replace('.', '/') + ".class";
+                jar.putNextEntry(new JarEntry(path));
+                try (InputStream code = job.getResourceAsStream("/" + path)) {
+                    code.transferTo(jar);
+                }
+            }
             jar.putNextEntry(new JarEntry("META-INF/services/" + Job.class.getName()));
             jar.write(job.getName().getBytes(StandardCharsets.UTF_8));
         }
