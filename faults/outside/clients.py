@@ -289,6 +289,7 @@ class Watcher(Client):
         if call["status"] == OK:
             state = {name: call["answer"].get(name) for name in ("healthy", "serving", "controller", "problems")}
             if state != self.seen:
-                self.run.record.add("status", node=node, epoch=call["answer"].get("epoch"), **state)
+                timings = call["answer"].get("recent_epochs", [])[-3:]
+                self.run.record.add("status", node=node, epoch=call["answer"].get("epoch"), timings=timings, **state)
                 self.seen = state
         time.sleep(0.5)

@@ -6,4 +6,6 @@ Found by a model testing the running system. It is open.
 
 **Cause (read):** path and bytes are the same as those of a file that has grown.
 
+**Why it stays:** the file's inode or birth time would tell this case apart, but `rsync`, `mv` and most downloads also replace a grown file by a new one with the same start. The two cases leave the same state, so any rule gets one of them wrong, and the manual promises that a grown file goes on.
+
 **Test:** `bugs/files-replacement-taken-for-grown`, which is expected to fail.

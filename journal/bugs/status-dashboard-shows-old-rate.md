@@ -8,4 +8,4 @@ Found by a model testing the status.
 
 **Fix.** The status JSON has the node's time, so the page no longer guesses. While batch time is over a minute behind the nodes' clocks, which is a listed problem, the page now shows no epochs.
 
-**Test.** The bug's script.
+**Test.** `DashboardTest`.

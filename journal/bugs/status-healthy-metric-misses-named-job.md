@@ -8,4 +8,4 @@ Found by a model testing the status.
 
 **Fix.** Every series now covers all jobs, and `tidetable_job_healthy` has each job's own health.
 
-**Test.** `JointStatusTest` covers the rule that the metric shares with `status`. The metric itself has no test with several jobs.
+**Test.** `JointStatusTest` covers the rule that the metric shares with `status`. `SeveralJobsTest.aRollbackEndsTheProcessOfALoopingFold` reads the metric.

@@ -36,6 +36,16 @@ await withPage(async page => {
   assert.equal(await page.locator('img').count(), 0);
   assert.deepEqual(faults, []);
 
+  // A page that is opened two minutes after the last epoch.
+  await page.route('**/v1/status*', async route => {
+    const json = await (await route.fetch()).json();
+    for (const epoch of json.recent_epochs) epoch.time_millis -= 120_000;
+    await route.fulfill({ json });
+  });
+  await page.goto(gateway);
+  assert.equal(await page.locator('#figures div', { hasText: 'Events/s' }).locator('dd').textContent(), '0');
+  await page.unrouteAll({ behavior: 'ignoreErrors' });
+
   const otherSite = createServer((_, response) => response.end('another site')).listen(0, '127.0.0.1').unref();
   await once(otherSite, 'listening');
   await page.goto(`http://127.0.0.1:${otherSite.address().port}`);

@@ -3,6 +3,7 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.ToController;
@@ -35,6 +36,18 @@ class LostProducersTest extends Script {
         }
         run(5 * SECOND);
         assertThat(stale()).isFalse();
+    }
+
+    @Test
+    void expectedToFailReadsAreStaleWhileEventsMayWaitInAPausedProducer() {
+        turnTo(victim(false));
+        run(2 * SECOND);
+
+        contact = null;
+        run(2 * SECOND);
+
+        boolean stale = stale();
+        assertThatThrownBy(() -> assertThat(stale).isTrue()).isInstanceOf(AssertionError.class);
     }
 
     @ParameterizedTest

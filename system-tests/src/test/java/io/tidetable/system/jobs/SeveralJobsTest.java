@@ -381,6 +381,10 @@ class SeveralJobsTest {
         var _ = Teams.add(client.job("blue"), "loop", 0, List.of(TeamJob.POISON), 1);
         await().atMost(Teams.PATIENCE).until(() -> teams.run("status").out().contains(TeamJob.POISON));
         Teams.add(client.job("red"), "meanwhile", 1);
+        await().atMost(Teams.PATIENCE)
+                .untilAsserted(() -> assertThat(call(0, "/metrics", "").body().lines())
+                        .contains("tidetable_job_healthy 1.0", "tidetable_healthy 0.0")
+                        .noneMatch(line -> line.matches("tidetable_healthy\\b.* 1\\.0")));
 
         teams.run("job", "rollback", "blue").json();
 
