@@ -15,6 +15,6 @@ Refusing every event that has a dropped field and lacks any other was rejected, 
 **Elsewhere.** A rollback over a rename had the same fault, and is covered.
 Posts and files were also refused if a dropped field had a value that did not fit its old type. Such a value is now left out. One that fits is still packed, so that a resend has the same bytes.
 
-**Still open.** A Java client of 0.7.0 or earlier does not say which fields it names.
+**Later.** [Producers that outlive a rename](clients-old-producer-zeroes-renamed-field.md) and [events that are on their way](jobs-events-in-flight-at-rename-count-zero.md) needed more.
 
 **Tests.** `ChangingAJobTest`, in the two cases about a field's former name.

@@ -10,7 +10,7 @@ Found by a model testing the Kafka connectors.
 
 **Rejected:** `DynamicMessage`, which needs every import to link, and builds the fields that the job does not read.
 
-**Elsewhere:** an absent proto2 enum is now its first constant. Avro's `big-decimal` and fixed `uuid` were copied as raw bytes. An integer that a real field would round is now a dead letter. Timestamps stay milliseconds whatever the field's name, as the manual says.
+**Elsewhere:** an absent proto2 enum is now its first constant. Avro's `big-decimal` and fixed `uuid` were copied as raw bytes. An integer that a real field would round is now a dead letter. Timestamps [ignored their field's unit](kafka-timestamp-ignores-unit.md).
 
 **Cost:** one more jar, for the texts of `google/type`.
 

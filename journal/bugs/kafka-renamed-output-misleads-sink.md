@@ -11,6 +11,6 @@ Leaving out the fields that are dropped now was rejected, since older records ha
 
 **Cost.** A check for each field, only in outputs that have had a field dropped.
 
-**Still open.** In Java, such a field still gives its default. A backup does not say in which epochs a field was dropped, so its records show the default too.
+**Elsewhere.** In Java such a field gave its default, and now has no name in those records. Records from a backup showed the default too, since their epochs are gone. They now go by their batch times. `OutputsTest` and `OutputRecordsTest` show both.
 
 **Tests.** `ChangingAJobTest.anOutputsRecordShowsOnlyTheFieldsThatItWasGiven` and `IdleSinkTest`.

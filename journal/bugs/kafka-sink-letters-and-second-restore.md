@@ -10,7 +10,7 @@ Found by a model that checked what the manual admits.
 
 **Rejected:** putting the record back into the output, whose other readers would get it twice. Sending these letters without the flag, since each then follows newer records of its key.
 
-**Left:** a first cluster that goes on writing after the restored sink has started is not noticed.
+**Later:** [a first cluster that goes on writing](kafka-first-cluster-writes-beside-restored-sink.md) is stopped too.
 
 **Cost:** one more transaction for each writer of a restored sink.
 

@@ -12,7 +12,6 @@ import io.tidetable.wire.batch.TimeRules;
 import io.tidetable.wire.catalog.Rename;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -35,8 +34,8 @@ public final class EventBatch {
     private final int[] ends;
     private final boolean[] given;
     private final BitSet nulls = new BitSet(0);
-    /** Whether an event since the last {@link #clear} has named the field. */
-    private final boolean[] named;
+    /** How many events since the last {@link #clear} have named the field. */
+    private final int[] named;
 
     private final Rename[] renames;
     private final int mostEventBytes;
@@ -77,7 +76,7 @@ public final class EventBatch {
         starts = new int[fields.length];
         ends = new int[fields.length];
         given = new boolean[fields.length];
-        named = new boolean[fields.length];
+        named = new int[fields.length];
         renames = source.dropped().renames().toArray(Rename[]::new);
         discardEvent();
     }
@@ -108,15 +107,18 @@ public final class EventBatch {
                 ? TimeRules.UNREFUSABLE
                 : new TimeRules(
                         acceptsLate ? TimeRules.Late.ACCEPTED : TimeRules.Late.REFUSED, !acceptsLeap.orElse(bulk));
-        // The reader of Kafka has its own rules for misnamed fields, since it cannot refuse a record.
-        List<Integer> namedFields = kind == BatchKind.EVENTS
-                ? IntStream.range(0, named.length)
-                        .filter(field -> named[field])
+        var packing = new Packing(
+                catalogVersion,
+                fields.length,
+                IntStream.range(0, fields.length)
+                        .filter(source::isDropped)
                         .boxed()
-                        .toList()
-                : List.of();
-        return new BatchOptions(
-                kind, kafkaFormat, mostSourceFields, rules, false, false, new Packing(catalogVersion, namedFields));
+                        .toList(),
+                IntStream.range(0, fields.length)
+                        .filter(field -> named[field] == count())
+                        .boxed()
+                        .toList());
+        return new BatchOptions(kind, kafkaFormat, mostSourceFields, rules, false, false, packing);
     }
 
     /**
@@ -211,7 +213,7 @@ public final class EventBatch {
                 throw RefusedException.invalid(rename.problem(source.fields()));
         boolean inOrder = true;
         for (int i = 0; i < fields.length; i++) {
-            named[i] |= starts[i] != UNSET;
+            if (starts[i] != UNSET) named[i]++;
             if (starts[i] == UNSET || starts[i] == NULL) {
                 if (fields[i].required()) throw RefusedException.invalid("field '" + fields[i].name() + "' is missing");
                 starts[i] = values.size();
@@ -270,7 +272,7 @@ public final class EventBatch {
 
     public void clear() {
         events.clear();
-        Arrays.fill(named, false);
+        Arrays.fill(named, 0);
         count = 0;
         discardEvent();
     }

@@ -133,9 +133,14 @@ public final class OutputCursor {
         return new OutputCursor(0, Math.toIntExact(job.number() + 1), fromEpoch, completeEpoch, offsets);
     }
 
+    /** An unused cursor may name an epoch that has yet to come, so only a read says how far it is complete. */
     public OutputCursor movedTo(long readCluster, int readTable, long complete, long[] nextOffsets) {
         return new OutputCursor(
-                readCluster, readTable, fromEpoch, Math.max(completeEpoch, complete), nextOffsets.clone());
+                readCluster,
+                readTable,
+                fromEpoch,
+                Math.max(cluster == 0 ? 0 : completeEpoch, complete),
+                nextOffsets.clone());
     }
 
     /** The place before these records, which must be the last that this cursor has passed. */

@@ -35,10 +35,11 @@ public record OutputRecord(long epoch, long timeMillis, Row fields) {
     /** The records of a batch. */
     public static List<OutputRecord> of(Schema output, Reply.OutputBatch batch) {
         List<OutputRecord> records = new ArrayList<>();
+        Schema then = output.asOf(batch.epoch(), batch.timeMillis());
         var in = new PackedReader(batch.records(), 0, batch.records().length);
         while (in.hasMore()) {
             int from = in.skip(in.length());
-            var fields = new Row(output, Arrays.copyOfRange(batch.records(), from, in.position()));
+            var fields = new Row(then, Arrays.copyOfRange(batch.records(), from, in.position()));
             records.add(new OutputRecord(batch.epoch(), batch.timeMillis(), fields));
         }
         return records;

@@ -71,6 +71,8 @@ public record OutputSlices(long cluster, Schema output, OutputCursor cursor, Lis
         }
         if (through == 0) return Optional.empty();
         return Optional.of(new OutputPage.Missed(
-                cursor.completeEpoch() + 1, through, counted ? OptionalLong.of(records) : OptionalLong.empty()));
+                Math.max(cursor.fromEpoch(), cursor.completeEpoch() + 1),
+                through,
+                counted ? OptionalLong.of(records) : OptionalLong.empty()));
     }
 }

@@ -116,6 +116,18 @@ public final class Schema {
         return new Schema(job, name, number, fields, firstWidth, other, projection, whole);
     }
 
+    /** An output's schema for its records of that epoch. The fields that their job had dropped keep their places, but have no names. */
+    public Schema asOf(long epoch, long timeMillis) {
+        List<String> lacking = dropped.lapses.stream()
+                .filter(lapse -> lapse.covers(epoch, timeMillis))
+                .flatMap(lapse -> lapse.fields().stream())
+                .toList();
+        if (lacking.isEmpty()) return this;
+        Schema then = with(dropped);
+        lacking.forEach(then.byName::remove);
+        return then;
+    }
+
     public Dropped dropped() {
         return dropped;
     }

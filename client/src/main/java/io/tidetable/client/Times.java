@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
  * Reads an ISO 8601 time into an integer field, as a count since 1970. A catalog has no type for times, so the field's
  * name tells whether it is one, and in which unit.
  */
-final class Times {
+public final class Times {
     private static final Pattern DATE = Pattern.compile("[0-9]{4}-[0-9]{2}-[0-9]{2}");
     private static final Pattern WORD_BREAK = Pattern.compile("[_.]|(?<=[a-z])(?=[A-Z])");
     private static final Set<String> TIME_WORDS =
@@ -45,7 +45,7 @@ final class Times {
                 .toList();
         if (Collections.disjoint(words, TIME_WORDS))
             throw refusal(field, text, "its name does not say that it is a time");
-        ChronoUnit unit = unit(words.get(words.size() - 1));
+        ChronoUnit unit = unitOf(field.name());
         try {
             Instant time =
                     OffsetDateTime.parse(text.replaceFirst(" ", "T"), FORMAT).toInstant();
@@ -57,8 +57,9 @@ final class Times {
         }
     }
 
-    private static ChronoUnit unit(String suffix) {
-        return switch (suffix) {
+    public static ChronoUnit unitOf(String field) {
+        String[] words = WORD_BREAK.split(field, -1);
+        return switch (words[words.length - 1].toLowerCase(Locale.ROOT)) {
             case "s", "sec", "secs", "seconds" -> ChronoUnit.SECONDS;
             case "us", "micros" -> ChronoUnit.MICROS;
             case "ns", "nanos" -> ChronoUnit.NANOS;

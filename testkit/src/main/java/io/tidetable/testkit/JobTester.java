@@ -17,6 +17,7 @@ import io.tidetable.wire.Outputs;
 import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.TimerDates;
 import io.tidetable.wire.catalog.DutyChange;
+import io.tidetable.wire.catalog.OutputFields;
 import io.tidetable.wire.catalog.OutputFloors;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.Feeds;
@@ -164,12 +165,8 @@ public final class JobTester implements AutoCloseable {
     public List<OutputRecord> output(String output) {
         Catalog catalog = deployed.catalog;
         int table = known(catalog.tableIndex(Outputs.PREFIX + output), "output", output);
-        var schema = new Schema(
-                output,
-                table,
-                catalog.sources()
-                        .get(catalog.sourceIndex(Outputs.PREFIX + output))
-                        .fields());
+        Catalog.Source log = catalog.sources().get(catalog.sourceIndex(Outputs.PREFIX + output));
+        var schema = new Schema(output, table, log.fields()).with(Schema.Dropped.in(catalog, log));
         return partitions.output(table).stream()
                 .flatMap(batch -> OutputRecord.of(schema, batch).stream())
                 .toList();
@@ -200,6 +197,7 @@ public final class JobTester implements AutoCloseable {
             if (problem.isPresent()) throw new IllegalArgumentException(problem.get());
             List<OutputDeadline> deadlines = partitions.outputDeadlines(previous);
             catalog = OutputFloors.raised(previous, catalog, table -> OutputDeadline.last(deadlines, table));
+            catalog = OutputFields.dated(catalog, partitions.epoch() + 1, lastEpochMillis);
         }
         return new Deployed(Map.copyOf(parameters), catalog, engine.load(spec, catalog, Partitions.COUNT));
     }

@@ -80,6 +80,10 @@ final class Partitions {
                 .toList();
     }
 
+    long epoch() {
+        return epoch;
+    }
+
     List<OutputDeadline> outputDeadlines(Catalog catalog) {
         return OutputDeadline.read(
                 catalog, COUNT, partition -> tasks.get(partition).rows(), epoch, timeMillis);

@@ -8,6 +8,7 @@ import io.tidetable.api.Output;
 import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
 import io.tidetable.client.OutputRecord;
+import io.tidetable.client.UnknownNameException;
 import io.tidetable.client.Update;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -127,9 +128,8 @@ class OutputsTest {
         }
     }
 
-    /** A row has a value for each field of its schema, and an output's schema keeps every field that it has had. */
     @Test
-    void expectedToFailARecordHasNoFieldThatItsJobHadDropped() {
+    void aRecordHasNoFieldThatItsJobHadDropped() {
         Job bans = job -> {
             var verdicts = job.source("verdicts");
             var viewer = verdicts.key("viewer");
@@ -138,10 +138,14 @@ class OutputsTest {
             verdicts.sendTo(output, (verdict, ban) -> ban.set(output.key(), verdict, viewer));
         };
         try (var tester = new JobTester(bans)) {
-            tester.deploy(bans, Map.of("field", "is_banned"));
-            tester.send("verdicts", Map.of("viewer", "ann")).runEpoch();
-            int place = tester.output("bans").getFirst().fields().schema().find("banned");
-            assertThatThrownBy(() -> assertThat(place).isNegative()).isInstanceOf(AssertionError.class);
+            for (String next : List.of("is_banned", "banned")) {
+                tester.send("verdicts", Map.of("viewer", "ann")).runEpoch();
+                tester.deploy(bans, Map.of("field", next));
+            }
+            assertThat(tester.output("bans").getFirst().fields().getBoolean("banned"))
+                    .isFalse();
+            assertThatThrownBy(() -> tester.output("bans").getLast().fields().getBoolean("banned"))
+                    .isInstanceOf(UnknownNameException.class);
         }
     }
 

@@ -200,7 +200,7 @@ public final class ResendCommand extends OneJobCommand {
         if (letter.taker().isEmpty())
             return "they hold no event, and only report something, such as a failed update or a gap in a Kafka topic. Delete each with: update dead_letters KEY --delete";
         if (letter.stage().equals(SinkState.STAGE))
-            return "they are records of an output, which Kafka refused. Once the output's sink can write them, send them with --stage '(sink)', or delete them";
+            return "they are records of an output, which Kafka refused. Once the output's sink can write them to the topic that refused them, send them with --stage '(sink)', or delete them";
         if (letter.undecoded() && decoder(client, letter).isEmpty())
             return "source '" + letter.taker() + "' reads no Kafka topic now, so they cannot be decoded";
         return "the running job has no source '" + letter.taker()

@@ -72,7 +72,8 @@ public final class JsonText {
             int start = size;
             name(field.name()).value(field, packed, in);
             for (Lapse lapse : output.dropped().lapses())
-                if (lapse.covers(record.epoch()) && lapse.fields().contains(field.name())) size = start;
+                if (lapse.covers(record.epoch(), record.timeMillis())
+                        && lapse.fields().contains(field.name())) size = start;
         }
         put('}');
         return this;

@@ -4,6 +4,7 @@ import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.StreamPosition;
 import io.tidetable.core.metadata.decision.StreamId;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.ArrayDeque;
@@ -370,6 +371,13 @@ final class Backlog {
             submission.reply(answer.apply(submission.request().id()));
         }
         startOver();
+    }
+
+    /** Call after a deploy, before anything more is routed. */
+    void judgeAgain(Catalog catalog) {
+        for (Submission batch : waiting)
+            batch.misread = batch.to() > committed
+                    && OutdatedBatches.misreading(batch.request(), catalog).isPresent();
     }
 
     boolean idle() {

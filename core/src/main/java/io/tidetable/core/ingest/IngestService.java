@@ -54,6 +54,7 @@ public final class IngestService {
     /** The outputs whose sinks have used up their budgets. */
     private List<String> fullOutputs = List.of();
 
+    private long jobVersion;
     private long routingVersion = -1;
     private long version = -1;
     private boolean paused;
@@ -299,6 +300,9 @@ public final class IngestService {
             routingVersion = state.routingVersion();
             if (rewind) reporter.rewind();
             streams.forEach((id, stream) -> stream.follow(state.stream(id), rewind, resends));
+            if (jobVersion != state.job().number())
+                streams.values().forEach(stream -> stream.judgeAgain(state.job().catalog()));
+            jobVersion = state.job().number();
             if (state.nodes().spares(context.self().name())) streams.values().forEach(stream -> stream.abandon(FENCED));
             // In an outage producers go from node to node. Routing all that they left behind would prolong it.
             if (rewind)

@@ -1,12 +1,20 @@
 package io.tidetable.core.ingest;
 
+import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.batch.Packing;
+import io.tidetable.wire.catalog.DroppedFields;
 import io.tidetable.wire.catalog.Rename;
+import io.tidetable.wire.codec.MalformedException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /** Refuses the new events of a sender that has missed a deploy, if the job would lose or misread them. */
@@ -21,7 +29,10 @@ final class OutdatedBatches {
                     Refusal.INVALID,
                     "a deploy has added a field since these events were packed",
                     RefusalDetail.SOURCE_GREW));
-        return problem(batch.options().packing(), batch.source(), catalog)
+        int checkedBy = batch.options().packing().catalogVersion();
+        return (checkedBy > 0 && checkedBy < catalog.version()
+                        ? Optional.of("the job has changed since these events were checked")
+                        : misreading(batch, catalog))
                 .map(problem -> new Reply.Refused(batch.id(), Refusal.INVALID, problem));
     }
 
@@ -35,15 +46,57 @@ final class OutdatedBatches {
                 id, Refusal.INVALID, "the table has been dropped, or replaced by a restore, since this import began");
     }
 
-    private static Optional<String> problem(Packing packing, int source, Catalog catalog) {
-        if (packing.catalogVersion() > 0)
-            return packing.catalogVersion() < catalog.version()
-                    ? Optional.of("the job has changed since these events were checked")
-                    : Optional.empty();
-        Catalog.Source target = catalog.sources().get(source);
-        return Rename.allIn(catalog, target).stream()
-                .filter(rename -> packing.names(rename.dropped()) && !packing.names(rename.successor()))
-                .findFirst()
-                .map(rename -> rename.problem(target.fields()));
+    /** How the job would misread the batch, if it would. The reader of Kafka and the cluster's own streams have their own rules. */
+    static Optional<String> misreading(Request.Produce batch, Catalog catalog) {
+        Catalog.Source source = catalog.sources().get(batch.source());
+        if (batch.options().kind() != BatchKind.EVENTS
+                || batch.count() == 0
+                || Catalog.isBuiltIn(source.name())
+                || new StreamId(batch.source(), batch.stream()).isFeed()) return Optional.empty();
+        Packing packing = batch.options().packing();
+        List<Catalog.Field> fields = source.fields();
+        for (int field = packing.width(); field > 0 && field < fields.size(); field++)
+            if (fields.get(field).type() == FieldType.CHOICE
+                    && !DroppedFields.of(catalog, source.name())
+                            .contains(fields.get(field).name()))
+                return Optional.of("field '%s' is missing: a deploy has added it, and every event must give it"
+                        .formatted(fields.get(field).name()));
+        List<Rename> unchecked = Rename.allIn(catalog, source).stream()
+                .filter(rename -> !packing.rulesOut(rename.dropped(), rename.successor()))
+                .toList();
+        return unchecked.isEmpty()
+                ? Optional.empty()
+                : lostValue(batch.events(), fields, unchecked).map(rename -> rename.problem(fields));
+    }
+
+    /** The first rename for which some event has a value under the old name, and the default under the new one. */
+    private static Optional<Rename> lostValue(byte[] events, List<Catalog.Field> fields, List<Rename> renames) {
+        boolean[] hasValue = new boolean[fields.size()];
+        for (var all = new PackedReader(events, 0, events.length); all.hasMore(); ) {
+            int from;
+            try {
+                from = all.skip(all.length());
+            } catch (MalformedException _) {
+                break; // The rest of the batch becomes a dead letter.
+            }
+            if (!findValues(new PackedReader(events, from, all.position()), events, fields, hasValue)) continue;
+            for (Rename rename : renames)
+                if (hasValue[rename.dropped()] && !hasValue[rename.successor()]) return Optional.of(rename);
+        }
+        return Optional.empty();
+    }
+
+    /** A default packs to zeros, or is left off the end. Returns false for an event that will be a dead letter. */
+    private static boolean findValues(
+            PackedReader event, byte[] bytes, List<Catalog.Field> fields, boolean[] hasValue) {
+        Arrays.fill(hasValue, false);
+        try {
+            for (int field = 0; field < hasValue.length && event.hasMore(); field++)
+                for (int back = event.skipValue(fields.get(field).type()); back > 0 && !hasValue[field]; back--)
+                    hasValue[field] = bytes[event.position() - back] != 0;
+            return true;
+        } catch (MalformedException _) {
+            return false;
+        }
     }
 }

@@ -93,7 +93,7 @@ final class ReadTasks {
      * sender sends the batch again, and {@link IngestService} then refuses it.
      */
     private boolean isOfOtherFormat(Submission batch) {
-        if (batch.request().isOutdatedBy(state.job().catalog())) return true;
+        if (batch.misread || batch.request().isOutdatedBy(state.job().catalog())) return true;
         long packedAs = batch.request().options().kafkaFormat();
         if (packedAs == 0 || batch.request().count() == 0) return false;
         JobVersion job = state.job();

@@ -38,6 +38,9 @@ final class Submission {
     /** Whether the {@link TimeCheck} has withheld it from an epoch. */
     boolean objectedTo;
 
+    /** Whether the job would misread it, since a deploy that came while it waited. */
+    boolean misread;
+
     /** @param unreadNanos for how long it may have lain in a socket while this process was stalled */
     Submission(Request.Produce request, Caller caller, Sequence sequence, long arrivalNanos, long unreadNanos) {
         this.sequence = sequence;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.Packed;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.batch.BatchKind;
@@ -17,6 +18,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deploy has renamed the field "old", and the sender has not heard of that. */
 class OutdatedBatchesTest {
@@ -29,23 +32,52 @@ class OutdatedBatchesTest {
                     Set.of("optional", "new"))
             .declaring(draft -> draft.firstWidths.put("plays", 2));
 
-    @Test
-    void onlyABatchWithTheOldNameAloneIsRefused() {
-        assertThat(refusal(new Packing(0, List.of(0)))).isPresent();
-        assertThat(refusal(new Packing(0, List.of(0, 2)))).isEmpty();
-        assertThat(refusal(new Packing(0, List.of(1)))).isEmpty();
+    private static final byte[] OLD = {1, 10}, OPTIONAL = {2, 0, 10}, NEW = {3, 0, 0, 10}, BOTH = {3, 10, 0, 10};
+
+    /** A client of an earlier release says nothing of its schema. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void aBatchIsRefusedIfAnyEventHasTheOldNameAlone(int width) {
+        var packing = new Packing(0, width, List.of(), List.of());
+        assertThat(refusal(CATALOG, packing, OLD)).isPresent();
+        assertThat(refusal(CATALOG, packing, NEW, OLD, BOTH)).isPresent();
+        assertThat(refusal(CATALOG, packing, NEW, OPTIONAL, BOTH)).isEmpty();
     }
 
-    /** Such a client does not say which fields its events name. */
     @Test
-    void expectedToFailSoIsOneFromAClientOfAnEarlierRelease() {
-        assertThatThrownBy(() -> assertThat(refusal(Packing.UNKNOWN)).isPresent())
+    void theNewFieldMayBeGivenAsNull() {
+        assertThat(refusal(CATALOG, new Packing(0, 3, List.of(), List.of(0, 2)), OLD))
+                .isEmpty();
+        assertThat(refusal(CATALOG, new Packing(0, 3, List.of(0), List.of()), OLD, OPTIONAL))
+                .isEmpty();
+    }
+
+    @Test
+    void aSenderThatLacksANewChoiceIsRefused() {
+        var type = new Catalog.Field("type", FieldType.CHOICE, 0, List.of("view", "like"), Long.MIN_VALUE, true);
+        var grown =
+                new Catalog(2, List.of(), List.of(new Catalog.Source("plays", List.of(FIELDS.getFirst(), type), true)));
+        assertThat(refusal(grown, new Packing(0, 1, List.of(), List.of(0)), OLD))
+                .get()
+                .asString()
+                .contains("'type' is missing");
+        assertThat(refusal(grown, new Packing(0, 2, List.of(), List.of(0, 1)), OLD))
+                .isEmpty();
+    }
+
+    /** They are just the events of a job that has dropped a field which it had added, from senders that never gave the first. */
+    @Test
+    void expectedToFailABatchIsRefusedIfTheNameThatRemainsIsTheOlderOne() {
+        Catalog renamedBack = DroppedFields.noted(CATALOG, "plays", Set.of("old", "optional"));
+        assertThatThrownBy(() ->
+                        assertThat(refusal(renamedBack, Packing.UNKNOWN, NEW)).isPresent())
                 .isInstanceOf(AssertionError.class);
     }
 
-    private static Optional<Reply.Refused> refusal(Packing packing) {
+    private static Optional<Reply.Refused> refusal(Catalog catalog, Packing packing, byte[]... events) {
         var options = new BatchOptions(BatchKind.EVENTS, 0, 0, TimeRules.UNREFUSABLE, false, false, packing);
         return OutdatedBatches.refusal(
-                new Request.Produce(0, 0, 0, "s", 0, 1, 1, new byte[] {1, 10}).with(options), CATALOG);
+                new Request.Produce(0, 0, 0, "s", 0, events.length, events.length, Packed.concat(events)).with(options),
+                catalog);
     }
 }

@@ -1,6 +1,7 @@
 package io.tidetable.kafka.common;
 
 import io.tidetable.client.EventBatch;
+import io.tidetable.client.Times;
 import io.tidetable.client.Values;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
@@ -8,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number the field's place in the source
  * @param header the header's name, or empty
+ * @param unit that of a timestamp
  */
-public record RecordPart(int number, Kind kind, String header) {
+public record RecordPart(int number, Kind kind, String header, TimeUnit unit) {
     enum Kind {
         KEY(null),
         HEADER(null),
@@ -55,7 +58,7 @@ public record RecordPart(int number, Kind kind, String header) {
         if (kind.type != null && kind.type != source.fields().get(number).type())
             throw new IllegalArgumentException("field '" + field + "' must be of type "
                     + kind.type.name().toLowerCase(Locale.ROOT) + " to take the " + text);
-        return new RecordPart(number, kind, words.length == 2 ? words[1] : "");
+        return new RecordPart(number, kind, words.length == 2 ? words[1] : "", TimeUnit.of(Times.unitOf(field)));
     }
 
     /**
@@ -72,7 +75,8 @@ public record RecordPart(int number, Kind kind, String header) {
             }
             case TOPIC -> event.set(number, Values.parse(field(event), record.topic()));
             case TIMESTAMP -> {
-                if (record.timestamp() != ConsumerRecord.NO_TIMESTAMP) event.setLong(number, record.timestamp());
+                if (record.timestamp() != ConsumerRecord.NO_TIMESTAMP)
+                    event.setLong(number, unit.convert(record.timestamp(), TimeUnit.MILLISECONDS));
             }
             case PARTITION -> event.setLong(number, record.partition());
             case OFFSET -> event.setLong(number, record.offset());

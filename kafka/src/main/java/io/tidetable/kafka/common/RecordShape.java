@@ -30,6 +30,11 @@ public final class RecordShape {
         return unread;
     }
 
+    /** Another one, without any names. */
+    public RecordShape blank() {
+        return new RecordShape(format);
+    }
+
     public void clear() {
         lacking.or(declared);
         unread.clear();

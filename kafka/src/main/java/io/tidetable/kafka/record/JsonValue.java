@@ -44,8 +44,6 @@ final class JsonValue {
     private int unread;
     private int unreadOfConnect;
 
-    private boolean hasShape;
-
     /** Of the present event. */
     private Envelope envelope = Envelope.MISSING;
 
@@ -63,7 +61,7 @@ final class JsonValue {
     /**
      * Adds one entry to the batch, which for an array is a {@link KafkaEntry#BUNDLE}.
      *
-     * @param admit is shown the value before it is added, unless it holds nothing but deletes. An array has the names of all its elements.
+     * @param admit is shown each event's names before the value is added, unless the event is a delete
      * @throws RefusedException naming the cause, and the setting that would cure it
      */
     void add(byte[] bytes, int from, int to, Parts parts, Consumer<RecordShape> admit) {
@@ -71,15 +69,9 @@ final class JsonValue {
         boolean framed = to - from > RegistryValues.FRAME_BYTES && bytes[from] == 0;
         int start = framed ? from + RegistryValues.FRAME_BYTES : from;
         startEvent();
-        shape.clear();
-        hasShape = false;
         try {
             if (EventJson.isArray(bytes, start, to)) addArray(bytes, start, to, parts, admit);
-            else
-                json.add(bytes, start, to, paths, batch, event -> {
-                    finish(event, parts);
-                    if (hasShape) admit.accept(shape);
-                });
+            else json.add(bytes, start, to, paths, batch, event -> finish(event, parts, admit));
         } catch (RefusedException e) {
             if (!framed || bytes[start] == '{' || bytes[start] == '[') throw e;
             throw RefusedException.invalid(
@@ -92,10 +84,9 @@ final class JsonValue {
     private void addArray(byte[] bytes, int from, int to, Parts parts, Consumer<RecordShape> admit) {
         try {
             json.addEach(bytes, from, to, paths, elements, event -> {
-                finish(event, parts);
+                finish(event, parts, admit);
                 startEvent();
             });
-            if (hasShape) admit.accept(shape);
             byte[] bundle = KafkaEntry.BUNDLE.of(elements.toBytes());
             batch.addPacked(bundle, 0, bundle.length);
             census.count(elements);
@@ -105,13 +96,14 @@ final class JsonValue {
     }
 
     private void startEvent() {
+        shape.clear();
         unread = 0;
         unreadOfConnect = 0;
         envelope = Envelope.MISSING;
     }
 
     /** An envelope that is not looked for, or not found, would give an event with every field at its default. */
-    private void finish(EventBatch event, Parts parts) {
+    private void finish(EventBatch event, Parts parts, Consumer<RecordShape> admit) {
         if (unread >= 2 && unread == unreadOfConnect && event.isBlank())
             throw RefusedException.invalid(
                     "the value has only 'schema' and 'payload', as Kafka Connect writes it: deploy with "
@@ -122,7 +114,7 @@ final class JsonValue {
         parts.fill(event, envelope == Envelope.NULL);
         if (envelope == Envelope.NULL) return;
         shape.addFields(event);
-        hasShape = true;
+        admit.accept(shape);
     }
 
     private void onObject(String path, boolean isNull) {

@@ -34,10 +34,13 @@ public final class Spellings implements RecordDecoder.Watch {
         for (String name : shape.unread()) {
             int number = fieldSpeltBy(name);
             if (number < 0 || !shape.lacking().get(number)) continue;
-            String field = settings.source().fields().get(number).name();
-            throw RefusedException.invalid("the record lacks the field '%s', and the job does not read its '%s'. %s"
-                    .formatted(field, name, settings.misnamedAdvice(List.of(field))));
+            throw refusal(settings.source().fields().get(number).name(), name);
         }
+    }
+
+    RefusedException refusal(String field, String otherName) {
+        return RefusedException.invalid("the record lacks the field '%s', and the job does not read its '%s'. %s"
+                .formatted(field, otherName, settings.misnamedAdvice(List.of(field))));
     }
 
     private int fieldSpeltBy(String name) {

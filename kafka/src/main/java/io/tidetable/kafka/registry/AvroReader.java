@@ -103,8 +103,15 @@ final class AvroReader implements RegistryValues.ValueReader {
             case BOOLEAN -> () -> target.setBoolean(in.readBoolean());
             case INT -> () -> target.setInteger(in.readInt());
             case LONG -> {
-                long perMilli = unitsPerMilli(schema);
-                yield () -> target.setInteger(Math.floorDiv(in.readLong(), perMilli));
+                long perSecond = unitsPerSecond(schema);
+                if (perSecond == 0) yield () -> target.setInteger(in.readLong());
+                var time = target.new Time();
+                yield () -> {
+                    long units = in.readLong();
+                    time.set(
+                            Math.floorDiv(units, perSecond),
+                            Math.floorMod(units, perSecond) * (1_000_000_000 / perSecond));
+                };
             }
             case FLOAT -> () -> target.setReal(in.readFloat());
             case DOUBLE -> () -> target.setReal(in.readDouble());
@@ -121,11 +128,12 @@ final class AvroReader implements RegistryValues.ValueReader {
         };
     }
 
-    /** Timestamps become milliseconds, as event time needs. Any other number stays as it is. */
-    private static long unitsPerMilli(Schema schema) {
+    /** 0 if the number is no timestamp. */
+    private static long unitsPerSecond(Schema schema) {
         String type =
                 schema.getLogicalType() == null ? "" : schema.getLogicalType().getName();
-        return type.endsWith("timestamp-micros") ? 1000 : type.endsWith("timestamp-nanos") ? 1_000_000 : 1;
+        if (type.endsWith("timestamp-millis")) return 1000;
+        return type.endsWith("timestamp-micros") ? 1_000_000 : type.endsWith("timestamp-nanos") ? 1_000_000_000 : 0;
     }
 
     private static Slice meaningOfBytes(Schema schema, Target target) {

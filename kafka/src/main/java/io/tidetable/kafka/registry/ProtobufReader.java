@@ -6,6 +6,7 @@ import com.google.protobuf.CodedInputStream;
 import com.squareup.wire.schema.Field.Label;
 import com.squareup.wire.schema.internal.parser.EnumConstantElement;
 import io.tidetable.client.RefusedException;
+import io.tidetable.kafka.common.RecordShape;
 import io.tidetable.wire.FieldType;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,9 +27,12 @@ final class ProtobufReader implements RegistryValues.ValueReader {
      */
     private record Binding<V extends ProtoValue>(V value, Runnable set, Runnable whenAbsent) {}
 
+    /** One of the file's messages. Each has names of its own. */
+    private record Fitted(Binding<ProtoValue.Message> message, RecordShape shape) {}
+
     private final ProtoTypes types;
     private final Event event;
-    private final Map<List<Integer>, Binding<ProtoValue.Message>> messages = new HashMap<>();
+    private final Map<List<Integer>, Fitted> messages = new HashMap<>();
 
     ProtobufReader(ProtoTypes types, Event event) {
         this.types = types;
@@ -38,8 +42,12 @@ final class ProtobufReader implements RegistryValues.ValueReader {
     @Override
     public void read(byte[] bytes, int from, int to) throws IOException {
         CodedInputStream in = CodedInputStream.newInstance(bytes, from, to - from);
-        var message =
-                messages.computeIfAbsent(messageIndexes(in), indexes -> message(types.message(indexes), "", false));
+        Fitted fitted = messages.computeIfAbsent(messageIndexes(in), indexes -> {
+            event.shape = event.shape.blank();
+            return new Fitted(message(types.message(indexes), "", false), event.shape);
+        });
+        event.shape = fitted.shape;
+        var message = fitted.message;
         message.value.clear();
         message.value.readFields(in, 0);
         message.set.run();
@@ -158,7 +166,7 @@ final class ProtobufReader implements RegistryValues.ValueReader {
         return binding(new ProtoValue.Reals(vector, element.equals("double")), vector::set, false);
     }
 
-    /** A wrapper gives its value, and a timestamp or a duration gives milliseconds. */
+    /** A wrapper gives its value, and a timestamp or a duration gives a count in the field's unit. */
     private static Binding<?> wellKnown(ProtoTypes.Message type, Target target) {
         List<ProtoField> fields = type.fields();
         if (type.name().matches("google\\.protobuf\\.(Double|Float|U?Int(32|64)|Bool|String|Bytes)Value")) {
@@ -168,8 +176,8 @@ final class ProtobufReader implements RegistryValues.ValueReader {
         if (!type.name().matches("google\\.protobuf\\.(Timestamp|Duration)")) return refusal(target, "a message");
         var seconds = new ProtoValue.Bits(ProtoNumber.INT64, 0);
         var nanos = new ProtoValue.Bits(ProtoNumber.INT32, 0);
-        Runnable set =
-                () -> target.setInteger(Math.addExact(Math.multiplyExact(seconds.bits, 1000), nanos.bits / 1_000_000));
+        var time = target.new Time();
+        Runnable set = () -> time.set(seconds.bits, nanos.bits);
         return binding(
                 new ProtoValue.Message(Map.of(fields.getFirst(), seconds, fields.getLast(), nanos), false), set, false);
     }

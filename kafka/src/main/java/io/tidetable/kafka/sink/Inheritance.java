@@ -13,6 +13,7 @@ import io.tidetable.core.scan.OutputShard;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.catalog.OutputFields;
 import io.tidetable.wire.catalog.Predecessor;
 import java.util.List;
 import java.util.Optional;
@@ -46,10 +47,10 @@ record Inheritance(
         };
         byte[] list = rows.apply(Predecessor.LIST_KEY);
         Catalog catalog = cluster.map().catalog();
-        var output = new Schema(
-                log,
-                catalog.tableIndex(log),
-                catalog.sources().get(catalog.sourceIndex(log)).fields());
+        Catalog.Source source = catalog.sources().get(catalog.sourceIndex(log));
+        // These records have another cluster's epochs.
+        var output = new Schema(log, catalog.tableIndex(log), source.fields())
+                .with(Schema.Dropped.in(OutputFields.undated(catalog), source));
         return new Inheritance(
                 cluster.map().cluster(), output, list == null ? List.of() : Predecessor.list(list), rows);
     }
@@ -183,6 +184,6 @@ record Inheritance(
     private OutputCursor bound(OutputCursor unused, long toCluster) {
         long[] offsets =
                 IntStream.range(0, Outputs.SHARDS).mapToLong(unused::offset).toArray();
-        return unused.movedTo(toCluster, output.number(), 0, offsets);
+        return unused.movedTo(toCluster, output.number(), unused.completeEpoch(), offsets);
     }
 }

@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 record SinkProgress(
         OutputCursor cursor, long missedRecords, boolean missedMore, long restoredFrom, String resentLetter) {
-    private static final Pattern SAVED =
-            Pattern.compile("(\\S+) ([0-9]{1,18})( more)?(?: from ([0-9a-f]{1,16}))?(?: resent (.+))?");
+    private static final String HANDED_OVER = "handed over: ";
+    private static final Pattern SAVED = Pattern.compile(
+            "(?:" + HANDED_OVER + ")?(\\S+) ([0-9]{1,18})( more)?(?: from ([0-9a-f]{1,16}))?(?: resent (.+))?");
 
     static SinkProgress at(OutputCursor cursor, long restoredFrom) {
         return new SinkProgress(cursor, 0, false, restoredFrom, "");
@@ -47,6 +48,16 @@ record SinkProgress(
 
     SinkProgress afterResending(String letter) {
         return new SinkProgress(cursor, Math.max(0, missedRecords - 1), missedMore, restoredFrom, letter);
+    }
+
+    /** Whether the sink of a restored cluster has taken the topic over, so that the group's own sink may not go on from that offset. */
+    static boolean isHandedOver(OffsetAndMetadata committed) {
+        return committed.metadata().startsWith(HANDED_OVER);
+    }
+
+    OffsetAndMetadata toHandedOverOffset() {
+        return new OffsetAndMetadata(
+                cursor.completeEpoch(), HANDED_OVER + toOffset().metadata());
     }
 
     OffsetAndMetadata toOffset() {

@@ -67,6 +67,11 @@ final class SinkPump {
         forgetResent();
     }
 
+    /** Whether this sink's topic is the one that made the letter with that cause. Another topic may have had the record from the output. */
+    boolean hasRefused(String cause) {
+        return cause.startsWith("topic " + transactions.settings().topic() + " refused ");
+    }
+
     void forgetResent() {
         if (!undeletedLetter.isEmpty()) refusals.delete(undeletedLetter);
         undeletedLetter = "";

@@ -70,7 +70,7 @@ public record SinkResends(Tidetable cluster, String output) {
         session.sync();
         for (Letter letter : letters) {
             Row row = session.get(Catalog.DEAD_LETTERS, letter.key).row();
-            if (row == null) continue;
+            if (row == null || !pump.hasRefused(row.getString("cause"))) continue;
             Matcher epoch = EPOCH.matcher(row.getString("cause"));
             var fields = new Row(cluster.source(Outputs.PREFIX + output), row.getBytes("record"));
             pump.resend(

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.InvalidRecordException;
@@ -58,7 +59,10 @@ record SinkTransactions(
             if (!records.isEmpty())
                 predecessor
                         .filter(old -> after.cursor().cluster() != old.firstOwn.cluster())
-                        .ifPresent(old -> offer(SinkProgress.at(after.cursor(), old.restoredFrom), old.group));
+                        .ifPresent(old -> offer(
+                                SinkProgress.at(after.cursor(), old.restoredFrom)
+                                        .toHandedOverOffset(),
+                                old.group));
             commit(after);
             return Optional.empty();
         } catch (KafkaException e) {
@@ -82,7 +86,7 @@ record SinkTransactions(
         if (old == null || to.cluster() != old.firstOwn.cluster()) return old == null;
         try {
             producer.beginTransaction();
-            offer(SinkProgress.at(old.firstOwn, old.restoredFrom), old.group);
+            offer(SinkProgress.at(old.firstOwn, old.restoredFrom).toHandedOverOffset(), old.group);
             producer.commitTransaction();
         } catch (GroupAuthorizationException e) {
             // A sink that writes none of the backup's records need not have the right to that group.
@@ -141,7 +145,7 @@ record SinkTransactions(
     private void whileCursorIsPending(Runnable action) {
         producer.beginTransaction();
         try {
-            offer(SinkProgress.at(OutputCursor.oldest(), 0), group);
+            offer(SinkProgress.at(OutputCursor.oldest(), 0).toOffset(), group);
         } catch (TimeoutException | ProducerFencedException | InterruptException e) {
             throw e;
         } catch (KafkaException e) {
@@ -162,12 +166,19 @@ record SinkTransactions(
         return commit(place);
     }
 
-    private void offer(SinkProgress place, ConsumerGroupMetadata to) {
-        producer.sendOffsetsToTransaction(Map.of(SinkSettings.bookmark(settings.topic()), place.toOffset()), to);
+    /** With the producer and the group of the sink that was backed up. */
+    void handOver(SinkProgress place) {
+        producer.beginTransaction();
+        offer(place.toHandedOverOffset(), group);
+        producer.commitTransaction();
+    }
+
+    private void offer(OffsetAndMetadata place, ConsumerGroupMetadata to) {
+        producer.sendOffsetsToTransaction(Map.of(SinkSettings.bookmark(settings.topic()), place), to);
     }
 
     private SinkProgress commit(SinkProgress next) {
-        offer(next, group);
+        offer(next.toOffset(), group);
         producer.commitTransaction();
         return next;
     }

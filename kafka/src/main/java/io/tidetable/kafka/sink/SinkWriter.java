@@ -13,9 +13,13 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One producer's turn at writing an output to its topic. A new writer first fences all earlier ones, which ends their
@@ -23,6 +27,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  * So it goes on exactly where the topic ends, and after any failure the thing to do is to make a new writer.
  */
 final class SinkWriter implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SinkWriter.class);
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private final SinkSettings settings;
@@ -105,6 +110,8 @@ final class SinkWriter implements AutoCloseable {
                 settings, streams, inheritance, (predecessor, topic) -> progressOf(predecessor, topic, reaching));
         transactions.requireRealCoordinator(consumer);
         SinkProgress found = committed(consumer, settings.topic())
+                .filter(offset -> !SinkProgress.isHandedOver(offset))
+                .flatMap(SinkProgress::parse)
                 // One that was saved while this cluster was still empty knows nothing of the backup that it has taken
                 // since.
                 .filter(own -> own.restoredFrom() == inheritance.restoredFrom())
@@ -113,6 +120,8 @@ final class SinkWriter implements AutoCloseable {
                 .orElseGet(() -> {
                     boolean isNew = consumer.endOffsets(partitions(consumer), PATIENCE).values().stream()
                             .allMatch(end -> end == 0);
+                    var _ = chooser.choose(isNew); // Only a start that an operator has allowed may stop another sink.
+                    if (!isNew) stopPredecessor(reaching);
                     // Saved by itself, since a first page that is aborted leaves a topic that is no longer new.
                     return transactions.save(SinkProgress.at(chooser.choose(isNew), inheritance.restoredFrom()));
                 });
@@ -120,16 +129,39 @@ final class SinkWriter implements AutoCloseable {
         return found;
     }
 
-    /** It needs no fence. That sink has ended, and the brokers answer only once its last commit has gone one way or the other. */
-    private Optional<SinkProgress> progressOf(Predecessor predecessor, String topic, SinkSettings reaching) {
-        try (var consumer = consumer(reaching, id(predecessor.cluster()))) {
-            return committed(consumer, topic);
+    /** The cluster that was backed up may still run, or be started again. Its sink must not write to this topic beside this one. */
+    private void stopPredecessor(SinkSettings reaching) {
+        List<Predecessor> all = inheritance.predecessors();
+        if (all.isEmpty()) return;
+        String id = id(all.getLast().cluster());
+        try (var consumer = consumer(reaching, id)) {
+            if (committed(consumer, settings.topic()).isEmpty()) return;
+            var fence = new KafkaProducer<byte[], byte[]>(reaching.producerConfig(id));
+            try {
+                fence.initTransactions();
+                committed(consumer, settings.topic())
+                        .flatMap(SinkProgress::parse)
+                        .ifPresent(
+                                new SinkTransactions(settings, fence, consumer.groupMetadata(), Optional.empty())
+                                        ::handOver);
+            } finally {
+                fence.close(Duration.ZERO);
+            }
+        } catch (AuthorizationException e) {
+            LOG.warn("{} cannot stop the sink of the cluster that was backed up: {}", settings, settings.explain(e));
         }
     }
 
-    private static Optional<SinkProgress> committed(KafkaConsumer<?, ?> consumer, String topic) {
+    /** The brokers answer only once that sink's last commit has gone one way or the other. */
+    private Optional<SinkProgress> progressOf(Predecessor predecessor, String topic, SinkSettings reaching) {
+        try (var consumer = consumer(reaching, id(predecessor.cluster()))) {
+            return committed(consumer, topic).flatMap(SinkProgress::parse);
+        }
+    }
+
+    private static Optional<OffsetAndMetadata> committed(KafkaConsumer<?, ?> consumer, String topic) {
         TopicPartition bookmark = SinkSettings.bookmark(topic);
-        return SinkProgress.parse(consumer.committed(Set.of(bookmark)).get(bookmark));
+        return Optional.ofNullable(consumer.committed(Set.of(bookmark)).get(bookmark));
     }
 
     /** Of that cluster's consumer group and transactions. */

@@ -1,6 +1,7 @@
 package io.tidetable.kafka.source;
 
 import io.tidetable.kafka.common.ReadingState;
+import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.common.Topic;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
@@ -11,17 +12,20 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
- * The readings of sources that the job no longer declares. A source may have been renamed, so what they read may be in the tables
+ * The readings of sources that no longer read a topic. A source may have been renamed, so what they read may be in the tables
  * that a present source fills.
  *
  * @param names of those sources, by number
  * @param streams the job's Kafka streams
  */
 record FormerReadings(Map<Integer, String> names, List<Reply.StreamOffset> streams) {
-    static Map<Integer, String> sourcesIn(Catalog catalog) {
+    /** @param all the job's Kafka sources */
+    static Map<Integer, String> sourcesWithout(String topic, Catalog catalog, List<SourceSettings> all) {
         Map<Integer, String> names = new HashMap<>();
         for (Catalog.Source source : catalog.sources())
-            if (!source.live()) names.put(catalog.sourceIndex(source.name()), source.name());
+            if (!source.live() || !Catalog.isBuiltIn(source.name()))
+                names.put(catalog.sourceIndex(source.name()), source.name());
+        for (SourceSettings reader : all) if (reader.topic().equals(topic)) names.remove(reader.sourceNumber());
         return names;
     }
 

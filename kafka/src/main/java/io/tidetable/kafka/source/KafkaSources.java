@@ -88,8 +88,8 @@ public final class KafkaSources implements Sources, AutoCloseable {
         new TopicProbe(
                         job,
                         List.copyOf(running.keySet()),
-                        new FormerReadings(
-                                FormerReadings.sourcesIn(next.catalog()),
+                        topic -> new FormerReadings(
+                                FormerReadings.sourcesWithout(topic, next.catalog(), sources),
                                 past.join().kafkaStreams()),
                         next.kind() == NextVersion.Kind.ROLLBACK)
                 .require(sources);
@@ -138,7 +138,7 @@ public final class KafkaSources implements Sources, AutoCloseable {
                                 patienceNanos,
                                 pendingBytes,
                                 KafkaFormat.of(plan.catalog(), settings.sourceNumber(), plan.parameters()),
-                                FormerReadings.sourcesIn(plan.catalog()),
+                                FormerReadings.sourcesWithout(settings.topic(), plan.catalog(), sources),
                                 positions));
             }
         }

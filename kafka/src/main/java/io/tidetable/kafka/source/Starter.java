@@ -42,7 +42,7 @@ record Starter(Feed.Task task, Tidetable cluster) {
         return rewound ? topic.next() : topic;
     }
 
-    /** Ends the readings whose place another source has taken while the job did not declare this one. Call before the first reading. */
+    /** Ends the readings whose place another source has taken while this one did not read the topic. Call before the first reading. */
     void endReplaced(Topic named) throws ExecutionException, InterruptedException {
         FormerReadings former = task.formerReadings();
         for (Reply.StreamOffset reading : named.readingsAmong(former.streams()))

@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -30,7 +31,7 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  *     cure for something else.
  * @param rollsBack whether the version has run before. Its fields are not looked for then, since a rollback cannot set {@code missing}.
  */
-record TopicProbe(Job job, List<SourceSettings> running, FormerReadings former, boolean rollsBack) {
+record TopicProbe(Job job, List<SourceSettings> running, Function<String, FormerReadings> formerOf, boolean rollsBack) {
     /** What the job has done so far. */
     enum Job {
         /** Its cluster is being founded, and may be older than its topics. */
@@ -45,7 +46,7 @@ record TopicProbe(Job job, List<SourceSettings> running, FormerReadings former, 
     private static final long LONG_HISTORY = 100_000;
 
     static TopicProbe ofFirstVersion(Job job) {
-        return new TopicProbe(job, List.of(), new FormerReadings(Map.of(), List.of()), false);
+        return new TopicProbe(job, List.of(), _ -> new FormerReadings(Map.of(), List.of()), false);
     }
 
     /** @throws IllegalArgumentException naming the source and the cause, and no secret */
@@ -101,6 +102,7 @@ record TopicProbe(Job job, List<SourceSettings> running, FormerReadings former, 
     /** A start that has been used stays among the parameters, and Kafka may long have deleted its offsets. So it is not judged. */
     private Optional<String> startObjection(SourceSettings source, Topic topic, Brokers brokers)
             throws ExecutionException, InterruptedException {
+        FormerReadings former = formerOf.apply(topic.name());
         List<Reply.StreamOffset> own = former.streams().stream()
                 .filter(at -> at.source() == source.sourceNumber())
                 .toList();
@@ -108,7 +110,7 @@ record TopicProbe(Job job, List<SourceSettings> running, FormerReadings former, 
         if (!source.startIsOpen(own)) return Optional.empty();
         if (topic.readingsAmong(own).isEmpty()
                 && !former.of(topic).isEmpty()
-                && !topic.id().equals(reading)) return Optional.of(renameObjection(source, topic));
+                && !topic.id().equals(reading)) return Optional.of(renameObjection(source, topic, former));
         Start start = reading == null || reading.startsWith(topic.id()) ? source.start() : new Start.Earliest();
         Map<TopicPartition, Position> firsts = brokers.offsets(topic.all(), OffsetSpec.earliest());
         Map<TopicPartition, Position> ends = brokers.offsets(topic.all(), OffsetSpec.latest());
@@ -134,7 +136,7 @@ record TopicProbe(Job job, List<SourceSettings> running, FormerReadings former, 
                 source.format().parameter(SourceSettings.BACKFILL)));
     }
 
-    private String renameObjection(SourceSettings source, Topic topic) {
+    private String renameObjection(SourceSettings source, Topic topic, FormerReadings former) {
         return running.stream()
                 .filter(other ->
                         other.topic().equals(topic.name()) && former.names().containsKey(other.sourceNumber()))

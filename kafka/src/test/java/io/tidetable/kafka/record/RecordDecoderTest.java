@@ -182,6 +182,23 @@ class RecordDecoderTest {
         assertThat(events("{\"payload\": {\"after\": {\"x\": null}}}")).isEqualTo("[0, false]");
     }
 
+    @Test
+    void aLetterWithTheFormerNameOfAFieldIsNotAppliedWithTheDefault() {
+        List<Catalog.Field> fields = List.of(field("cents", FieldType.INTEGER), field("amount", FieldType.INTEGER));
+        Catalog renamed = DroppedFields.noted(
+                        new Catalog(2, List.of(), List.of(new Catalog.Source("events", fields, true))),
+                        "events",
+                        Set.of("amount"))
+                .declaring(draft -> draft.firstWidths.put("events", 1));
+        var parameters = List.of(
+                new JobSpec.Parameter("kafka.events.topic", "t"),
+                new JobSpec.Parameter("kafka.events.bootstrap.servers", "127.0.0.1:1"));
+        RecordDecoder ofLetters =
+                RecordDecoder.of("events", parameters, renamed).orElseThrow();
+        assertThat(ofLetters.add(record("{\"cents\": 250}"))).isFalse();
+        assertThat(ofLetters.add(record("{\"cents\": 250, \"amount\": 250}"))).isTrue();
+    }
+
     private static Catalog.Field field(String name, FieldType type) {
         return new Catalog.Field(name, type, 8, List.of(), Long.MIN_VALUE, false);
     }

@@ -190,6 +190,16 @@ class SinkPumpTest {
     }
 
     @Test
+    void aLetterIsOnlyForTheTopicThatRefusedIt() {
+        log.add("X");
+        SinkPump pump = pump(log.inheritance().oldest().orElseThrow());
+        run(pump);
+        String cause = letters.getFirst().substring("X: ".length());
+        assertThat(pump.hasRefused(cause)).isTrue();
+        assertThat(pump.hasRefused(cause.replace("topic out", "topic outer"))).isFalse();
+    }
+
+    @Test
     void aLetterStaysWhileItsRecordIsRefusedAndGoesOnceThatIsWrittenThoughTheWriterFails() {
         log.add("X");
         OutputCursor oldest = log.inheritance().oldest().orElseThrow();

@@ -97,7 +97,7 @@ class FieldWatchTest {
         read(1, "{'id': 1}");
         assertThat(read(1, "{'id': 1, 'unitPrice': 5}")).contains("unitPrice");
         read(1, WHOLE);
-        read(1, "{'id': 1, 'unitPrice': 5}");
+        read(1, "[" + WHOLE + ", {'id': 1, 'unitPrice': 5}]");
         assertThat(deadLetters).isEqualTo(2);
     }
 

@@ -10,6 +10,7 @@ import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.Producer;
 import io.tidetable.client.Query;
+import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
 import io.tidetable.client.Update;
@@ -28,8 +29,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -200,6 +205,30 @@ class ChangingAJobTest {
         run("job", "rollback", "plays").json();
         assertThat(post("moved", "\"b\":1")).isEqualTo(400);
         assertThat(post("moved", "\"a\":1")).isEqualTo(200);
+    }
+
+    @Test
+    void eventsThatAreOnTheirWayAtARenameCountOrAreRefused() {
+        deploy("--param=field=e");
+        job.refresh().join();
+        Schema plays = job.source("plays");
+        var renamed = CompletableFuture.runAsync(() -> deploy("--param=field=f"));
+        List<CompletableFuture<Integer>> acknowledged = new ArrayList<>();
+        while (!renamed.isDone()) {
+            var event = new EventBatch(plays).set(0, "under way").set(plays.field("e"), 1);
+            event.endEvent();
+            acknowledged.add(
+                    job.send("way" + acknowledged.size(), 0, event).handle((_, failure) -> failure == null ? 1 : 0));
+            LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+        }
+        renamed.join();
+        long total = acknowledged.stream().mapToLong(CompletableFuture::join).sum();
+        var session = job.session();
+        session.sync();
+        assertThat(Optional.ofNullable(session.get("viewers", "under way").row())
+                        .map(row -> row.getLong("total"))
+                        .orElse(0L))
+                .isEqualTo(total);
     }
 
     @Test

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -230,6 +231,38 @@ class RegistryFormatsTest {
                 .contains("would round");
         assertThat(decode(protobuf(id, List.of(), out -> out.writeInt64(1, (1L << 53) + 2))))
                 .isEqualTo("[9.007199254740994E15]");
+    }
+
+    @Test
+    void aTimestampHasTheUnitThatItsFieldsNameGives() throws IOException {
+        int id = registry.register("PROTOBUF", """
+                import "google/protobuf/timestamp.proto";
+                message M { optional google.protobuf.Timestamp at_s = 1; optional google.protobuf.Timestamp at_us = 2; }""");
+        var time = com.google.protobuf.Timestamp.newBuilder()
+                .setSeconds(7)
+                .setNanos(123_456_789)
+                .build();
+        use("at_s:INTEGER at_us:INTEGER", "format", "protobuf");
+        assertThat(decode(protobuf(id, List.of(), out -> {
+                    out.writeMessage(1, time);
+                    out.writeMessage(2, time);
+                })))
+                .isEqualTo("[7, 7123456]");
+    }
+
+    @Test
+    void eachMessageOfAProtoFileHasItsOwnNames() throws IOException {
+        int id = registry.register(
+                "PROTOBUF", "message A { optional int64 price = 1; } message B { optional int64 amount = 1; }");
+        use("price:INTEGER", "format", "protobuf");
+        List<String> shapes = new ArrayList<>();
+        for (int message : List.of(0, 1, 0)) {
+            var value = ByteBuffer.wrap(protobuf(id, List.of(message), out -> out.writeInt64(1, 5)));
+            decoder.add(
+                    new ConsumerRecord<>("t", 0, 0, null, value),
+                    (_, shape) -> shapes.add(shape.lacking() + " " + shape.unread()));
+        }
+        assertThat(shapes).containsExactly("{} []", "{0} [amount]", "{} []");
     }
 
     @Test

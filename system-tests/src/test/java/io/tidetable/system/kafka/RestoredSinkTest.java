@@ -127,6 +127,43 @@ class RestoredSinkTest extends KafkaFixture {
         }
     }
 
+    @Test
+    void theFirstClustersSinkStopsOnceARestoredOneHasTakenItsTopic() throws Exception {
+        broker.createTopic(topic, 1);
+        String backup = folder.resolve("beside").toString();
+        try (LocalCluster first = start("running");
+                Tidetable old = first.connect()) {
+            deploy(
+                    old,
+                    Map.of(
+                            "output_seconds",
+                            "600",
+                            SINK + "topic",
+                            topic,
+                            SINK + "bootstrap.servers",
+                            broker.address()));
+            send(old, 0, 100);
+            broker.consume(topic, 100);
+            Run.on(first, "backup", backup).json();
+            try (LocalCluster second = start("beside-it");
+                    Tidetable client = second.connect()) {
+                Run.on(second, "restore", backup).json();
+                Futures.await(client.refresh());
+                deploy(
+                        client,
+                        Map.of(
+                                SINK + "start",
+                                "oldest@%x.0".formatted(client.map().cluster())));
+                send(client, 100, 150);
+                broker.consume(topic, 150);
+            }
+
+            send(old, 100, 150);
+            awaitProblem(old, "records might be written twice");
+            assertThat(broker.consume(topic, 150)).hasSize(150);
+        }
+    }
+
     /** What a follower gets from the very first record on, without the epochs. */
     private static Map<String, List<String>> recordsByKey(Tidetable client) {
         Map<String, List<String>> records = new HashMap<>();

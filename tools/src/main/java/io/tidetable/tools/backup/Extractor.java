@@ -91,8 +91,8 @@ public final class Extractor {
         chunks.sort(Comparator.comparingLong((Placed each) -> each.chunk.epoch())
                 .thenComparingInt(Placed::shard)
                 .thenComparingLong(each -> each.chunk.number()));
-        var fields = new Schema(
-                log, 0, catalog.sources().get(catalog.sourceIndex(log)).fields());
+        Catalog.Source source = catalog.sources().get(catalog.sourceIndex(log));
+        var fields = new Schema(log, 0, source.fields()).with(Schema.Dropped.in(catalog, source));
         long count = 0;
         try (var out = new GZIPOutputStream(Files.newOutputStream(PrivateFiles.closeFile(file)))) {
             for (Placed each : chunks) {

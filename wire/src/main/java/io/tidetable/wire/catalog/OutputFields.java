@@ -51,25 +51,33 @@ public final class OutputFields {
     }
 
     /** A deploy's catalog as it takes effect, with the lapses that begin or end at the new job's first epoch. */
-    public static Catalog dated(Catalog next, long firstEpoch) {
+    public static Catalog dated(Catalog next, long firstEpoch, long lastMillis) {
         List<Lapse> lapses = new ArrayList<>();
         for (Lapse lapse : next.feeds().lapses()) {
             if (lapse.hasEnded() || Set.copyOf(lapse.fields()).equals(dropped(next, lapse.output()))) lapses.add(lapse);
             else if (lapse.fromEpoch() < firstEpoch)
-                lapses.add(new Lapse(lapse.output(), lapse.fields(), lapse.fromEpoch(), firstEpoch));
+                lapses.add(new Lapse(
+                        lapse.output(),
+                        lapse.fields(),
+                        lapse.fromEpoch(),
+                        firstEpoch,
+                        lapse.afterMillis(),
+                        lastMillis));
         }
         for (String output : Outputs.names(next)) {
             List<String> fields = dropped(next, output).stream().sorted().toList();
             if (!fields.isEmpty()
                     && lapses.stream().noneMatch(lapse -> lapse.output().equals(output) && !lapse.hasEnded()))
-                lapses.add(new Lapse(output, fields, firstEpoch, Lapse.NO_END));
+                lapses.add(new Lapse(output, fields, firstEpoch, Lapse.NO_END, lastMillis, Lapse.NO_END));
         }
         return with(next, List.copyOf(lapses));
     }
 
     /** For a backup, since a restored job counts its epochs anew. */
     public static Catalog undated(Catalog catalog) {
-        return with(catalog, List.of());
+        return with(
+                catalog,
+                catalog.feeds().lapses().stream().map(Lapse::withoutEpochs).toList());
     }
 
     /** Those that the current job does not declare. */

@@ -187,7 +187,8 @@ final class Deploys {
                 OutputFields.dated(
                         OutputFloors.raised(
                                 context.state().job().catalog(), deploy.catalog(), coordinator::lastOutputDeadline),
-                        context.state().committed() + 1));
+                        context.state().committed() + 1,
+                        context.state().committedMillis()));
     }
 
     void findKeyFields(AdminRequest.GetKeyFields get, Consumer<Reply> answer) {

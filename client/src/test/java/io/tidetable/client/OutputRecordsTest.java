@@ -1,0 +1,49 @@
+package io.tidetable.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.client.json.JsonText;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.catalog.OutputFields;
+import io.tidetable.wire.jobs.Feeds;
+import io.tidetable.wire.jobs.Lapse;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OutputRecordsTest {
+    private static final Catalog.Source LOG = new Catalog.Source(
+            "output:bans",
+            List.of(
+                    new Catalog.Field("key", FieldType.STRING, 8, List.of(), Long.MIN_VALUE, false),
+                    new Catalog.Field("banned", FieldType.BOOLEAN, 0, List.of(), Long.MIN_VALUE, false)),
+            true);
+    private static final Schema BANS = new Schema("bans", 0, LOG.fields());
+
+    @Test
+    void aReadFromAnEpochToComeIsCompleteOnlyThroughThePresentOne() {
+        var slice = new Reply.OutputSlice(0, 40, false, 0, 40, 0, 0, 0, List.of());
+        OutputCursor next = new OutputSlices(
+                        1, BANS, OutputCursor.fromEpoch(999_999), Collections.nCopies(Outputs.SHARDS, slice))
+                .page(10)
+                .next();
+        assertThat(next.completeEpoch()).isEqualTo(40);
+        assertThat(next.fromEpoch()).isEqualTo(999_999);
+    }
+
+    @Test
+    void aRestoredRecordLacksTheFieldsThatItsJobHadDropped() {
+        var lapse = new Lapse("bans", List.of("banned"), 10, 20, 9000, 19_000);
+        Catalog backup = OutputFields.undated(new Catalog(3, List.of(), List.of(LOG))
+                .declaring(draft -> draft.feeds = new Feeds(List.of(), List.of(), List.of(lapse), List.of())));
+        Schema restored = BANS.with(Schema.Dropped.in(backup, LOG));
+        assertThat(List.of(9000L, 10_000L, 19_000L, 20_000L))
+                .flatMap(time -> OutputRecord.of(
+                        restored, new Reply.OutputBatch(Outputs.RESTORED_EPOCH, time, new byte[] {3, 1, 'a', 0})))
+                .map(record -> new JsonText(64).record(record).toString().contains("banned"))
+                .containsExactly(true, false, false, true);
+    }
+}
