@@ -4,6 +4,8 @@ import io.tidetable.client.EventBatch;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -39,8 +41,10 @@ public final class Neighbour implements Job {
     /** Stands for a crash in native code. A plain call would only throw. */
     private static void crash() {
         try {
-            Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 1);
-        } catch (ReflectiveOperationException e) {
+            MethodHandles.lookup()
+                    .findVirtual(Runtime.class, "halt", MethodType.methodType(void.class, int.class))
+                    .invoke(Runtime.getRuntime(), 1);
+        } catch (Throwable e) {
             throw new LinkageError(e.getMessage(), e);
         }
     }

@@ -42,9 +42,14 @@ final class CheckedFile {
                 .put(content.body);
         bytes.putInt(checksum(bytes.array()));
         Path unfinished = file.resolveSibling(file.getFileName() + UNFINISHED);
-        Files.write(unfinished, bytes.array());
-        sync(unfinished);
-        Files.move(unfinished, file, StandardCopyOption.ATOMIC_MOVE);
+        try {
+            Files.write(unfinished, bytes.array());
+            sync(unfinished);
+            Files.move(unfinished, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            // A part would keep the last room on a disk that was too full for the whole.
+            Files.deleteIfExists(unfinished);
+        }
         sync(Objects.requireNonNull(file.getParent()));
     }
 

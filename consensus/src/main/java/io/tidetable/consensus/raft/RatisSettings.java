@@ -15,7 +15,11 @@ import org.apache.ratis.util.TimeDuration;
 
 /** Where a voter departs from Ratis's defaults. */
 final class RatisSettings {
-    static final SizeInBytes APPEND_BYTES = SizeInBytes.valueOf("1MB");
+    /** No stored entry is larger, of whichever release. */
+    static final SizeInBytes MAX_ENTRY_BYTES = SizeInBytes.valueOf("1MB");
+
+    /** Room for only one of the {@link Fragments}, since no heartbeat goes to a follower while an append is on its way. */
+    private static final SizeInBytes APPEND_BYTES = SizeInBytes.valueOf(Fragments.FRAGMENT_BYTES * 5L / 4);
 
     private RatisSettings() {}
 

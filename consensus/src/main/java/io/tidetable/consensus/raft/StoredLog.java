@@ -47,7 +47,7 @@ final class StoredLog {
                 LogSegment.readSegmentFile(
                         segment.getPath().toFile(),
                         segment.getStartEnd(),
-                        RatisSettings.APPEND_BYTES,
+                        RatisSettings.MAX_ENTRY_BYTES,
                         RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION,
                         null,
                         this::add);

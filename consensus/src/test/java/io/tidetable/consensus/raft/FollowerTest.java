@@ -10,11 +10,19 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import jdk.jfr.Event;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -31,7 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Rules of Raft that Ratis breaks when left alone. One real server follows, and the test plays its peers. */
+/** Rules of Raft, most of which Ratis breaks when left alone. One real server follows, and the test plays its peers. */
 @Timeout(60)
 class FollowerTest {
     private final PlayedGroup group;
@@ -97,6 +105,58 @@ class FollowerTest {
         offerSnapshot(LEADER, 2, 10, entry(2, CHANGING).toBuilder().setIndex(10));
         assertThat(voterServer.standing().voterSet()).as("one that it covers").isEqualTo(CHANGING);
     }
+
+    @Test
+    void anEntryIsSyncedBeforeItIsAcknowledged(@TempDir Path scratch) throws Exception {
+        assertThat(syncedDuring(() -> group.append(2, FOUNDERS), scratch)).contains(group.segment("log_inprogress_2"));
+    }
+
+    @Test
+    void snapshotsAreSyncedBeforeTheLastChunkOfOneIsAnswered(@TempDir Path scratch) throws Exception {
+        var request = InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(from(LEADER))
+                .setLeaderTerm(2)
+                .setSnapshotChunk(
+                        SnapshotChunkProto.newBuilder().setTermIndex(BASE).setDone(true));
+
+        assertThat(syncedDuring(
+                        () -> voterServer.handle(Kind.SNAPSHOT, request.build().toByteArray()), scratch))
+                .anyMatch(file -> Files.isRegularFile(file) && file.toString().contains("snapshot"));
+    }
+
+    @Test
+    void readingADamagedSegmentNoticesThatAndChangesNothing() throws IOException {
+        group.append(2, CHANGING);
+        voterServer.stop();
+        assertThat(group.stored().unreadable()).isEmpty();
+        Path segment = group.segment("log_inprogress_2");
+        byte[] damaged = Files.readAllBytes(segment);
+        damaged[new String(damaged, StandardCharsets.ISO_8859_1).indexOf("invalid")] ^= 1;
+        Files.write(segment, damaged);
+
+        assertThat(group.stored().unreadable()).hasSize(1);
+        assertThat(segment).hasBinaryContent(damaged);
+    }
+
+    /** The files whose sync has ended by the time that the call returns. */
+    private static List<Path> syncedDuring(Callable<?> call, Path scratch) throws Exception {
+        Path dump = scratch.resolve("syncs.jfr");
+        try (var recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            call.call();
+            var returned = new Returned();
+            returned.commit();
+            recording.dump(dump);
+        }
+        return RecordingFile.readAllEvents(dump).stream()
+                .sorted(Comparator.comparing(RecordedEvent::getEndTime))
+                .takeWhile(event -> event.hasField("path"))
+                .map(event -> Path.of(event.getString("path")))
+                .toList();
+    }
+
+    private static final class Returned extends Event {}
 
     private InstallSnapshotResult offerSnapshot(Voter sender, long term, long index) throws IOException {
         return offerSnapshot(

@@ -1,6 +1,7 @@
 package io.tidetable.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.consensus.voters.Ledger;
@@ -57,6 +58,15 @@ final class RaftFormatsTest {
         assertThat(RaftLinks.checkedPart(AppendEntriesRequestProto.getDefaultInstance(), followerWithAStaleTail)
                         .getResult())
                 .isEqualTo(AppendResult.INCONSISTENCY);
+    }
+
+    @Test
+    void aFileThatCannotBeStoredTakesNoRoom(@TempDir Path folder) throws IOException {
+        Path taken = Files.createDirectory(folder.resolve("snapshot"));
+
+        assertThatIOException().isThrownBy(() -> CheckedFile.write(taken, new CheckedFile.Content(1, new byte[100])));
+
+        assertThat(CheckedFile.list(folder)).containsExactly(taken);
     }
 
     @Test

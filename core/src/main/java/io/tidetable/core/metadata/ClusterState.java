@@ -44,6 +44,7 @@ public final class ClusterState implements ControlLog.Machine {
     List<OutputClock.Hold> outputHolds = List.of();
     UncountedEpochs uncounted = UncountedEpochs.NONE;
     NamedJobs namedJobs = NamedJobs.NONE;
+    List<byte[]> stagedJar = new ArrayList<>();
     PreviousJob previousJob = PreviousJob.NONE;
     final Streams streams = new Streams();
     final Nodes nodes = new Nodes();

@@ -51,7 +51,8 @@ record StateImage(
         List<UncountedEpochs.Gap> uncounted,
         @Since(Format.V6) NamedJobs namedJobs,
         @Since(Format.V6) PreviousJob previousJob,
-        @Since(Format.V6) List<Peer> awaited) {
+        @Since(Format.V6) List<Peer> awaited,
+        @Since(Format.V7) List<byte[]> stagedJar) {
     /** The last of the formats in which the image counted its own growth. It now grows as any stored record does. */
     static final int FORMAT = 8;
 
@@ -96,7 +97,8 @@ record StateImage(
                 state.uncounted.gaps(),
                 state.namedJobs,
                 state.previousJob,
-                List.copyOf(state.nodes.awaited));
+                List.copyOf(state.nodes.awaited),
+                state.stagedJar);
     }
 
     void restore(ClusterState state) {
@@ -113,6 +115,7 @@ record StateImage(
         state.jobs.replaceAll(
                 job -> new JobVersion(job.spec(), ReleasedCatalog.converted(job.catalog()), job.firstEpoch()));
         state.namedJobs = namedJobs;
+        state.stagedJar = new ArrayList<>(stagedJar);
         state.previousJob = previousJob;
         state.stops = stops;
         state.outputHolds = outputHolds;

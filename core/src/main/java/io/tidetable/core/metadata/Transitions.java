@@ -15,6 +15,7 @@ import io.tidetable.wire.erasure.ErasureState;
 import io.tidetable.wire.jobs.JobChange;
 import io.tidetable.wire.jobs.JointErasure;
 import io.tidetable.wire.upgrade.ReleasedCatalog;
+import java.io.ByteArrayOutputStream;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -29,6 +30,7 @@ final class Transitions {
     private static final int NEGLIGIBLE_STOP_DIVISOR = 100;
 
     private final ClusterState state;
+    private Optional<byte[]> omittedJar = Optional.empty();
 
     Transitions(ClusterState state) {
         this.state = state;
@@ -40,6 +42,7 @@ final class Transitions {
             case Decision.Takeover takeover -> {
                 state.controller = takeover.controller();
                 state.takeovers++;
+                state.stagedJar.clear();
             }
             case Decision.Abort _ -> state.nextEpoch++;
             case Decision.Admit admit -> state.nodes.admit(admit.member());
@@ -73,8 +76,16 @@ final class Transitions {
             case Decision.Discount discount ->
                 state.uncounted = state.uncounted.with(state.committed(), discount.through());
             case Decision.Commit commit -> commit(commit);
-            case Decision.Deploy deploy -> deploy(deploy);
-            case Decision.AddJob add -> state.namedJobs = state.namedJobs.with(add);
+            case Decision.StageJar(int offset, byte[] part) -> {
+                if (offset == 0) state.stagedJar.clear();
+                state.stagedJar.add(part);
+            }
+            case Decision.UseJar use -> omittedJar = Optional.of(takeJar(use.origin()));
+            case Decision.Deploy deploy ->
+                deploy(new Decision.Deploy(whole(deploy.job()), deploy.catalog(), deploy.paused()));
+            case Decision.AddJob add ->
+                state.namedJobs = state.namedJobs.with(
+                        new Decision.AddJob(add.job(), add.seeds(), whole(add.first()), add.absent()));
             case Decision.ChangeJob(JobChange change) -> state.namedJobs = state.namedJobs.with(change);
             case Decision.RecordJointErasure(JointErasure erasure) -> state.namedJobs = state.namedJobs.with(erasure);
             case Decision.AcceptReplay _ -> state.acceptedEpoch = state.nextEpoch++;
@@ -82,6 +93,21 @@ final class Transitions {
             case Decision.RecordErasure(ErasureState erasure) -> state.purges.record(erasure, state.wholeEpoch());
             case Decision.Purged done -> state.purges.nodePurged(done, state.nodes);
         }
+    }
+
+    private byte[] takeJar(Decision.UseJar.Origin origin) {
+        var staged = new ByteArrayOutputStream();
+        state.stagedJar.forEach(staged::writeBytes);
+        state.stagedJar.clear();
+        return switch (origin) {
+            case STAGED -> staged.toByteArray();
+            case RUNNING -> state.job().spec().jar();
+            case PREVIOUS -> state.previousJob().orElseThrow().jar();
+        };
+    }
+
+    private JobSpec whole(JobSpec job) {
+        return omittedJar.map(jar -> new JobSpec(jar, job.parameters())).orElse(job);
     }
 
     private void found(Decision.Found found) {

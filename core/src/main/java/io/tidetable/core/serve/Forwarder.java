@@ -11,6 +11,7 @@ import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.read.Reads;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.cluster.ControlLog;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -28,6 +29,7 @@ public final class Forwarder {
     private static final Duration STATUS_WAIT = Duration.ofMillis(700);
     private static final Duration ADMIN_WAIT = Duration.ofSeconds(30);
     private static final int MAX_OPEN = 1024;
+    private static final int MAX_PROMPT_BYTES = 64 << 10;
 
     private final Context context;
     private final ClusterState state;
@@ -78,7 +80,9 @@ public final class Forwarder {
             long ticket = status
                     ? await(caller, STATUS_WAIT, () -> ownView(id))
                     : await(caller, ADMIN_WAIT, () -> new Reply.Unknown(id, "the controller did not answer"));
-            context.tellController(new ToController.Forward(ticket, caller.account(), request));
+            // Heartbeats must not wait behind a jar.
+            TrafficClass way = Request.CODEC.size(request) > MAX_PROMPT_BYTES ? TrafficClass.BULK : TrafficClass.PROMPT;
+            context.send(state.controller(), way, new ToController.Forward(ticket, caller.account(), request));
         }
     }
 

@@ -2,6 +2,8 @@ package io.tidetable.system.support;
 
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -66,8 +68,10 @@ public final class GreedyJob implements Job {
 
     private static void crash() {
         try {
-            Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 1);
-        } catch (ReflectiveOperationException e) {
+            MethodHandles.lookup()
+                    .findVirtual(Runtime.class, "halt", MethodType.methodType(void.class, int.class))
+                    .invoke(Runtime.getRuntime(), 1);
+        } catch (Throwable e) {
             throw new LinkageError(e.getMessage(), e);
         }
     }

@@ -4,6 +4,8 @@ import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -96,8 +98,10 @@ public final class TeamJob implements Job {
     /** Stands for a crash in native code. A plain call would only throw. */
     static void crash() {
         try {
-            Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 1);
-        } catch (ReflectiveOperationException e) {
+            MethodHandles.lookup()
+                    .findVirtual(Runtime.class, "halt", MethodType.methodType(void.class, int.class))
+                    .invoke(Runtime.getRuntime(), 1);
+        } catch (Throwable e) {
             throw new LinkageError(e.getMessage(), e);
         }
     }

@@ -12,6 +12,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.view.Problem;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -28,6 +29,9 @@ import org.slf4j.LoggerFactory;
 public final class AdminService {
     private static final Logger LOG = LoggerFactory.getLogger(AdminService.class);
     private static final int MAX_WAITING = 8;
+
+    /** After each part of a jar. No epoch opens while the controller has something to propose. */
+    private static final Duration REST = Duration.ofMillis(2);
 
     private final LeaderContext context;
     private final Leases leases;
@@ -85,16 +89,22 @@ public final class AdminService {
         }
         Call call = current;
         Decision decision = call == null ? null : call.unsent;
-        if (deploys.awaitsUpdates(decision) || call == null || decision == null || deploys.isHeld(decision))
-            return List.of();
+        if (deploys.awaitsUpdates(decision)
+                || call == null
+                || decision == null
+                || deploys.isHeld(decision)
+                || call.resting) return List.of();
         Optional<String> objection = call.objection.get();
         if (objection.isPresent()) {
             call.refuse(objection.get());
             return List.of();
         }
+        Optional<Decision> part = call.jar.nextPart(decision);
+        call.resting = part.isPresent();
+        if (part.isPresent()) return List.of(part.get());
         call.unsent = null;
         call.sent = true;
-        return List.of(decision instanceof Decision.Deploy deploy ? deploys.takingEffect(deploy) : decision);
+        return call.jar.proposal(decision instanceof Decision.Deploy deploy ? deploys.takingEffect(deploy) : decision);
     }
 
     public List<Problem> erasureNotes() {
@@ -103,7 +113,14 @@ public final class AdminService {
 
     /** The control log has what {@link #next} returned. */
     public void decided() {
-        if (current != null && current.sent) current.succeed();
+        Call call = current;
+        if (call == null) return;
+        if (call.sent) call.succeed();
+        else if (call.resting)
+            context.after(REST.toNanos(), () -> {
+                call.resting = false;
+                wake.run();
+            });
     }
 
     private void begin(Call call) {
@@ -161,6 +178,8 @@ public final class AdminService {
         private @Nullable Decision unsent;
         private Supplier<Optional<String>> objection = Optional::empty;
         private boolean sent;
+        private final JarStaging jar = new JarStaging(context.state());
+        private boolean resting;
 
         Call(Peer from, ToController.Forward forward) {
             this.from = from;

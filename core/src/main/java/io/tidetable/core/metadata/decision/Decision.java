@@ -107,6 +107,20 @@ public sealed interface Decision {
         }
     }
 
+    /** Adds to the jar that a coming decision will use. Offset 0 begins another jar. */
+    @Tag(0x6a31)
+    record StageJar(int offset, byte[] part) implements Decision {}
+
+    /** Says where to find the jar that the next decision of its proposal leaves out. */
+    @Tag(0x6a32)
+    record UseJar(Origin origin) implements Decision {
+        public enum Origin {
+            STAGED,
+            RUNNING,
+            PREVIOUS
+        }
+    }
+
     /** Lists a named job; see {@code NamedJobs.Founding}. */
     @Tag(0x6a12)
     record AddJob(
