@@ -83,6 +83,24 @@ class DroppedDutiesTest {
     }
 
     @Test
+    void publishingATableDoesNotStandInForItsChanges() {
+        Job publishing = job -> {
+            var counts = job.table("counts");
+            counts.publish(Duration.ofMinutes(1), counts.integer("n"));
+            if (job.intParameter("reports", 1) == 0) return;
+            var made = job.output("made", Duration.ofMinutes(1));
+            var key = counts.changes().key();
+            counts.changes().sendTo(made, (change, record) -> record.set(made.key(), change, key));
+        };
+        try (var job = new JobTester(publishing)) {
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> job.deploy(publishing, Map.of("reports", "0")))
+                    .withMessageEndingWith("deploy with --drop changes:counts");
+            job.deploy(publishing, Map.of("reports", "0"), Set.of("changes:counts"));
+        }
+    }
+
+    @Test
     void aRefusedDeployLosesNoRowThatATimerKeeps() {
         Map<String, String> paused = Map.of("timers.paused", "true");
         try (var job = new JobTester(SHOP, paused)) {

@@ -139,6 +139,11 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
         output.takeFrom((DeclaredFlow) map(output, mapper), false);
     }
 
+    /** False if they are only published. */
+    boolean reachJob() {
+        return publishing < 0 || steps.size() > 1;
+    }
+
     Watch resolve(Planner planner, Catalog catalog) {
         List<Step> own = new ArrayList<>(planner.steps(this));
         List<Step> publishes = publishing < 0 ? List.of() : List.of(own.remove(publishing));

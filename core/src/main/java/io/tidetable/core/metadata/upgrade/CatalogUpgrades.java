@@ -1,5 +1,7 @@
 package io.tidetable.core.metadata.upgrade;
 
+import java.util.function.Predicate;
+import io.tidetable.wire.Duty;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.JobVersion;
@@ -46,10 +48,17 @@ public final class CatalogUpgrades {
         Supplier<Catalog> named = withNamedChanges(running);
         return () -> {
             Catalog catalog = UndatedWatches.dated(named.get(), dates);
-            return running.catalog().duties().isEmpty()
-                    ? catalog.withDuties(engine.duties(running.spec(), running.catalog()))
-                    : catalog;
+            return catalog.withDuties(dutiesOf(running));
         };
+    }
+
+    /** Releases up to 0.6.0 recorded no duties, and 0.7.0 counted publishing a table as taking its changes. */
+    private List<Duty> dutiesOf(JobVersion running) {
+        List<Duty> recorded = running.catalog().duties();
+        Predicate<Duty> isSure = duty -> duty.kind() != Duty.Kind.CHANGES || running.catalog().feeds().publication(duty.name()).isEmpty();
+        if (!recorded.isEmpty() && recorded.stream().allMatch(isSure)) return recorded;
+        List<Duty> declared = engine.duties(running.spec(), running.catalog());
+        return recorded.isEmpty() ? declared : recorded.stream().filter(isSure.or(declared::contains)).toList();
     }
 
     /**
