@@ -3,7 +3,7 @@ package io.tidetable.client;
 import io.tidetable.wire.RefusalDetail;
 
 /** A call failed: it was refused, its outcome is unknown, or some of its events came too late for their offsets. */
-public abstract sealed class TidetableException extends RuntimeException
+public abstract sealed class TidetableException extends RuntimeException implements Cloneable
         permits RefusedException, OutcomeUnknownException, OverlapException {
     private final RefusalDetail detail;
 
@@ -25,6 +25,15 @@ public abstract sealed class TidetableException extends RuntimeException
     @Override
     public final synchronized Throwable fillInStackTrace() {
         return this;
+    }
+
+    /** For a {@code close} that reports a failure again. Java fails if a try's body and its resource throw the same object. */
+    public final TidetableException copy() {
+        try {
+            return (TidetableException) clone();
+        } catch (CloneNotSupportedException e) {
+            throw new AssertionError(e);
+        }
     }
 
     /** Gives it the stack trace of the thread that waited for the call. */

@@ -126,7 +126,9 @@ public final class StreamProducer implements Producer {
         boolean running = !closed && !toldOfFailure;
         try {
             if (running && !isSettledOnLoop()) flush();
-        } finally {
+        } catch (TidetableException e) {
+ throw e.copy();
+ } finally {
             abort();
         }
         if (running && nextOffset > options.firstOffset()) finish();
