@@ -127,8 +127,8 @@ public final class StreamProducer implements Producer {
         try {
             if (running && !isSettledOnLoop()) flush();
         } catch (TidetableException e) {
- throw e.copy();
- } finally {
+            throw e.copy();
+        } finally {
             abort();
         }
         if (running && nextOffset > options.firstOffset()) finish();

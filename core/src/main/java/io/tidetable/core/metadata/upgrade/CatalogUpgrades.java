@@ -1,18 +1,18 @@
 package io.tidetable.core.metadata.upgrade;
 
-import java.util.function.Predicate;
-import io.tidetable.wire.Duty;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.JobVersion;
 import io.tidetable.core.spi.engine.Engine;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
+import io.tidetable.wire.Duty;
 import io.tidetable.wire.Restoring;
 import io.tidetable.wire.TimerDates;
 import io.tidetable.wire.upgrade.EarlierExpiry;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Adds the facts that earlier releases did not record to the catalog of a job that they deployed. */
@@ -55,10 +55,13 @@ public final class CatalogUpgrades {
     /** Releases up to 0.6.0 recorded no duties, and 0.7.0 counted publishing a table as taking its changes. */
     private List<Duty> dutiesOf(JobVersion running) {
         List<Duty> recorded = running.catalog().duties();
-        Predicate<Duty> isSure = duty -> duty.kind() != Duty.Kind.CHANGES || running.catalog().feeds().publication(duty.name()).isEmpty();
+        Predicate<Duty> isSure = duty -> duty.kind() != Duty.Kind.CHANGES
+                || running.catalog().feeds().publication(duty.name()).isEmpty();
         if (!recorded.isEmpty() && recorded.stream().allMatch(isSure)) return recorded;
         List<Duty> declared = engine.duties(running.spec(), running.catalog());
-        return recorded.isEmpty() ? declared : recorded.stream().filter(isSure.or(declared::contains)).toList();
+        return recorded.isEmpty()
+                ? declared
+                : recorded.stream().filter(isSure.or(declared::contains)).toList();
     }
 
     /**
