@@ -10,4 +10,4 @@ Found by a model testing the operator's tools.
 
 **Test:** `SweptRowsTest.aCopyThatHasRunNoEpochLeavesTheSameOutOfItsBase`. **Cost:** none of note.
 
-**Not covered:** the rule needs the job that ran that epoch. A node that starts between a deploy and its first whole epoch may lack it, and then does as before.
+**Later:** the rule needs the job that ran that epoch, and a node that starts between a deploy and its first epoch may lack it. Such a node now writes no checkpoint during a purge until an epoch has committed (`PurgeAfterDeployTest`).

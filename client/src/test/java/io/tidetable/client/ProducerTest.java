@@ -218,6 +218,18 @@ class ProducerTest extends ProducerFixture {
     }
 
     @Test
+    void aFailureThatLeavesATryWithTheProducerKeepsItsType() {
+        assertThatThrownBy(() -> {
+                    try (Producer refused = cluster.connect().producer(options)) {
+                        var lost = send(refused);
+                        cluster.next().refuse(Refusal.FORBIDDEN);
+                        Futures.await(lost);
+                    }
+                })
+                .isInstanceOf(RefusedException.class);
+    }
+
+    @Test
     void closingWaitsForWhatWasSentAndReportsItsLoss() throws Exception {
         Tidetable client = cluster.connect();
         Producer committing = client.producer(options);

@@ -13,6 +13,7 @@ import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.metadata.ClusterOutline;
 import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.NamedJobs;
 import io.tidetable.core.replica.Replicas;
 import io.tidetable.core.serve.Forwarder;
 import io.tidetable.core.spi.Caller;
@@ -24,6 +25,7 @@ import io.tidetable.core.spi.engine.Lookups;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.jobs.JointErasure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +45,7 @@ public final class Node {
     private List<Early> early = new ArrayList<>();
     private volatile @Nullable Roles roles;
     private volatile boolean drivesErasures;
+    private List<JointErasure> settledErasures = List.of();
     private volatile @Nullable ClusterOutline outline;
 
     public Node(NodeConfig config, Ports ports) {
@@ -139,11 +142,20 @@ public final class Node {
         member.reconcile();
         roles = member;
         drivesErasures = context.self().equals(context.state().controller())
-                && context.state().purges().pending().findAny().isPresent();
+                && (context.state().purges().pending().findAny().isPresent() || hasAwaitingErasure());
         outline = ClusterOutline.of(context.state(), context.self());
         List<Early> held = early;
         early = new ArrayList<>();
         held.forEach(message -> receive(message.from, message.envelope));
+    }
+
+    /** Thousands are kept, so they are searched only when they have changed. */
+    private boolean hasAwaitingErasure() {
+        NamedJobs jobs = context.state().namedJobs();
+        boolean any = !settledErasures.equals(jobs.erasures())
+                && jobs.awaitingErasures().findAny().isPresent();
+        if (!any) settledErasures = jobs.erasures();
+        return any;
     }
 
     /** Takes any request but a hello, on any thread. A read that need not wait is answered before this returns. */

@@ -1,5 +1,7 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.Tag;
 import io.tidetable.wire.erasure.ErasureState;
 import io.tidetable.wire.jobs.JobChange;
@@ -90,5 +92,6 @@ public sealed interface AdminRequest extends Request.ForController {
     record ChangeJob(long id, JobChange change) implements AdminRequest {}
 
     @Tag(0x6a14)
-    record RecordJointErasure(long id, JointErasure erasure) implements AdminRequest {}
+    record RecordJointErasure(
+            long id, JointErasure erasure, @Since(Format.V7) List<ErasureState.Row> rows) implements AdminRequest {}
 }

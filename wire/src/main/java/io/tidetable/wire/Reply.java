@@ -334,7 +334,9 @@ public sealed interface Reply {
             long id,
             long timeMillis,
             List<PendingErasure> pending,
-            @Since(Format.V6) long purgeEpoch) implements Reply {}
+            @Since(Format.V6) long purgeEpoch,
+            @Since(Format.V7) List<JointErasure.WithRows> awaiting)
+            implements Reply {}
 
     @Tag(0x7b11)
     record BackupTaskState(long id, TaskState state) implements Reply {}
@@ -386,7 +388,8 @@ public sealed interface Reply {
     record Metrics(long id, byte[] text) implements Reply {}
 
     @Tag(0x6a23)
-    record ErasureParts(long id, JointErasure erasure) implements Reply {}
+    record ErasureParts(
+            long id, JointErasure erasure, @Since(Format.V7) boolean needsKeys) implements Reply {}
 
     /** This request changed nothing, and never will. */
     @Tag(0xbab0)

@@ -24,7 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
         name = "erase",
         description =
-                "Erases keys from rows, dead letters, logs, lineage and checkpoints, and returns once no node's files hold them. All stored rows are written anew, so give many keys at once.",
+                "Erases keys from rows, dead letters, logs, lineage and checkpoints, and returns once no node's files hold what it has deleted. All stored rows are written anew, so give many keys at once.",
         footer = "%nExample: tidetable erase viewers,sessions alice bob --dir D")
 public final class EraseCommand extends OneJobCommand {
     private static final Duration POLL = Duration.ofMillis(250);
@@ -85,6 +85,8 @@ public final class EraseCommand extends OneJobCommand {
                     "these dead letters hold a key's bytes but may be someone else's, so they stay. To erase them too, give them as"
                             + " keys of the table dead_letters: "
                             + Printable.printable(some(erasure.keptLetters())));
+        remark(
+                "it has not searched the keys and fields of other rows, nor backups, exports, Kafka or retired nodes' disks");
         if (!noWait && !erasure.waitsFor().isEmpty()) remark(waitsFor(erasure.number(), erasure.waitsFor()));
         json.put("rows", erasure.rows()).put("dead_letters", erasure.deadLetters());
         erasure.keptIn().forEach(json.putArray("kept_in")::add);

@@ -372,7 +372,7 @@ public final class Client implements Tidetable {
                 .thenApply(reply -> new String(reply.text(), StandardCharsets.UTF_8));
     }
 
-    private JointEraser erasures() {
+    public JointEraser erasures() {
         return new JointEraser(this, jobs, job -> ((Client) job).dispatcher);
     }
 

@@ -41,6 +41,11 @@ public record NamedJobs(JobDirectory directory, List<Founding> foundings, List<J
         return erasures.stream().filter(erasure -> erasure.number() == number).findFirst();
     }
 
+    /** The erasures that some job is yet to begin. */
+    public Stream<JointErasure> awaitingErasures() {
+        return erasures.stream().filter(erasure -> !erasure.awaited().isEmpty());
+    }
+
     NamedJobs with(Decision.AddJob add) {
         JobDirectory next = directory.with(add.job());
         var founding = new Founding(next.lastNumber(), add.seeds(), add.first(), add.absent());
@@ -58,6 +63,13 @@ public record NamedJobs(JobDirectory directory, List<Founding> foundings, List<J
     }
 
     NamedJobs with(JointErasure erasure) {
+        if (erasure(erasure.number()).isPresent())
+            return new NamedJobs(
+                    directory,
+                    foundings,
+                    erasures.stream()
+                            .map(known -> known.number() == erasure.number() ? known.mergedWith(erasure) : known)
+                            .toList());
         Stream<JointErasure> kept = erasures.stream().skip(erasures.size() < KEPT_ERASURES ? 0 : 1);
         return new NamedJobs(
                 directory, foundings, Stream.concat(kept, Stream.of(erasure)).toList());

@@ -129,7 +129,9 @@ public final class Checkpointer {
             Optional<Replica> accepted = replicas.all().filter(this::accepted).findFirst();
             if (accepted.isPresent()) return accepted;
         }
-        return pace.givesWay() ? Optional.empty() : queue.of(replicas.serving()).take();
+        return pace.givesWay() || replicas.cannotPurge()
+                ? Optional.empty()
+                : queue.of(replicas.serving()).take();
     }
 
     private CheckpointQueue survey(List<Replica> serving) {

@@ -250,6 +250,13 @@ public final class Replicas {
         return standbyCount;
     }
 
+    /** Whether a base would keep expired rows, which may name a key that is being erased. The next epoch ends that. */
+    boolean cannotPurge() {
+        return state.purges().wanted() > state.purges().rebased()
+                && state.job().catalog().rowsMayExpire()
+                && Expired.now(state, programs).isEmpty();
+    }
+
     /** Call before a base is begun: the replica may not have run an epoch since its rows expired. */
     void leaveExpiredOutOfBase(Replica replica) {
         Expired.now(state, programs).ifPresent(rows -> rows.leaveOutOfBase(replica));

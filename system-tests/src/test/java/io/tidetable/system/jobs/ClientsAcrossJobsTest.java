@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidetable.client.DatedKey;
+import io.tidetable.client.Erasure;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Listing;
@@ -235,6 +236,31 @@ class ClientsAcrossJobsTest {
             }
             assertThat(patient.session(token).get("red", "before").row()).isNotNull();
         }
+        teams.awaitHealthy();
+    }
+
+    @Test
+    void anErasureGoesOnWithoutAJobThatIsDownAndEndsThereLater() throws Exception {
+        String key = "a-person-to-forget";
+        client.session().update(Update.of("home", key).set("sum", 1));
+        client.job("red").session().update(Update.of("dead_letters", key).delete());
+        Erasure erasure;
+        signalRed("STOP");
+        try (Tidetable hasty = Tidetable.connect(teams.cluster().clientOptions().withTimeout(Duration.ofSeconds(8)))) {
+            erasure = hasty.erase(List.of(RowKey.of("home", key)));
+
+            assertThat(Teams.sums(hasty, "home")).doesNotContainKey(key);
+            assertThat(hasty.erasure(erasure.number()).waitsFor())
+                    .singleElement()
+                    .asString()
+                    .contains("job red");
+            assertThat(teams.filesWith(key)).anyMatch(file -> file.toString().contains("-red/"));
+        } finally {
+            signalRed("CONT");
+        }
+        await().atMost(Teams.PATIENCE)
+                .until(() -> client.erasure(erasure.number()).gone());
+        assertThat(teams.filesWith(key)).isEmpty();
         teams.awaitHealthy();
     }
 

@@ -2,9 +2,11 @@ package io.tidetable.system.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
+import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
 import io.tidetable.system.support.BansJob;
 import io.tidetable.system.support.LedgerJob;
@@ -38,6 +40,7 @@ class FeedChangesTest {
             stopsAtADroppedOutput();
             neverTakesADroppedFieldsDefault();
             keepsAKeyThatIsWrittenAgainDuringAnErasure();
+            erasesWhatAnUpstreamsWaitingRecordBringsBack();
         });
     }
 
@@ -133,6 +136,26 @@ class FeedChangesTest {
 
         assertThat(Teams.sums(client, "levels")).containsEntry("same", 5L);
         awaitSums("levels_copy", Teams.sums(client, "levels"));
+    }
+
+    private void erasesWhatAnUpstreamsWaitingRecordBringsBack() {
+        play(0, "ann", 0);
+        play(1, "bob", 0);
+        client.erase(List.of(RowKey.of("viewers", "ann")));
+
+        play(2, "later", 60_000);
+
+        awaitSums("viewers", Map.of("bob", 1L));
+    }
+
+    private void play(int offset, String viewer, long millis) {
+        Schema plays = client.source("plays");
+        var batch = new EventBatch(plays);
+        batch.setString(plays.field("viewer"), viewer)
+                .setString(plays.field("video"), "cats")
+                .setLong(plays.field("at"), 1_700_000_000_000L + millis)
+                .endEvent();
+        Futures.await(client.send("plays", offset, batch));
     }
 
     private boolean isPendingErasure(long epoch) {

@@ -7,7 +7,7 @@ import java.time.Duration;
 /**
  * An upstream that sums amounts into the published table {@code levels}, and sends each event to an output. The parameters
  * {@code output} and {@code field} name that output and its field. With {@code follows} it is their follower instead, which counts
- * each key's changes, and sums the records.
+ * each key's changes, and sums the records. Plays wait in the upstream's event time, and the follower then counts them by viewer.
  */
 public final class BansJob implements Job {
     @Override
@@ -24,6 +24,15 @@ public final class BansJob implements Job {
         var sum = levels.integer("sum");
         events.keyBy(key).fold("add", levels, (event, row, _) -> row.add(sum, event.get(amount)));
         levels.publish(Duration.ofHours(1), sum);
+        var plays = job.source("plays");
+        var viewer = plays.key("viewer");
+        var at = plays.integer("at");
+        var seen = job.output("seen", Duration.ofHours(1));
+        plays.keyBy(plays.key("video"))
+                .inEventTime(plays.eventTime(at, Duration.ofSeconds(1)), at)
+                .fold("pass", job.table("videos"), (play, _, context) -> context.emit(play))
+                .sendTo(seen, (play, record) -> record.set(seen.key(), play, viewer));
+
         var bans = job.output(job.parameter("output", "bans"), Duration.ofHours(1));
         var days = bans.integer(job.parameter("field", "days"));
         var reason = bans.string("reason");
@@ -41,6 +50,11 @@ public final class BansJob implements Job {
         var changed = job.table("changed");
         var times = changed.integer("sum");
         changes.keyBy(changes.key()).fold("count", changed, (_, row, _) -> row.add(times, 1));
+        var seen = job.follow("seen");
+        var viewers = job.table("viewers");
+        var views = viewers.integer("sum");
+        seen.keyBy(seen.key("key")).fold("see", viewers, (_, row, _) -> row.add(views, 1));
+
         var bans = job.follow("bans");
         var days = bans.integer("days");
         bans.key("reason");

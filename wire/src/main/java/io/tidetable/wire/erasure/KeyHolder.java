@@ -1,5 +1,7 @@
 package io.tidetable.wire.erasure;
 
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.Tag;
 import java.time.Instant;
 import java.util.List;
@@ -43,13 +45,21 @@ public sealed interface KeyHolder {
      * @param round 1, and one more each time that the folded records have made others wait
      * @param namedRows how many rows the erasure has, as a check on a caller who gives them again
      * @param letters those that name a key. Resending one may make the erased rows again too.
+     * @param upstreams the erasures that wait for such records in the jobs that this one follows
      */
     @Tag(0x51a1)
-    record WaitingRecords(List<String> tables, long throughMillis, int round, int namedRows, NewLetters letters)
+    record WaitingRecords(
+            List<String> tables,
+            long throughMillis,
+            int round,
+            int namedRows,
+            NewLetters letters,
+            @Since(Format.V7) List<UpstreamErasure> upstreams)
             implements KeyHolder {
         @Override
         public String describe() {
             if (letters.any()) return letters.describe("hold a key");
+            if (tables.isEmpty()) return "what the waiting records of other jobs will feed to this one";
             return "records that wait in %s, until event time has passed %s"
                     .formatted(String.join(", ", tables), Instant.ofEpochMilli(throughMillis));
         }

@@ -7,6 +7,7 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
 import io.tidetable.client.Where;
+import io.tidetable.client.internal.Client;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.net.NodeCall;
 import io.tidetable.client.internal.produce.SendCall;
@@ -214,7 +215,7 @@ public final class ClientAdmin implements Admin {
 
     @Override
     public void advanceErasures() {
-        new Eraser(client, dispatcher).advanceAll();
+        ((Client) client).erasures().advanceAll();
     }
 
     @Override

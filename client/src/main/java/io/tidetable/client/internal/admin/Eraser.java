@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
@@ -40,18 +41,46 @@ import java.util.stream.Stream;
  * A record that becomes a dead letter meanwhile stays a holder until that letter has gone.
  */
 public final class Eraser {
+    /** @param waiting those with records that wait in event time. What these feed to this job may make the erased rows again. */
+    record Upstreams(List<KeyHolder.UpstreamErasure> all, List<KeyHolder.UpstreamErasure> waiting) {
+        static final Upstreams NONE = new Upstreams(List.of(), List.of());
+    }
+
     private final Tidetable client;
+    private final Function<Tidetable, Dispatcher> dispatchers;
     private final Dispatcher dispatcher;
     private final Deletions deletions;
 
-    public Eraser(Tidetable client, Dispatcher dispatcher) {
+    Eraser(Tidetable client, Function<Tidetable, Dispatcher> dispatchers) {
         this.client = client;
-        this.dispatcher = dispatcher;
+        this.dispatchers = dispatchers;
+        dispatcher = dispatchers.apply(client);
         deletions = new Deletions(client, dispatcher);
     }
 
-    /** @param upstreams the erasures of the same keys in the jobs that this one follows */
-    public Erasure erase(List<RowKey> named, List<KeyHolder> upstreams) {
+    /** Waits until the job's feeds have passed those erasures of the same keys, in the jobs that it follows. */
+    Upstreams awaitFeeds(List<KeyHolder.UpstreamErasure> all) {
+        return new Upstreams(
+                all,
+                all.stream()
+                        .filter(erasure -> !awaitFeeds(erasure, client.job(erasure.jobName())))
+                        .toList());
+    }
+
+    /** Returns whether the upstream's waiting records had been folded by then. */
+    private boolean awaitFeeds(KeyHolder.UpstreamErasure erasure, Tidetable upstream) {
+        boolean folded = hasFolded(erasure, upstream);
+        FedRows.awaitFed(client, upstream, upstream.session().sync());
+        return folded;
+    }
+
+    private boolean hasFolded(KeyHolder.UpstreamErasure erasure, Tidetable upstream) {
+        return new Eraser(upstream, dispatchers)
+                .left(erasure.number()).holders().stream().noneMatch(KeyHolder.WaitingRecords.class::isInstance);
+    }
+
+    /** @param isHeard whether anybody is told of the letters that are kept. If not, the erasure waits for those. */
+    Erasure erase(List<RowKey> named, Upstreams upstreams, boolean isHeard) {
         if (named.isEmpty()) throw RefusedException.invalid("an erasure needs at least one key");
         // Without the admin right this fails now, before anything is deleted.
         progress(0);
@@ -65,9 +94,11 @@ public final class Eraser {
         Reply.KeyFields keyFields = ask(Reply.KeyFields.class, AdminRequest.GetKeyFields::new);
         try {
             Deletions.Done done = deletions.erase(
-                    rows, keyFields.fields(), snapshot -> recordsWith(rows, 1, snapshot.epoch(), snapshot));
-            List<KeyHolder> holders =
-                    Stream.concat(done.holders().stream(), upstreams.stream()).toList();
+                    rows,
+                    keyFields.fields(),
+                    snapshot -> recordsWith(rows, 1, isHeard ? snapshot.epoch() : 0, upstreams.waiting, snapshot));
+            List<KeyHolder> holders = Stream.concat(done.holders().stream(), upstreams.all.stream())
+                    .toList();
             long number = deletions.touchExpiring();
             if (holders.isEmpty()) purge(number);
             // Another erasure may have taken the number.
@@ -81,8 +112,12 @@ public final class Eraser {
     }
 
     public Erasure.Progress progress(long number) {
-        Reply.PurgeProgress left = ask(Reply.PurgeProgress.class, id -> new Request.GetPurge(id, number));
+        Reply.PurgeProgress left = left(number);
         return new Erasure.Progress(left.partitions(), left.nodes(), words(left.holders()), left.needsKeys());
+    }
+
+    private Reply.PurgeProgress left(long number) {
+        return ask(Reply.PurgeProgress.class, id -> new Request.GetPurge(id, number));
     }
 
     /** Gives a pending erasure its rows again. */
@@ -96,11 +131,15 @@ public final class Eraser {
             if (erasure.number() != number
                     || waiting.isEmpty()
                     || !pending.rows().isEmpty()) continue;
-            if (waiting.get().namedRows() != rows.size())
-                throw RefusedException.invalid("erasure %d was of %d rows, not of %d: give the same tables and keys"
-                        .formatted(number, waiting.get().namedRows(), rows.size()));
+            requireRows(number, waiting.get().namedRows(), rows);
             if (!eraseAgainOnceFolded(erasure, waiting.get(), rows)) record(erasure, rows);
         }
+    }
+
+    static void requireRows(long number, int count, List<RowKey> given) {
+        if (count != given.size())
+            throw RefusedException.invalid("erasure %d was of %d rows, not of %d: give the same tables and keys"
+                    .formatted(number, count, given.size()));
     }
 
     /** Takes each pending erasure as far as it can go now. */
@@ -117,9 +156,7 @@ public final class Eraser {
             ErasureState erasure = pending.state();
             Optional<KeyHolder.WaitingRecords> waiting = erasure.waitingRecords();
             if (waiting.isPresent()) {
-                List<RowKey> rows = pending.rows().stream()
-                        .map(row -> new RowKey(row.table(), row.key()))
-                        .toList();
+                List<RowKey> rows = keysOf(pending.rows());
                 if (!rows.isEmpty()) eraseAgainOnceFolded(erasure, waiting.get(), rows);
                 continue;
             }
@@ -141,12 +178,14 @@ public final class Eraser {
             return false;
         if (!client.withSnapshot(snapshot -> new KeyHolders(snapshot, rows).waitingRecords(waiting.throughMillis()))
                 .isEmpty()) return false;
-        // A letter that has been resent may wait in any stage.
-        int round = letters.any() ? 1 : waiting.round() + 1;
+        for (KeyHolder.UpstreamErasure earlier : waiting.upstreams())
+            if (!FedRows.isFedOnce(earlier, client, upstream -> hasFolded(earlier, upstream))) return false;
+        // A letter that has been resent may wait in any stage, and so may a record that has been fed.
+        int round = letters.any() || !waiting.upstreams().isEmpty() ? 1 : waiting.round() + 1;
         Deletions.Done done = deletions.erase(
                 rows,
                 ask(Reply.KeyFields.class, AdminRequest.GetKeyFields::new).fields(),
-                snapshot -> recordsWith(rows, round, letters.afterEpoch(), snapshot));
+                snapshot -> recordsWith(rows, round, letters.afterEpoch(), List.of(), snapshot));
         Stream<KeyHolder> upstreams = erasure.holders().stream().filter(KeyHolder.UpstreamErasure.class::isInstance);
         record(
                 erasure.next(
@@ -162,7 +201,12 @@ public final class Eraser {
      *
      * @param toldEpoch the caller is told of the dead letters up to this epoch
      */
-    private static List<KeyHolder> recordsWith(List<RowKey> rows, int round, long toldEpoch, Snapshot snapshot) {
+    private static List<KeyHolder> recordsWith(
+            List<RowKey> rows,
+            int round,
+            long toldEpoch,
+            List<KeyHolder.UpstreamErasure> upstreams,
+            Snapshot snapshot) {
         var search = new KeyHolders(snapshot, rows);
         List<KeyHolder> found = new ArrayList<>();
         Map<String, Long> waiting =
@@ -173,15 +217,19 @@ public final class Eraser {
                 ? KeyHolder.NewLetters.noneAfter(toldEpoch)
                 : search.lettersAfter(toldEpoch);
         long newest = waiting.values().stream().max(Long::compare).orElse(Long.MIN_VALUE);
-        if (!waiting.isEmpty() || letters.any())
-            found.add(new KeyHolder.WaitingRecords(List.copyOf(waiting.keySet()), newest, round, rows.size(), letters));
+        if (!waiting.isEmpty() || letters.any() || !upstreams.isEmpty())
+            found.add(new KeyHolder.WaitingRecords(
+                    List.copyOf(waiting.keySet()), newest, round, rows.size(), letters, upstreams));
         found.addAll(search.outputRecords());
         return found;
     }
 
     private Optional<KeyHolder> leftOf(KeyHolder holder, long oldestIdStamp) {
-        if (holder instanceof KeyHolder.UpstreamErasure upstream && FedRows.hasEnded(upstream, client))
-            return Optional.empty();
+        if (holder instanceof KeyHolder.UpstreamErasure upstream
+                && FedRows.isFedOnce(
+                        upstream,
+                        client,
+                        job -> job.erasure(upstream.number()).waitsFor().isEmpty())) return Optional.empty();
         if (holder instanceof KeyHolder.RequestIds ids && oldestIdStamp > ids.throughEpoch()) return Optional.empty();
         if (!(holder instanceof KeyHolder.OutputRecords output) || isKept(output)) return Optional.of(holder);
         // A sink's letter commits before the output may drop its record.
@@ -211,13 +259,9 @@ public final class Eraser {
 
     /** Returns false if the erasure of that number has changed meanwhile. */
     private boolean record(ErasureState erasure, List<RowKey> rows) {
-        List<ErasureState.Row> all = rows.stream()
-                .map(row -> new ErasureState.Row(row.table(), row.key()))
-                .toList();
-        boolean sendsRows =
-                erasure.waitingRecords().isPresent() && ErasureState.Row.bytesOf(all) <= ErasureState.MAX_ROW_BYTES;
+        List<ErasureState.Row> kept = toKeep(erasure.waitingRecords().isPresent() ? rows : List.of());
         try {
-            ask(Reply.Done.class, id -> new AdminRequest.RecordErasure(id, erasure, sendsRows ? all : List.of()));
+            ask(Reply.Done.class, id -> new AdminRequest.RecordErasure(id, erasure, kept));
             return true;
         } catch (RefusedException e) {
             if (e.reason() == Refusal.EPOCH_GONE) return false;
@@ -225,7 +269,19 @@ public final class Eraser {
         }
     }
 
-    private Reply.Erasures pending() {
+    /** Those rows for a controller's memory, or none if they do not fit. */
+    static List<ErasureState.Row> toKeep(List<RowKey> rows) {
+        List<ErasureState.Row> all = rows.stream()
+                .map(row -> new ErasureState.Row(row.table(), row.key()))
+                .toList();
+        return ErasureState.Row.bytesOf(all) <= ErasureState.MAX_ROW_BYTES ? all : List.of();
+    }
+
+    static List<RowKey> keysOf(List<ErasureState.Row> rows) {
+        return rows.stream().map(row -> new RowKey(row.table(), row.key())).toList();
+    }
+
+    Reply.Erasures pending() {
         return ask(Reply.Erasures.class, Request.GetErasures::new);
     }
 

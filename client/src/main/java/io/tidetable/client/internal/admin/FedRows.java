@@ -3,30 +3,19 @@ package io.tidetable.client.internal.admin;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.RefusedException;
-import io.tidetable.client.RowKey;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.UnknownNameException;
-import io.tidetable.client.internal.jobs.JobClients;
 import io.tidetable.client.internal.net.Call;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.erasure.KeyHolder;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.FeedPosition;
-import io.tidetable.wire.jobs.Feeds;
 import io.tidetable.wire.jobs.JobDirectory;
-import io.tidetable.wire.jobs.NamedJob;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 
 /** What an erasure must know of feeds, which carry a key into other jobs. */
 final class FedRows {
@@ -34,40 +23,6 @@ final class FedRows {
     private static final Duration POLL = Duration.ofMillis(100);
 
     private FedRows() {}
-
-    /** Those rows, and their copies in other jobs, and the copies of those. */
-    static List<RowKey> withCopies(List<RowKey> rows, JobClients jobs) {
-        Map<String, List<String>> copies = new HashMap<>();
-        Set<RowKey> all = new LinkedHashSet<>();
-        for (Deque<RowKey> left = new ArrayDeque<>(rows); !left.isEmpty(); ) {
-            RowKey row = left.remove();
-            if (!all.add(row)) continue;
-            for (String copy : copies.computeIfAbsent(row.table(), table -> copiesOf(table, jobs)))
-                left.add(new RowKey(copy, row.key()));
-        }
-        return List.copyOf(all);
-    }
-
-    /** A copy that lost a row by itself would differ from its table for good. One whose table has gone can be erased alone. */
-    static void requireOriginals(List<RowKey> rows, Tidetable asker, JobClients jobs) {
-        Set<RowKey> all = Set.copyOf(rows);
-        for (RowKey row : rows) {
-            Feed feed = asker.jobOf(row.table())
-                    .map()
-                    .catalog()
-                    .feeds()
-                    .filling(row.table())
-                    .orElse(null);
-            if (feed == null || all.contains(new RowKey(feed.upstream(), row.key()))) continue;
-            if (jobs.main().hasTable(feed.upstream())
-                    || jobs.directory()
-                            .find(job -> job.names().tables().contains(feed.upstream()))
-                            .isPresent())
-                throw RefusedException.invalid(
-                        "'%s' is a copy of '%s'. Erase the key in that table, which erases the copy too"
-                                .formatted(row.table(), feed.upstream()));
-        }
-    }
 
     /**
      * Whether the table is a copy that gets all changes of its original. The feed then deletes an erased row, and a row that is
@@ -113,14 +68,14 @@ final class FedRows {
         }
     }
 
-    /** Whether nothing in the upstream holds the keys any more, and the follower has all that it has sent. */
-    static boolean hasEnded(KeyHolder.UpstreamErasure erasure, Tidetable follower) {
+    /** Whether the erasure's job passes the test or has gone, and the follower has all that the job has sent. */
+    static boolean isFedOnce(KeyHolder.UpstreamErasure erasure, Tidetable follower, Predicate<Tidetable> test) {
         try {
             Tidetable main = follower.job(JobDirectory.MAIN);
             Futures.await(main.refresh());
             if (main.map().jobs().wasRemoved(erasure.job())) return true;
             Tidetable upstream = follower.job(erasure.jobName());
-            if (!upstream.erasure(erasure.number()).waitsFor().isEmpty()) return false;
+            if (!test.test(upstream)) return false;
             awaitFed(follower, upstream, upstream.session().sync());
             return true;
         } catch (RefusedException e) {
@@ -137,17 +92,5 @@ final class FedRows {
                 .filter(page -> page.next().completeEpoch() >= epoch
                         && page.records().stream().allMatch(next -> next.epoch() > epoch))
                 .isPresent();
-    }
-
-    private static List<String> copiesOf(String table, JobClients jobs) {
-        List<Tidetable> followers = new ArrayList<>(List.of(jobs.main()));
-        for (NamedJob job : jobs.directory().jobs())
-            if (job.names().follows().contains(Feeds.outputOf(table))) followers.add(Futures.await(jobs.of(job)));
-        followers.forEach(job -> Futures.await(job.refresh()));
-        return followers.stream()
-                .flatMap(job -> job.map().catalog().feeds().followed().stream())
-                .filter(feed -> feed.fillsCopy() && feed.upstream().equals(table))
-                .map(Feed::copy)
-                .toList();
     }
 }

@@ -1,5 +1,7 @@
 package io.tidetable.client.internal.admin;
 
+import static java.util.function.Predicate.not;
+
 import io.tidetable.client.Erasure;
 import io.tidetable.client.Futures;
 import io.tidetable.client.JobId;
@@ -7,6 +9,8 @@ import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.TidetableException;
+import io.tidetable.client.internal.admin.Eraser.Upstreams;
 import io.tidetable.client.internal.jobs.JobClients;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.wire.AdminRequest;
@@ -17,23 +21,43 @@ import io.tidetable.wire.erasure.KeyHolder;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JobNames;
 import io.tidetable.wire.jobs.JointErasure;
+import io.tidetable.wire.jobs.JointErasure.Part;
 import io.tidetable.wire.jobs.NamedJob;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Runs an erasure in every job. One that has none of the rows may still have the keys in its history, from its events or its feeds. */
+/**
+ * Runs an erasure in every job. One that has none of the rows may still have the keys in its history, from its events or its feeds.
+ * A job that cannot begin its part is awaited, and the controller of main begins that part later. An instance serves one call.
+ */
 public final class JointEraser {
+    private static final String AWAITED = "a job that does not serve, or whose feeds are paused or behind";
+
+    private record Listed(JobId id, JobNames names) {
+        String name() {
+            return id.name();
+        }
+
+        long number() {
+            return id.number();
+        }
+
+        List<Part> partsAmong(List<Part> parts) {
+            return parts.stream().filter(part -> part.job() == number()).toList();
+        }
+    }
+
+    private final JobOutages outages = new JobOutages();
+    private final JobOutages stalledFeeds = new JobOutages();
     private final Tidetable asker;
     private final JobClients jobs;
     private final Function<Tidetable, Dispatcher> dispatchers;
@@ -44,151 +68,182 @@ public final class JointEraser {
         this.dispatchers = dispatchers;
     }
 
-    public Erasure erase(List<RowKey> rows) {
+    public Erasure erase(List<RowKey> named) {
         Futures.await(jobs.main().refresh());
-        if (jobs.directory().jobs().isEmpty() || rows.isEmpty())
-            return eraser(asker).erase(rows, List.of());
-        Map<String, List<RowKey>> byJob = byJob(rows);
-        FedRows.requireOriginals(byJob.values().stream().flatMap(List::stream).toList(), asker, jobs);
-        Map<Tidetable, Erasure> begun = new LinkedHashMap<>();
-        for (String name : inOrder(byJob.keySet())) {
-            List<RowKey> own = byJob.getOrDefault(name, keysAlone(rows));
+        if (jobs.directory().jobs().isEmpty() || named.isEmpty())
+            return eraser(asker).erase(named, Upstreams.NONE, true);
+        var rows = new ErasedRows(named, asker, jobs, outages);
+        rows.requireOriginals();
+        Set<String> owners = rows.owners();
+        List<Part> parts = new ArrayList<>();
+        Map<JobId, Erasure> begun = new LinkedHashMap<>();
+        for (Listed job : upstreamFirst()) {
+            List<RowKey> own = rows.in(job.name());
             if (own.isEmpty()) continue;
+            if (owners.stream().allMatch(owner -> outages.of(owner).isPresent())) break;
             try {
-                Tidetable job = asker.job(name);
-                begun.put(job, eraser(job).erase(own, awaitUpstreams(job, begun)));
-            } catch (RefusedException | OutcomeUnknownException e) {
-                if (begun.isEmpty()) throw e;
-                List<String> done =
-                        begun.keySet().stream().map(job -> job.jobId().name()).toList();
-                throw new OutcomeUnknownException(
-                        "the erasure goes on in the jobs %s, but stopped at job '%s', so run it again: %s"
-                                .formatted(done, name, e.getMessage()),
-                        null);
+                Optional<Upstreams> upstreams = awaitUpstreams(job, parts);
+                // Named rows go at once. They go again when the feeds, which may bring them back, have caught up.
+                if (upstreams.isPresent() || owners.contains(job.name()))
+                    begin(job, own, upstreams.orElse(Upstreams.NONE), true, parts)
+                            .ifPresent(part -> begun.put(job.id, part));
+                if (upstreams.isEmpty() || !begun.containsKey(job.id)) parts.add(Part.awaited(job.number()));
+            } catch (RefusedException e) {
+                throw stopped(job.name(), e, begun.keySet());
             }
         }
-        return joined(number(begun), begun);
+        for (String owner : owners)
+            if (outages.of(owner).isPresent())
+                throw stopped(owner, outages.of(owner).orElseThrow(), begun.keySet());
+        // An erasure in main alone keeps its own number.
+        if (asker.jobId().isMain() && parts.size() == 1 && begun.containsKey(asker.jobId()))
+            return joined(parts.get(0).erasure(), begun, parts);
+        long number = ThreadLocalRandom.current().nextLong(JointErasure.FIRST_NUMBER, 2 * JointErasure.FIRST_NUMBER);
+        List<RowKey> shared = acrossJobs(named);
+        record(new JointErasure(number, parts, shared.size()), shared);
+        return joined(number, begun, parts);
     }
 
     public Erasure.Progress progress(long number) {
         if (number < JointErasure.FIRST_NUMBER) return eraser(asker).progress(number);
+        Reply.ErasureParts joint = fetch(number);
         int partitions = 0;
         Set<String> nodes = new TreeSet<>();
-        List<String> waitsFor = new ArrayList<>();
-        boolean needsKeys = false;
-        for (Map.Entry<Tidetable, Long> part : parts(number).entrySet()) {
-            Erasure.Progress progress = eraser(part.getKey()).progress(part.getValue());
-            partitions += progress.partitions();
-            nodes.addAll(progress.nodes());
-            waitsFor.addAll(inJob(part.getKey().jobId(), progress.waitsFor()));
-            needsKeys |= progress.needsKeys();
+        Set<String> waitsFor = new LinkedHashSet<>();
+        boolean needsKeys = joint.needsKeys();
+        for (Listed job : upstreamFirst()) {
+            for (Part part : job.partsAmong(joint.erasure().parts())) {
+                Erasure.Progress progress = Optional.of(part)
+                        .filter(not(Part::isAwaited))
+                        .flatMap(own ->
+                                outages.attempt(job.name(), () -> eraser(job).progress(own.erasure())))
+                        .orElse(new Erasure.Progress(0, List.of(), List.of(AWAITED), false));
+                partitions += progress.partitions();
+                nodes.addAll(progress.nodes());
+                waitsFor.addAll(inJob(job.id, progress.waitsFor()));
+                needsKeys |= progress.needsKeys();
+            }
         }
-        return new Erasure.Progress(partitions, List.copyOf(nodes), waitsFor, needsKeys);
+        return new Erasure.Progress(partitions, List.copyOf(nodes), List.copyOf(waitsFor), needsKeys);
     }
 
-    public void resume(long number, List<RowKey> rows) {
-        Map<Tidetable, Long> parts = number < JointErasure.FIRST_NUMBER ? Map.of(asker, number) : parts(number);
-        Map<String, List<RowKey>> byJob = byJob(rows);
-        parts.forEach((job, own) ->
-                eraser(job).resume(own, byJob.getOrDefault(job.jobId().name(), keysAlone(rows))));
-    }
-
-    private Map<String, List<RowKey>> byJob(List<RowKey> rows) {
-        return FedRows.withCopies(rows, jobs).stream()
-                .collect(Collectors.groupingBy(
-                        row -> asker.jobOf(row.table()).jobId().name()));
-    }
-
-    /**
-     * What to erase in a job that has none of the rows: their keys, in the one table that every job has. A dead letter's own key
-     * means nothing in another job.
-     */
-    private static List<RowKey> keysAlone(List<RowKey> rows) {
-        return rows.stream()
-                .filter(row -> !row.table().equals(Catalog.DEAD_LETTERS))
-                .map(row -> new RowKey(Catalog.DEAD_LETTERS, row.key()))
-                .toList();
-    }
-
-    /**
-     * The jobs' names, each after the jobs that it follows. The owners of the rows come as early as that allows, so that a job which
-     * is down keeps only its followers' rows from being erased.
-     */
-    private List<String> inOrder(Set<String> owners) {
-        Map<String, JobNames> all = new LinkedHashMap<>();
-        all.put(JobDirectory.MAIN, jobs.main().map().catalog().names());
-        for (NamedJob job : jobs.directory().jobs()) if (!job.isStarting()) all.put(job.name(), job.names());
-        Set<String> needed = new HashSet<>(owners);
-        var sorted = JobDirectory.upstreamFirst(all.entrySet(), Map.Entry::getValue);
-        for (int i = sorted.size() - 1; i >= 0; i--) {
-            var job = sorted.get(i);
-            if (sorted.stream()
-                    .anyMatch(next ->
-                            needed.contains(next.getKey()) && next.getValue().follows(job.getValue())))
-                needed.add(job.getKey());
+    public void resume(long number, List<RowKey> named) {
+        var rows = new ErasedRows(named, asker, jobs, outages);
+        if (number < JointErasure.FIRST_NUMBER) {
+            eraser(asker).resume(number, rows.in(asker.jobId().name()));
+            return;
         }
-        // Maps of different ages can show a cycle, whose jobs the sorting leaves out.
-        return Stream.of(sorted.stream().map(Map.Entry::getKey).toList(), all.keySet(), owners)
-                .flatMap(Collection::stream)
-                .distinct()
-                .sorted(Comparator.comparing(name -> !needed.contains(name)))
-                .toList();
+        Reply.ErasureParts joint = fetch(number);
+        if (joint.needsKeys()) {
+            Eraser.requireRows(number, joint.erasure().namedRows(), acrossJobs(named));
+            advance(joint.erasure(), acrossJobs(named), true);
+        }
+        for (Listed job : upstreamFirst())
+            for (Part part : job.partsAmong(joint.erasure().parts()))
+                if (!part.isAwaited())
+                    outages.attempt(job.name(), () -> eraser(job).progress(part.erasure()))
+                            .filter(Erasure.Progress::needsKeys)
+                            .ifPresent(needy -> eraser(job).resume(part.erasure(), rows.in(job.name())));
     }
 
-    /** Waits until the job's feeds have passed the erasures of its upstreams, and returns those erasures. */
-    private static List<KeyHolder> awaitUpstreams(Tidetable job, Map<Tidetable, Erasure> begun) {
-        Futures.await(job.refresh());
-        List<KeyHolder> upstreams = new ArrayList<>();
-        begun.forEach((upstream, erasure) -> {
-            if (!job.map().catalog().names().follows(upstream.map().catalog().names())) return;
-            FedRows.awaitFed(job, upstream, erasure.number());
-            upstreams.add(new KeyHolder.UpstreamErasure(
-                    upstream.jobId().number(), upstream.jobId().name(), erasure.number()));
-        });
-        return upstreams;
+    /** Takes each of the asker's pending erasures as far as it can go now. Only main has those that wait for other jobs. */
+    public void advanceAll() {
+        eraser(asker).advanceAll();
+        for (JointErasure.WithRows awaiting : eraser(asker).pending().awaiting())
+            advance(awaiting.erasure(), Eraser.keysOf(awaiting.rows()), false);
     }
 
-    /** An erasure in main alone keeps its own number. */
-    private long number(Map<Tidetable, Erasure> begun) {
-        if (asker.jobId().isMain() && begun.keySet().equals(Set.of(asker)))
-            return begun.values().iterator().next().number();
-        var joint = new JointErasure(
-                ThreadLocalRandom.current().nextLong(JointErasure.FIRST_NUMBER, 2 * JointErasure.FIRST_NUMBER),
-                begun.entrySet().stream()
-                        .map(part -> new JointErasure.Part(
-                                part.getKey().jobId().number(), part.getValue().number()))
-                        .toList());
-        eraser(jobs.main()).ask(Reply.Done.class, id -> new AdminRequest.RecordJointErasure(id, joint));
-        return joint.number();
+    /** @param givesRows whether the controller lacks the rows */
+    private void advance(JointErasure joint, List<RowKey> named, boolean givesRows) {
+        var rows = ErasedRows.later(named, asker, jobs, outages);
+        List<Part> parts = new ArrayList<>(joint.parts());
+        parts.removeIf(part -> part.isAwaited() && jobs.directory().wasRemoved(part.job()));
+        for (Listed job : upstreamFirst()) {
+            if (!joint.awaited().contains(job.number())) continue;
+            boolean wasHeard = job.partsAmong(parts).size() > 1;
+            awaitUpstreams(job, parts)
+                    .flatMap(upstreams -> begin(job, rows.in(job.name()), upstreams, wasHeard, parts))
+                    .ifPresent(part -> parts.remove(Part.awaited(job.number())));
+        }
+        if (givesRows || !parts.equals(joint.parts()))
+            record(new JointErasure(joint.number(), parts, joint.namedRows()), named);
+    }
+
+    /** Adds the job's new part to those. Empty if the job does not serve. */
+    private Optional<Erasure> begin(
+            Listed job, List<RowKey> rows, Upstreams upstreams, boolean isHeard, List<Part> parts) {
+        Optional<Erasure> begun = outages.attempt(job.name(), () -> eraser(job).erase(rows, upstreams, isHeard));
+        begun.ifPresent(erasure -> parts.add(new Part(job.number(), erasure.number())));
+        return begun;
+    }
+
+    /** Waits until the job's feeds have passed the erasures of its upstreams, and returns those erasures. Empty if they do not get so far. */
+    private Optional<Upstreams> awaitUpstreams(Listed job, List<Part> parts) {
+        if (outages.of(job.name()).isPresent()) return Optional.empty();
+        List<KeyHolder.UpstreamErasure> upstreams = new ArrayList<>();
+        for (Listed upstream : upstreamFirst()) {
+            if (!job.names.follows(upstream.names)) continue;
+            for (Part part : upstream.partsAmong(parts)) {
+                if (part.isAwaited()) return Optional.empty();
+                upstreams.add(new KeyHolder.UpstreamErasure(upstream.number(), upstream.name(), part.erasure()));
+            }
+        }
+        return outages.attempt(job.name(), () -> eraser(job))
+                .flatMap(eraser -> stalledFeeds.attempt(job.name(), () -> eraser.awaitFeeds(upstreams)));
     }
 
     /** A job that has been removed has no part any more, since its files go whole. */
-    private Map<Tidetable, Long> parts(long number) {
-        JointErasure joint = eraser(jobs.main())
-                .ask(Reply.ErasureParts.class, id -> new Request.GetJointErasure(id, number))
-                .erasure();
-        Futures.await(jobs.main().refresh());
-        Map<Tidetable, Long> parts = new LinkedHashMap<>();
-        for (JointErasure.Part part : joint.parts()) {
-            if (part.job() == JobDirectory.MAIN_NUMBER) parts.put(jobs.main(), part.erasure());
-            jobs.directory()
-                    .numbered(part.job())
-                    .ifPresent(job -> parts.put(Futures.await(jobs.of(job)), part.erasure()));
-        }
-        return parts;
+    private List<Listed> upstreamFirst() {
+        List<Listed> all = new ArrayList<>(List.of(
+                new Listed(jobs.main().jobId(), jobs.main().map().catalog().names())));
+        for (NamedJob job : jobs.directory().jobs())
+            if (!job.isStarting()) all.add(new Listed(new JobId(job.number(), job.name()), job.names()));
+        // Maps of different ages can show a cycle, whose jobs the sorting leaves out.
+        return Stream.concat(JobDirectory.upstreamFirst(all, Listed::names).stream(), all.stream())
+                .distinct()
+                .toList();
     }
 
-    private static Erasure joined(long number, Map<Tidetable, Erasure> begun) {
+    /** A dead letter's key means nothing in another job, and no feed brings the letter back. */
+    private static List<RowKey> acrossJobs(List<RowKey> named) {
+        return named.stream()
+                .filter(row -> !row.table().equals(Catalog.DEAD_LETTERS))
+                .distinct()
+                .toList();
+    }
+
+    private static TidetableException stopped(String job, TidetableException cause, Set<JobId> begun) {
+        if (begun.isEmpty()) return cause;
+        return new OutcomeUnknownException(
+                "the erasure goes on in the jobs %s, but not in job '%s', so run it again: %s"
+                        .formatted(begun.stream().map(JobId::name).toList(), job, cause.getMessage()),
+                null);
+    }
+
+    private void record(JointErasure joint, List<RowKey> named) {
+        var rows = Eraser.toKeep(joint.awaited().isEmpty() ? List.of() : named);
+        eraser(jobs.main()).ask(Reply.Done.class, id -> new AdminRequest.RecordJointErasure(id, joint, rows));
+    }
+
+    private Reply.ErasureParts fetch(long number) {
+        Reply.ErasureParts joint =
+                eraser(jobs.main()).ask(Reply.ErasureParts.class, id -> new Request.GetJointErasure(id, number));
+        Futures.await(jobs.main().refresh());
+        return joint;
+    }
+
+    private Erasure joined(long number, Map<JobId, Erasure> begun, List<Part> parts) {
         List<String> keptIn = new ArrayList<>();
         List<String> keptLetters = new ArrayList<>();
         List<String> waitsFor = new ArrayList<>();
-        begun.forEach((client, erasure) -> {
-            JobId job = client.jobId();
+        begun.forEach((job, erasure) -> {
             for (String table : erasure.keptIn())
                 keptIn.addAll(table.equals(Catalog.DEAD_LETTERS) ? inJob(job, List.of(table)) : List.of(table));
             keptLetters.addAll(inJob(job, erasure.keptLetters()));
             waitsFor.addAll(inJob(job, erasure.waitsFor()));
         });
+        for (Listed job : upstreamFirst())
+            if (parts.contains(Part.awaited(job.number()))) waitsFor.addAll(inJob(job.id, List.of(AWAITED)));
         return new Erasure(
                 number,
                 begun.values().stream().mapToInt(Erasure::rows).sum(),
@@ -206,7 +261,11 @@ public final class JointEraser {
                         .toList();
     }
 
+    private Eraser eraser(Listed job) {
+        return eraser(asker.job(job.name()));
+    }
+
     private Eraser eraser(Tidetable job) {
-        return new Eraser(job, dispatchers.apply(job));
+        return new Eraser(job, dispatchers);
     }
 }

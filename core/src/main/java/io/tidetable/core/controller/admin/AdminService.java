@@ -62,7 +62,7 @@ public final class AdminService {
         if (forward.request() instanceof Request.GetPurge get) call.answer(purges.progress(get));
         else if (forward.request() instanceof Request.GetErasures get) call.answer(purges.pending(get));
         else if (forward.request() instanceof Request.GetTicket get) call.answer(tickets.issue(get.id()));
-        else if (forward.request() instanceof Request.GetJointErasure get) call.answer(directory.erasure(get));
+        else if (forward.request() instanceof Request.GetJointErasure get) call.answer(purges.parts(get));
         else if (waiting.size() < MAX_WAITING) waiting.add(call);
         else
             call.answer(new Reply.Refused(forward.request().id(), Refusal.BUSY, "too many admin requests are waiting"));
@@ -139,8 +139,7 @@ public final class AdminService {
             case AdminRequest.Pause pause -> deploys.pause(call, pause.paused());
             case AdminRequest.AddJob add -> directory.add(call, add);
             case AdminRequest.ChangeJob change -> directory.change(call, change.change());
-            case AdminRequest.RecordJointErasure record ->
-                call.propose(new Decision.RecordJointErasure(record.erasure()));
+            case AdminRequest.RecordJointErasure record -> purges.record(call, record);
             case AdminRequest.DropTable drop -> deploys.dropTable(call, drop);
             case AdminRequest.GetKeyFields get -> {
                 // Loading the job runs its code, which may hang or fail, so other requests do not wait for it.

@@ -10,9 +10,6 @@ import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
-import io.tidetable.wire.Refusal;
-import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
 import io.tidetable.wire.jobs.JobChange;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JobNames;
@@ -81,14 +78,6 @@ final class DirectoryChanges {
 
     void change(AdminCall call, JobChange change) {
         call.propose(new Decision.ChangeJob(change), () -> directory().objectionTo(change, namesOfMain()));
-    }
-
-    Reply erasure(Request.GetJointErasure get) {
-        return state.namedJobs()
-                .erasure(get.number())
-                .<Reply>map(erasure -> new Reply.ErasureParts(get.id(), erasure))
-                .orElseGet(() ->
-                        new Reply.Refused(get.id(), Refusal.INVALID, "there has been no erasure " + get.number()));
     }
 
     private JobDirectory directory() {

@@ -1,5 +1,7 @@
 package io.tidetable.core.controller.admin;
 
+import static java.util.function.Predicate.not;
+
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.wire.AdminRequest;
@@ -7,11 +9,13 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.erasure.ErasureState;
+import io.tidetable.wire.jobs.JointErasure;
 import io.tidetable.wire.view.Problem;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Starts the purges of history that erasures ask for, records the erasures that must wait, and says how far each has got. */
 final class PurgeRequests {
@@ -21,7 +25,7 @@ final class PurgeRequests {
     private final ClusterState state;
 
     /**
-     * By number, the rows of the erasures that wait for records in event time, which must be deleted once more. The control
+     * By number, the rows of the erasures that wait for records in event time, or for a job. The control
      * log cannot be purged, so they are in memory only, and a new controller needs them from the caller again.
      */
     private final Map<Long, List<ErasureState.Row>> rows = new HashMap<>();
@@ -48,18 +52,26 @@ final class PurgeRequests {
         else if (known.isEmpty() && state.purges().pending().count() >= MAX_PENDING)
             call.refuse(MAX_PENDING + " erasures are pending; give many keys to each");
         else {
-            remember(next, request.rows());
+            remember(next.number(), next.waitingRecords().isPresent() ? request.rows() : List.of());
             if (repeats) call.done();
             else call.propose(new Decision.RecordErasure(next));
         }
     }
 
-    private void remember(ErasureState erasure, List<ErasureState.Row> given) {
-        rows.remove(erasure.number());
+    void record(AdminCall call, AdminRequest.RecordJointErasure request) {
+        JointErasure next = state.namedJobs()
+                .erasure(request.erasure().number())
+                .map(request.erasure()::mergedWith)
+                .orElse(request.erasure());
+        remember(next.number(), next.awaited().isEmpty() ? List.of() : request.rows());
+        call.propose(new Decision.RecordJointErasure(request.erasure()));
+    }
+
+    private void remember(long number, List<ErasureState.Row> given) {
+        rows.remove(number);
         long bytes =
                 rows.values().stream().mapToLong(ErasureState.Row::bytesOf).sum() + ErasureState.Row.bytesOf(given);
-        if (erasure.waitingRecords().isPresent() && !given.isEmpty() && bytes <= ErasureState.MAX_ROW_BYTES)
-            rows.put(erasure.number(), given);
+        if (!given.isEmpty() && bytes <= ErasureState.MAX_ROW_BYTES) rows.put(number, given);
     }
 
     Reply pending(Request.GetErasures get) {
@@ -71,7 +83,20 @@ final class PurgeRequests {
                         .map(erasure ->
                                 new Reply.PendingErasure(erasure, rows.getOrDefault(erasure.number(), List.of())))
                         .toList(),
-                state.purges().wanted());
+                state.purges().wanted(),
+                state.namedJobs()
+                        .awaitingErasures()
+                        .filter(not(this::needsKeys))
+                        .map(joint -> new JointErasure.WithRows(joint, rows.getOrDefault(joint.number(), List.of())))
+                        .toList());
+    }
+
+    Reply parts(Request.GetJointErasure get) {
+        return state.namedJobs()
+                .erasure(get.number())
+                .<Reply>map(erasure -> new Reply.ErasureParts(get.id(), erasure, needsKeys(erasure)))
+                .orElseGet(() ->
+                        new Reply.Refused(get.id(), Refusal.INVALID, "there has been no erasure " + get.number()));
     }
 
     Reply progress(Request.GetPurge get) {
@@ -84,14 +109,21 @@ final class PurgeRequests {
 
     /** For the status: the erasures that will not end until somebody acts. */
     List<Problem> notes() {
-        return state.purges()
-                .pending()
-                .filter(this::needsKeys)
+        return Stream.concat(
+                        state.purges().pending().filter(this::needsKeys).map(ErasureState::number),
+                        state.namedJobs()
+                                .awaitingErasures()
+                                .filter(this::needsKeys)
+                                .map(JointErasure::number))
                 .limit(MAX_NOTES)
-                .map(erasure ->
-                        Problem.Code.ERASURE.note("erasure %d needs its keys again: run erase TABLES KEYS --resume %<d"
-                                .formatted(erasure.number())))
+                .map(number -> Problem.Code.ERASURE.note(
+                        "erasure %d needs its keys again: run erase TABLES KEYS --resume %<d".formatted(number)))
                 .toList();
+    }
+
+    private boolean needsKeys(JointErasure erasure) {
+        return !rows.containsKey(erasure.number())
+                && !erasure.awaited().stream().allMatch(state.namedJobs().directory()::wasRemoved);
     }
 
     private boolean needsKeys(ErasureState erasure) {
