@@ -29,8 +29,7 @@ record Chain(Teams teams, Tidetable client, Path jar, String main) implements Au
     private static final Pattern SKIP = Pattern.compile("feed\\.seen\\.skip=\\d+");
 
     static Chain start(Path folder, String main) throws IOException {
-        Teams teams =
-                Teams.start(folder, options -> options.with("interval", "250ms").with("stall-after", "10s"));
+        Teams teams = Teams.start(folder, options -> options.with("stall-after", "10s"));
         return new Chain(teams, teams.connect(), LedgerJob.writeJar(ChainJob.class, folder.resolve("chain.jar")), main);
     }
 

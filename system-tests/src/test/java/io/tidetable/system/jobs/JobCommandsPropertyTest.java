@@ -46,7 +46,7 @@ class JobCommandsPropertyTest {
     private static final int KEYS_IN_A_READ = 1000;
 
     /** Each follower may lag by two intervals without a mark. */
-    private static final Duration UNMARKED_LAG = Duration.ofMillis(2 * 250);
+    private static final Duration UNMARKED_LAG = Duration.ofSeconds(1);
 
     private enum Step {
         CHANGE_COPY,

@@ -25,7 +25,7 @@ import redis.clients.jedis.exceptions.JedisDataException;
 
 /** Long-lived clients that write to each table by each way, and tell the model. Every key starts with its table's name and a dash. */
 final class Writers implements AutoCloseable {
-    private static final Duration REST = Duration.ofMillis(200);
+    private static final Duration REST = Duration.ofMillis(700);
 
     enum Way {
         JAVA_UPDATE,
