@@ -372,7 +372,7 @@ public final class Client implements Tidetable {
                 .thenApply(reply -> new String(reply.text(), StandardCharsets.UTF_8));
     }
 
-    public JointEraser erasures() {
+    private JointEraser erasures() {
         return new JointEraser(this, jobs, job -> ((Client) job).dispatcher);
     }
 
@@ -389,7 +389,7 @@ public final class Client implements Tidetable {
 
     @Override
     public Admin admin() {
-        return new ClientAdmin(this, dispatcher);
+        return new ClientAdmin(this, dispatcher, this::erasures);
     }
 
     @Override

@@ -7,7 +7,6 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
 import io.tidetable.client.Where;
-import io.tidetable.client.internal.Client;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.net.NodeCall;
 import io.tidetable.client.internal.produce.SendCall;
@@ -41,6 +40,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /** Admin calls, which any node passes on to the controller. */
 public final class ClientAdmin implements Admin {
@@ -52,9 +52,11 @@ public final class ClientAdmin implements Admin {
 
     private final Tidetable client;
     private final Dispatcher dispatcher;
+    private final Supplier<JointEraser> erasers;
 
-    public ClientAdmin(Tidetable client, Dispatcher dispatcher) {
+    public ClientAdmin(Tidetable client, Dispatcher dispatcher, Supplier<JointEraser> erasers) {
         this.client = client;
+        this.erasers = erasers;
         this.dispatcher = dispatcher;
     }
 
@@ -215,7 +217,7 @@ public final class ClientAdmin implements Admin {
 
     @Override
     public void advanceErasures() {
-        ((Client) client).erasures().advanceAll();
+        erasers.get().advanceAll();
     }
 
     @Override

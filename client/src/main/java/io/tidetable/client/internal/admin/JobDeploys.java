@@ -58,7 +58,7 @@ public final class JobDeploys implements Jobs {
         this.jobs = jobs;
         this.dispatcher = dispatcher;
         main = jobs.main();
-        admin = new ClientAdmin(main, dispatcher);
+        admin = (ClientAdmin) main.admin();
     }
 
     @Override
