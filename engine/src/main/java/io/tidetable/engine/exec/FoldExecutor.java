@@ -1,5 +1,6 @@
 package io.tidetable.engine.exec;
 
+import io.tidetable.engine.heap.JobHeapError;
 import io.tidetable.api.Changes;
 import io.tidetable.core.spi.engine.EncodedUpdates;
 import io.tidetable.core.spi.engine.EpochRun;
@@ -292,6 +293,8 @@ final class FoldExecutor {
             Throwable failure = context.attempt(record, row, probe, seed);
             if (failure != null && task.replaying)
                 failure = attemptWithMoreRoom(failure, context, record, row, probe, seed);
+            else if (failure instanceof JobHeapError lack && lack.isCrowdedOut())
+                failure = attemptInTurn(context, record, row, probe, seed);
             if (failure == null) {
                 if (feed != null) feed.written(row, Changes.Cause.FOLD);
                 row.commit();
@@ -371,6 +374,11 @@ final class FoldExecutor {
         return JobFrames.ranOutOfMemory(first) ? HeapTurns.attempt(attempt) : attempt.get();
     }
 
+    private @Nullable Throwable attemptInTurn(StageContext context, Slots record, RowEditor row, long probe, long seed) {
+        undo(row);
+        return HeapTurns.attemptOnce(() -> context.attempt(record, row, probe, seed));
+    }
+
     private void record(TaskState task, int run, int from, int end) {
         if (task.replaying) return;
         // Reading the clock would cost as much as packing a record.
@@ -384,14 +392,17 @@ final class FoldExecutor {
     private void check(Plan.Stage stage, Slots record, RowEditor row, StageContext context, long probe, long seed) {
         untilCheck = watchdog.checkEvery - 1;
         long[] digests = new long[2];
+        boolean lackedHeap = false;
         Origins.Treatment usual = shuffle.treatment;
         shuffle.treatment = Origins.Treatment.MUTE;
         for (int run = 0; run < digests.length; run++) {
-            digests[run] = context.attempt(record, row, probe, seed) == null ? row.digest() : 0;
+            Throwable failure = context.attempt(record, row, probe, seed);
+            digests[run] = failure == null ? row.digest() : 0;
+            lackedHeap |= failure instanceof OutOfMemoryError;
             undo(row);
         }
         shuffle.treatment = usual;
-        if (digests[0] != digests[1]) watchdog.notDeterministic(version, activity.describe(), stage, context.epoch());
+        if (digests[0] != digests[1] && !lackedHeap) watchdog.notDeterministic(version, activity.describe(), stage, context.epoch());
     }
 
     private void reject(TaskState task, Plan.Stage stage, Slots record, Throwable failure) {

@@ -45,6 +45,7 @@ public final class HeapBudget {
 
     private long checkedBytes;
     private int refusals;
+    private boolean queued;
 
     public static HeapBudget ofThisThread() {
         return CURRENT.get();
@@ -61,6 +62,7 @@ public final class HeapBudget {
         try {
             return work.get();
         } finally {
+            if (queued) leaveQueue();
             reserve = before;
             CURRENT.set(outer);
         }
@@ -69,6 +71,12 @@ public final class HeapBudget {
     public void nextRecord() {
         startBytes = UNKNOWN;
         refusals = 0;
+        if (queued) leaveQueue();
+    }
+
+    private void leaveQueue() {
+        queued = false;
+        HeapQueue.end(this);
     }
 
     /** An allocation has been refused. The record fails even if its code catches the error, since a replay may have room. */
@@ -82,13 +90,13 @@ public final class HeapBudget {
         nextRecord();
         return thrown instanceof OutOfMemoryError
                 ? thrown
-                : new JobHeapError("the job's code ran out of heap, and caught the error");
+                : new JobHeapError("the job's code ran out of heap, and caught the error", false);
     }
 
     /** @throws JobHeapError if the job's code may not go on to allocate that much more */
     public void check(long comingBytes) {
         if (refusals > 1 && !JobFrames.isInitialisingAClass())
-            throw new JobHeapError("the job's code went on after it had run out of heap");
+            throw new JobHeapError("the job's code went on after it had run out of heap", false);
         long allocated = THREADS.getCurrentThreadAllocatedBytes();
         if (startBytes == UNKNOWN) startBytes = allocated;
         // The last check may have been on another thread.
@@ -97,18 +105,31 @@ public final class HeapBudget {
         long toLeave = Math.clamp(taken, Reserve.SMALL.bytes, reserve.bytes);
         if (refusals > 0 || (freeBytes() < comingBytes + toLeave && JobFrames.isInitialisingAClass()))
             toLeave = LAST_RESERVE_BYTES;
-        if (!canFree(comingBytes + toLeave)) {
-            noteRefusal();
-            throw new JobHeapError(
-                    "the job's code needs more of the heap of %d MiB than can be spared".formatted(HEAP_BYTES >> 20));
-        }
+        if (taken >= BYTES_BETWEEN_CHECKS || freeBytes() < comingBytes + toLeave) require(comingBytes, toLeave);
         checkedBytes = allocated;
     }
 
-    private boolean canFree(long bytes) {
+    private void require(long comingBytes, long toLeave) {
+        long bytes = comingBytes + toLeave;
+        var verdict = HeapQueue.Verdict.TOO_LARGE;
+        if (countsRecords && bytes <= HEAP_BYTES) {
+            queued = true;
+            verdict = HeapQueue.await(this, comingBytes, others -> canFree(bytes + others));
+        } else if (canFree(bytes)) return;
+        if (verdict == HeapQueue.Verdict.FITS) return;
+        if (verdict == HeapQueue.Verdict.TOO_LARGE && bytes <= HEAP_BYTES) {
+            clearSoftReferences();
+            if (freeBytes() >= bytes) return;
+        }
+        noteRefusal();
+        throw new JobHeapError(
+                "the job's code needs more of the heap of %d MiB than can be spared".formatted(HEAP_BYTES >> 20),
+                verdict == HeapQueue.Verdict.CROWDED_OUT);
+    }
+
+    private static boolean canFree(long bytes) {
         if (bytes > HEAP_BYTES) return false;
         if (freeBytes() < bytes) System.gc();
-        if (freeBytes() < bytes) clearSoftReferences();
         return freeBytes() >= bytes;
     }
 

@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the records that ran out of heap in a replay try again, one at a time. They fitted when they first ran, each at its own
+ * Lets records that ran out of heap try again, one at a time. Those of a replay fitted when they first ran, each at its own
  * time, but a replay folds many partitions at once.
  */
 public final class HeapTurns {
@@ -17,7 +17,16 @@ public final class HeapTurns {
 
     private HeapTurns() {}
 
-    /** Returns the last try's failure. */
+    /** For a first run that was crowded out. Other records give way to it now. */
+    public static synchronized @Nullable Throwable attemptOnce(Supplier<@Nullable Throwable> fold) {
+        return fold.get();
+    }
+
+    static boolean isTurnOfThisThread() {
+        return Thread.holdsLock(HeapTurns.class);
+    }
+
+    /** For a replay. Returns the last try's failure. */
     public static synchronized @Nullable Throwable attempt(Supplier<@Nullable Throwable> fold) {
         for (int tried = 1; ; tried++) {
             Throwable failure = fold.get();

@@ -4,7 +4,15 @@ package io.tidetable.engine.heap;
 public final class JobHeapError extends OutOfMemoryError {
     private static final long serialVersionUID = 1;
 
-    JobHeapError(String message) {
+    private final boolean crowdedOut;
+
+    JobHeapError(String message, boolean crowdedOut) {
         super(message);
+        this.crowdedOut = crowdedOut;
+    }
+
+    /** Whether other records held much of the heap, so that this one may fit when it has its turn. */
+    public boolean isCrowdedOut() {
+        return crowdedOut;
     }
 }

@@ -30,7 +30,7 @@ class GreedyJobTest {
     @BeforeAll
     static void start() throws IOException {
         Path jar = LedgerJob.writeJar(GreedyJob.class, folder.resolve("greedy.jar"));
-        var options = LocalCluster.Options.DEFAULTS.with("partitions", 8).with("empty-main", true);
+        var options = LocalCluster.Options.DEFAULTS.with("partitions", 8).with("empty-main", true).with("workers", 4);
         teams = new Teams(
                 LocalCluster.start(folder.resolve("cluster"), options, List.of("env", "_JAVA_OPTIONS=-Xmx512m")), jar);
         teams.run("job", "deploy", jar).json();
@@ -59,6 +59,18 @@ class GreedyJobTest {
                     .containsEntry("beside " + way, 1L)
                     .doesNotContainKey(way);
             assertThat(letters()).isEqualTo(before + 1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"scratch", "scratch in parts"})
+    void recordsThatFitOnlyOneAtATimeAreAllFolded(String way) throws IOException {
+        List<String> keys = IntStream.range(0, 24).mapToObj(n -> way + n).toList();
+        try (Tidetable client =
+                Tidetable.connect(teams.cluster().clientOptions().withTimeout(Teams.PATIENCE))) {
+            Teams.add(client, way, 0, keys, 1).join();
+
+            assertThat(Teams.sums(client, "sums").keySet()).containsAll(keys);
         }
     }
 

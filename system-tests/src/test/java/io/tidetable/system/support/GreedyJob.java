@@ -1,5 +1,7 @@
 package io.tidetable.system.support;
 
+import java.util.concurrent.locks.LockSupport;
+import java.time.Duration;
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import java.lang.invoke.MethodHandles;
@@ -35,6 +37,7 @@ public final class GreedyJob implements Job {
         Map<Long, String> entries = new HashMap<>();
         List<byte[]> blocks = new ArrayList<>(way.equals("presized") ? HUGE : 0);
         if (way.startsWith("model")) return 1 + Model.WEIGHTS[0];
+        if (way.startsWith("scratch")) return useScratch(way.startsWith("scratch in parts") ? 2000 : 1);
         switch (way) {
             case "array" -> blocks.add(new byte[HUGE]);
             case "cube" -> {
@@ -64,6 +67,14 @@ public final class GreedyJob implements Job {
             default -> {}
         }
         return 1 + entries.size() + blocks.size();
+    }
+
+    /** One such record fits in the heap, and two do not. */
+    private static int useScratch(int parts) {
+        List<byte[]> scratch = new ArrayList<>();
+        while (scratch.size() < parts) scratch.add(new byte[(int) (Runtime.getRuntime().maxMemory() / 5 * 2 / parts)]);
+        LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+        return 1 + scratch.getFirst()[0];
     }
 
     private static void crash() {
