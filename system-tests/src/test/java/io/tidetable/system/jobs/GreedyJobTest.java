@@ -95,6 +95,12 @@ class GreedyJobTest {
                 .containsPattern("heap|exit code 1");
     }
 
+    @Test
+    void aJobMayTakeSecondsToDefineItself() {
+        assertThat(teams.run("job", "deploy", teams.jar(), "--param", "define=slow").json().toString())
+                .contains("slow");
+    }
+
     private static int letters() {
         return teams.run("dead-letters", "list").json().findValues("cause").size();
     }

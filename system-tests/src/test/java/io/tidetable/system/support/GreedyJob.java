@@ -1,6 +1,5 @@
 package io.tidetable.system.support;
 
-import java.util.concurrent.locks.LockSupport;
 import java.time.Duration;
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
@@ -62,6 +61,7 @@ public final class GreedyJob implements Job {
                         .collect(Collectors.toSet())
                         .size();
             }
+            case "slow" -> sleep(Duration.ofSeconds(8));
             case "exit" -> System.exit(1);
             case "crash" -> crash();
             default -> {}
@@ -73,8 +73,16 @@ public final class GreedyJob implements Job {
     private static int useScratch(int parts) {
         List<byte[]> scratch = new ArrayList<>();
         while (scratch.size() < parts) scratch.add(new byte[(int) (Runtime.getRuntime().maxMemory() / 5 * 2 / parts)]);
-        LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+        sleep(Duration.ofMillis(200));
         return 1 + scratch.getFirst()[0];
+    }
+
+    private static void sleep(Duration time) {
+        try {
+            Thread.sleep(time);
+        } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     private static void crash() {
