@@ -23,10 +23,11 @@ import java.util.function.Predicate;
  *
  * @param awaited the streams that must go on for the gate to open; none if it is open
  * @param silent the streams of the copies whose changes the job does not take
+ * @param starting the streams of new feeds of outputs. They may note where they start, by a batch without records.
  * @param lacksCopy whether a copy is among the feeds that have a part
  */
-public record FeedGate(List<StreamId> awaited, List<StreamId> silent, boolean lacksCopy) {
-    public static final FeedGate OPEN = new FeedGate(List.of(), List.of(), false);
+public record FeedGate(List<StreamId> awaited, List<StreamId> silent, List<StreamId> starting, boolean lacksCopy) {
+    public static final FeedGate OPEN = new FeedGate(List.of(), List.of(), List.of(), false);
 
     public static FeedGate of(ClusterState state) {
         Catalog catalog = state.job().catalog();
@@ -42,6 +43,7 @@ public record FeedGate(List<StreamId> awaited, List<StreamId> silent, boolean la
         return new FeedGate(
                 streamsOf(partial, isAwaited, catalog),
                 streamsOf(feeds, isSilent, catalog),
+                streamsOf(feeds, feed -> !feed.fillsCopy() && positionOf(feed, catalog, state).length == 0, catalog),
                 partial.getFirst().fillsCopy());
     }
 
@@ -90,7 +92,12 @@ public record FeedGate(List<StreamId> awaited, List<StreamId> silent, boolean la
         return !awaited.isEmpty();
     }
 
+    /** Whether the stream may commit anything, if only a position. */
     public boolean passes(StreamId stream) {
+        return passesRecords(stream) || starting.contains(stream);
+    }
+
+    public boolean passesRecords(StreamId stream) {
         return !isClosed() || awaited.contains(stream) || silent.contains(stream) || SinkState.isStream(stream.name());
     }
 

@@ -178,7 +178,9 @@ public final class Reads {
     /** R16: however long the interval is, epochs spread without a node that has lost its read lease or has no rows to give. */
     private long freshUntilNanos() {
         Member self = state.member(context.self().name());
-        if (self == null || !state.givesRows(self) || FeedGate.of(state).isClosed()) return Lease.never(context.now());
+        boolean loading =
+                FeedGate.of(state).isClosed() || state.job().spec().restoring().isPresent();
+        if (self == null || !state.givesRows(self) || loading) return Lease.never(context.now());
         return Math.min(lease.freshUntilNanos(), lease.readLeaseUntilNanos());
     }
 

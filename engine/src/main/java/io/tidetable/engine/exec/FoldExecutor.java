@@ -1,6 +1,5 @@
 package io.tidetable.engine.exec;
 
-import io.tidetable.engine.heap.JobHeapError;
 import io.tidetable.api.Changes;
 import io.tidetable.core.spi.engine.EncodedUpdates;
 import io.tidetable.core.spi.engine.EpochRun;
@@ -16,6 +15,7 @@ import io.tidetable.engine.guard.Watchdog;
 import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.engine.heap.HeapTurns;
 import io.tidetable.engine.heap.JobFrames;
+import io.tidetable.engine.heap.JobHeapError;
 import io.tidetable.engine.input.Gatherer;
 import io.tidetable.engine.input.RecordBatch;
 import io.tidetable.engine.input.RecordedInput;
@@ -374,7 +374,8 @@ final class FoldExecutor {
         return JobFrames.ranOutOfMemory(first) ? HeapTurns.attempt(attempt) : attempt.get();
     }
 
-    private @Nullable Throwable attemptInTurn(StageContext context, Slots record, RowEditor row, long probe, long seed) {
+    private @Nullable Throwable attemptInTurn(
+            StageContext context, Slots record, RowEditor row, long probe, long seed) {
         undo(row);
         return HeapTurns.attemptOnce(() -> context.attempt(record, row, probe, seed));
     }
@@ -402,7 +403,8 @@ final class FoldExecutor {
             undo(row);
         }
         shuffle.treatment = usual;
-        if (digests[0] != digests[1] && !lackedHeap) watchdog.notDeterministic(version, activity.describe(), stage, context.epoch());
+        if (digests[0] != digests[1] && !lackedHeap)
+            watchdog.notDeterministic(version, activity.describe(), stage, context.epoch());
     }
 
     private void reject(TaskState task, Plan.Stage stage, Slots record, Throwable failure) {

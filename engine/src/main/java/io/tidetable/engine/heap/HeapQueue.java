@@ -38,7 +38,8 @@ final class HeapQueue {
             while (!fits.test(allowedBytes())) {
                 long leftNanos = deadlineNanos - System.nanoTime();
                 if (RUNNING.isEmpty() && waiting == 1) return Verdict.TOO_LARGE;
-                if (leftNanos <= 0 || (RUNNING.isEmpty() && !HeapTurns.isTurnOfThisThread())) return Verdict.CROWDED_OUT;
+                if (leftNanos <= 0 || (RUNNING.isEmpty() && !HeapTurns.isTurnOfThisThread()))
+                    return Verdict.CROWDED_OUT;
                 if (RUNNING.isEmpty()) HeapQueue.class.notifyAll();
                 TimeUnit.NANOSECONDS.timedWait(HeapQueue.class, leftNanos);
             }

@@ -34,12 +34,16 @@ final class FeedPump implements AutoCloseable {
     private static final String OLDEST = OutputCursor.oldest().toString();
     private static final int POLLS_PER_INTERVAL = 4;
     private static final Duration RETRY = Duration.ofSeconds(1);
+    private static final String MAY_REPEAT =
+            ", since its job was restored or made anew. If that job reads some of its input a second time,"
+                    + " the feed will also repeat the records of that input, unless you restore both jobs from one backup";
 
     /**
      * @param catalog the follower's
      * @param skip the value of {@link Feed#skipParameter}
+     * @param paused whether the follower is. The feed then only notes its {@link FeedStart}.
      */
-    record Task(Feed feed, Catalog catalog, String skip, Duration interval) {}
+    record Task(Feed feed, Catalog catalog, String skip, Duration interval, boolean paused) {}
 
     /** The feed cannot go on as it is. */
     private static final class Stuck extends RuntimeException {
@@ -96,12 +100,22 @@ final class FeedPump implements AutoCloseable {
 
     private void pump(Tidetable follower, Tidetable upstream) {
         var stream = new FeedStream(follower, feed);
+        if (!feed.fillsCopy() && stream.start().isEmpty()) {
+            stream.send(FeedStart.note(upstream, feed));
+            stream = new FeedStream(follower, feed);
+        }
+        if (task.paused) {
+            problem = Optional.empty();
+            close();
+        } else resume(follower, upstream, stream);
+    }
+
+    private void resume(Tidetable follower, Tidetable upstream, FeedStream stream) {
         FeedPosition.Origin origin = originOf(upstream.map());
         Optional<FeedPosition> start = stream.start()
                 .filter(at ->
                         origin.continues(at.origin(), feed) && !at.cursor().isEmpty());
-        Optional<OutputCursor> resumed = start.map(at -> OutputCursor.parse(at.cursor()))
-                .filter(cursor -> read(upstream, cursor, 1).missed().isEmpty());
+        Optional<OutputCursor> resumed = start.flatMap(at -> FeedStart.cursor(upstream, feed, at));
         OutputCursor cursor = resumed.orElseGet(
                 () -> feed.fillsCopy() ? load(follower, upstream, stream, origin) : oldest(stream, upstream, origin));
         lag.sent(stream.offset());
@@ -120,10 +134,12 @@ final class FeedPump implements AutoCloseable {
     }
 
     private OutputCursor oldest(FeedStream stream, Tidetable upstream, FeedPosition.Origin origin) {
-        if (stream.start().isPresent()) requireSkip("it has missed records that the output no longer has", stream);
         boolean isOtherUpstream = stream.start()
                 .filter(at -> at.origin().cluster() != origin.cluster())
                 .isPresent();
+        requireSkip(
+                "it has missed records that the output no longer has" + (isOtherUpstream ? MAY_REPEAT : ""),
+                stream.offset());
         if (!isOtherUpstream || hasOwnFirstEpoch(upstream)) return OutputCursor.oldest();
         // The follower may have had a backup's records from the upstream that was backed up. Their restore may be yet
         // to come.
@@ -219,15 +235,14 @@ final class FeedPump implements AutoCloseable {
         requireSkip(
                 "the records of epochs %d to %d lack %s"
                         .formatted(lapse.fromEpoch(), lapse.untilEpoch() - 1, lapse.fields()),
-                stream);
+                stream.offset() + lapse.untilEpoch());
         return OutputCursor.fromEpoch(lapse.untilEpoch());
     }
 
-    /** The operator's word names the stream's offset, so it holds for one gap alone. */
-    private void requireSkip(String loss, FeedStream stream) {
-        if (!task.skip.equals(Long.toString(stream.offset())))
-            throw new Stuck(loss + ". To go on without them, deploy with --param " + feed.skipParameter() + "="
-                    + stream.offset());
+    /** @param gap a number that no other gap has, so that the operator's word holds for this one alone */
+    private void requireSkip(String loss, long gap) {
+        if (!task.skip.equals(Long.toString(gap)))
+            throw new Stuck(loss + ". To go on without them, deploy with --param " + feed.skipParameter() + "=" + gap);
     }
 
     private FeedPosition send(WholeEpochs.Cut cut, FeedPosition before, FeedStream stream) {

@@ -83,16 +83,27 @@ public final class FeedSources implements Sources, AutoCloseable {
     }
 
     @Override
-    public synchronized void follow(Plan plan, Positions positions) {
+    public void follow(Plan plan, Positions positions) {
+        run(plan, false);
+    }
+
+    @Override
+    public void pause(Plan plan, Positions positions) {
+        run(plan, true);
+    }
+
+    private synchronized void run(Plan plan, boolean paused) {
         running = plan.catalog().feeds().followed();
         fetches = !running.isEmpty() && !isRestoring(plan.parameters());
         List<FeedPump.Task> tasks = running.stream()
                 .filter(feed -> fetches && !closed && runsHere(feed, plan.nodes()))
+                .filter(feed -> !(paused && feed.fillsCopy()))
                 .map(feed -> new FeedPump.Task(
                         feed,
                         plan.catalog(),
                         valueOf(feed.skipParameter(), plan.parameters()),
-                        Duration.ofMillis(plan.intervalMillis())))
+                        Duration.ofMillis(plan.intervalMillis()),
+                        paused))
                 .toList();
         for (FeedPump.Task task : List.copyOf(pumps.keySet()))
             if (!tasks.contains(task))

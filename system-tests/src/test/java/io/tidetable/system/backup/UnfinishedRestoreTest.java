@@ -1,6 +1,7 @@
 package io.tidetable.system.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tidetable.client.Tidetable;
 import io.tidetable.system.support.Backups;
@@ -16,6 +17,7 @@ import io.tidetable.tools.cluster.LocalCluster;
 import io.tidetable.wire.JobSpec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
@@ -42,6 +44,12 @@ class UnfinishedRestoreTest extends LedgerCluster {
     void itGoesOnOnlyWithTheFirstRunsLifetimes() throws IOException {
         try (var second = LocalCluster.start(folder.resolve("second"), small)) {
             loadRows(backup, second, RestoreTarget::markLoaded);
+            try (Tidetable client = second.connect()) {
+                await().atMost(Duration.ofMinutes(1))
+                        .until(() -> client.status().join().serving());
+                assertThat(client.status().join().healthy()).isFalse();
+                assertThat(client.session().get("totals", "ann").stale()).isTrue();
+            }
 
             assertThat(Run.on(second, "restore", backup, "--restart-lifetimes").error())
                     .contains("without --restart-lifetimes");

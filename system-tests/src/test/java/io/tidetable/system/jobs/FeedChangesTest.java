@@ -10,6 +10,7 @@ import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
 import io.tidetable.system.support.BansJob;
 import io.tidetable.system.support.LedgerJob;
+import io.tidetable.wire.jobs.Feed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -116,6 +117,9 @@ class FeedChangesTest {
         teams.run("job", "resume", "down").json();
 
         String skip = teams.awaitSkipAdvice("bans");
+        assertThat(skip)
+                .as("the value that would accept expired records")
+                .doesNotEndWith("=" + Futures.await(client.job("down").position("bans", Feed.STREAM)));
         assertThat(Teams.sums(client, "banned")).containsOnlyKeys("same", "raised", "before");
         awaitStale(true);
         teams.run("job", "deploy", "--name", "down", "--param", skip).json();

@@ -30,7 +30,10 @@ class GreedyJobTest {
     @BeforeAll
     static void start() throws IOException {
         Path jar = LedgerJob.writeJar(GreedyJob.class, folder.resolve("greedy.jar"));
-        var options = LocalCluster.Options.DEFAULTS.with("partitions", 8).with("empty-main", true).with("workers", 4);
+        var options = LocalCluster.Options.DEFAULTS
+                .with("partitions", 8)
+                .with("empty-main", true)
+                .with("workers", 4);
         teams = new Teams(
                 LocalCluster.start(folder.resolve("cluster"), options, List.of("env", "_JAVA_OPTIONS=-Xmx512m")), jar);
         teams.run("job", "deploy", jar).json();
@@ -97,7 +100,9 @@ class GreedyJobTest {
 
     @Test
     void aJobMayTakeSecondsToDefineItself() {
-        assertThat(teams.run("job", "deploy", teams.jar(), "--param", "define=slow").json().toString())
+        assertThat(teams.run("job", "deploy", teams.jar(), "--param", "define=slow")
+                        .json()
+                        .toString())
                 .contains("slow");
     }
 

@@ -1,10 +1,10 @@
 package io.tidetable.system.support;
 
-import java.time.Duration;
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -72,7 +72,8 @@ public final class GreedyJob implements Job {
     /** One such record fits in the heap, and two do not. */
     private static int useScratch(int parts) {
         List<byte[]> scratch = new ArrayList<>();
-        while (scratch.size() < parts) scratch.add(new byte[(int) (Runtime.getRuntime().maxMemory() / 5 * 2 / parts)]);
+        while (scratch.size() < parts)
+            scratch.add(new byte[(int) (Runtime.getRuntime().maxMemory() / 5 * 2 / parts)]);
         sleep(Duration.ofMillis(200));
         return 1 + scratch.getFirst()[0];
     }

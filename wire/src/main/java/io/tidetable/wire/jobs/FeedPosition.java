@@ -14,13 +14,15 @@ import java.util.Optional;
  * @param whole whether the follower has whole upstream epochs. While it has not, it takes no other input and its reads are stale.
  * @param restored how many of a backup's unfed records a restore has sent so far
  * @param replaces while a copy is being loaded: the {@link #loadedSince} from before
+ * @param unstarted whether the feed has yet to take its first record. It starts at the oldest, and the cursor is where it was deployed.
  */
 public record FeedPosition(
         Origin origin,
         String cursor,
         boolean whole,
         long restored,
-        @Since(Format.V7) int replaces) {
+        @Since(Format.V7) int replaces,
+        @Since(Format.V7) boolean unstarted) {
     private static final StoredCodec<FeedPosition> CODEC = StoredCodec.of(FeedPosition.class);
 
     /** Clients of 0.7.0 read positions too. They take one in a later format for that of a copy which is being loaded. */
@@ -47,13 +49,17 @@ public record FeedPosition(
     }
 
     public FeedPosition(Origin origin, String cursor, boolean whole, long restored) {
-        this(origin, cursor, whole, restored, 0);
+        this(origin, cursor, whole, restored, 0, false);
     }
 
     /** That of a copy which is being loaded from a snapshot. */
     public static FeedPosition loading(Origin origin, Optional<FeedPosition> before) {
         return new FeedPosition(
-                origin, "", false, 0, before.map(FeedPosition::loadedSince).orElse(origin.followedSince));
+                origin, "", false, 0, before.map(FeedPosition::loadedSince).orElse(origin.followedSince), false);
+    }
+
+    public static FeedPosition unstarted(Origin origin, String cursor) {
+        return new FeedPosition(origin, cursor, true, 0, 0, true);
     }
 
     /** The {@link Feed#since} of the feed whose fields all rows of the copy have. */
@@ -80,6 +86,6 @@ public record FeedPosition(
     }
 
     public byte[] encode() {
-        return (replaces > 0 ? CODEC : SHARED_CODEC).encode(this);
+        return (replaces > 0 || unstarted ? CODEC : SHARED_CODEC).encode(this);
     }
 }

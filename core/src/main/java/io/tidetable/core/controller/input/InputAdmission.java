@@ -94,8 +94,8 @@ public final class InputAdmission {
         boolean needsTime = catalog.hasTimers() || catalog.rowsMayExpire();
         FeedGate gate = FeedGate.of(state);
         Predicate<ToController.Range> takes = range -> !FeedGate.isOutdated(range.stream(), range.state(), state)
-                && (gate.passes(range.stream())
-                        || (range.events() == 0 && !range.stream().isFeed()));
+                && (gate.passesRecords(range.stream())
+                        || (range.events() == 0 && (!range.stream().isFeed() || gate.passes(range.stream()))));
         ShuffleBudgets.Plan plan =
                 shuffleBudgets.open(reports, hasRoom ? takes : takes.and(pastTheLimit(reports)), nowNanos);
         admitsInput = hasRoom && plan.shuffleBudget().work() == ShuffleBudget.Work.ALL;

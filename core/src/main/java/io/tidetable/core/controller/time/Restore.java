@@ -19,7 +19,7 @@ public record Restore(ClusterState state) {
                 .spec()
                 .restoring()
                 .map(
-                        _ -> Problem.Code.RESTORE.note(
-                                "a restore has not finished, so the cluster takes no events or updates. If it was interrupted, run it again"));
+                        _ -> Problem.Code.RESTORE.fault(
+                                "a restore has not finished, so the cluster takes no events or updates, and reads are marked stale. If it was interrupted, run it again"));
     }
 }

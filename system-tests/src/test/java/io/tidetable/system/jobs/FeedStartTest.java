@@ -1,0 +1,54 @@
+package io.tidetable.system.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidetable.client.Futures;
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.Tidetable;
+import io.tidetable.system.support.BriefOutputJob;
+import io.tidetable.system.support.LedgerJob;
+import io.tidetable.wire.jobs.Feed;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(600)
+class FeedStartTest {
+    @Test
+    void aFeedThatIsDeployedDuringAPauseSkipsNothingInSilence(@TempDir Path folder) throws IOException {
+        Path jar = LedgerJob.writeJar(BriefOutputJob.class, folder.resolve("brief.jar"));
+        try (Teams teams = Teams.start(folder.resolve("cluster"), options -> options)) {
+            teams.run("job", "deploy", jar).json();
+            teams.run("job", "deploy", jar, "--name", "down", "--partitions", 8, "--param", "follows=nothing")
+                    .json();
+            teams.run("job", "pause", "down").json();
+            try (Tidetable client = teams.connect()) {
+                Teams.add(client, "before", 1);
+            }
+            teams.run("job", "deploy", "--name", "down", "--param", "follows=brief,lasting")
+                    .json();
+            try (Tidetable client = teams.connect()) {
+                for (String output : List.of("brief", "lasting"))
+                    await().atMost(Teams.PATIENCE)
+                            .until(() -> Futures.await(client.job("down").position(output, Feed.STREAM)) > 0);
+                Teams.add(client, "during", 1);
+                await().atMost(Teams.PATIENCE)
+                        .until(() -> client.readOutput("brief", OutputCursor.oldest(), 1, Duration.ZERO)
+                                .records()
+                                .isEmpty());
+
+                teams.run("job", "resume", "down").json();
+
+                assertThat(teams.awaitSkipAdvice("brief")).isNotEmpty();
+                await().atMost(Teams.PATIENCE)
+                        .until(() -> Teams.sums(client, "heard"), Map.of("before", 1L, "during", 1L)::equals);
+            }
+        }
+    }
+}
