@@ -13,6 +13,7 @@ A tester showed that the letters must go: while they stayed, a later `resend` fo
 
 **Cost.** Two reads of the open row for each firing.
 
-**Still open.** A row does not record that its timer was set and cleared again, or that it was deleted and made anew without a timer. The firing then still runs.
+**Later.** A row does not record that its timer was set and cleared again, or that it was deleted and made anew, so such a firing still ran. The letter lies in its row's partition, so the owner now marks it as outdated in the epoch of that write.
+A negative time in the timer's field would have been simpler, but clients read that field. The owner watches about 260,000 such rows in all, shared out among the partitions. Letters beyond that, letters that a restore or an import has put elsewhere, and one that is being resent at that moment are judged by their rows alone.
 
-**Tests.** `TimersTest.aResentFiringDoesNothingOnceItsTimerIsSetAnewOrItsRowIsGone` and `ResentFiringsTest`.
+**Tests.** `TimersTest.aResentFiringDoesNothingOnceItsTimerIsSetAnewOrItsRowIsGone`, `.aFiringsLetterIsOutdatedByAWriteThatLeavesNoTraceInTheRow` and `ResentFiringsTest`.

@@ -139,9 +139,30 @@ class TimersTest {
         }
     }
 
-    /** A row does not record that its timer was set in between, so it looks as the failed firing left it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFiringsLetterIsOutdatedByAWriteThatLeavesNoTraceInTheRow(boolean withAnotherOwner) {
+        try (Rig rig = new Rig(TimersTest::brokenAlarms, 2, 1)) {
+            List<String> keys = List.of("untouched", "undone", "cancelled", "remade", "imported");
+            for (String key : keys) rig.send("settings", Packing.pack(key, 500L));
+            rig.commit();
+            if (withAnotherOwner) rig.recoverAll();
+            rig.send("settings", Packing.pack("undone", 13L), Packing.pack("cancelled", 900_000L), Packing.pack("cancelled", CANCEL), Packing.pack("remade", DELETE));
+            rig.send("import:alarms", Packing.pack("imported", 900_000L)).commit();
+            rig.send("import:alarms", Packing.pack("remade", 0L), Packing.pack("imported", 0L)).commit();
+            rig.recoverAll();
+
+            var letters = rig.scan(Catalog.DEAD_LETTERS, rig.committed).values();
+            assertThat(letters).hasSize(keys.size() + 1);
+            assertThat(keys)
+                    .filteredOn(key -> letters.stream().anyMatch(letter -> letter.contains(Resent.OUTDATED_FIRING) && letter.toString().contains(key)))
+                    .containsExactly("cancelled", "remade", "imported");
+        }
+    }
+
+    /** As after a restore, the letter did not lie in its row's partition. The row looks as the failed firing left it. */
     @Test
-    void expectedToFailNorOnceItsTimerHasBeenSetAnewAndCancelled() {
+    void expectedToFailAFiringFromAnotherPartitionsLetterDoesNothingThenEither() {
         try (Rig rig = new Rig(TimersTest::alarms, 2, 1)) {
             rig.send("settings", Packing.pack("k", 900_000L), Packing.pack("k", CANCEL))
                     .commit();
@@ -149,6 +170,24 @@ class TimersTest {
             var rings = rig.scan("rings", rig.commit());
             assertThatThrownBy(() -> assertThat(rings).isEmpty()).isInstanceOf(AssertionError.class);
         }
+    }
+
+    /** Every firing fails, and so does the setting 13, once it has set the timer. */
+    private static void brokenAlarms(JobBuilder job) {
+        Source settings = job.source("settings");
+        StringField key = settings.key("key");
+        IntegerField at = settings.integer("at");
+        Table alarms = job.table("alarms");
+        Timer due = alarms.timer("due");
+        settings.keyBy(key).fold("set", alarms, (setting, row, _) -> {
+            if (setting.get(at) == CANCEL) row.cancelTimer(due);
+            else if (setting.get(at) == DELETE) row.delete();
+            else row.setTimer(due, setting.get(at));
+            if (setting.get(at) == 13) throw new IllegalStateException("unlucky");
+        });
+        due.onFire("ring", (_, _, _) -> {
+            throw new IllegalStateException("no bell");
+        });
     }
 
     @Test

@@ -1,4 +1,6 @@
 package io.tidetable.engine.store;
+import io.tidetable.engine.memory.Memory;
+import java.util.function.Consumer;
 
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.TableReader;
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** All tables of one partition, the epochs that they keep readable, and the gate that guards their memory. */
 public final class Partition implements Rows {
+    public final FailedFirings failedFirings = new FailedFirings();
+
     private static final VersionedTable[] NO_TABLES = {};
 
     private static final int NO_TIMERS = -1;
@@ -235,6 +239,7 @@ public final class Partition implements Rows {
     public void keepTimersOf(int version) {
         if (version == timersVersion) return;
         timersVersion = version;
+        failedFirings.clear();
         for (VersionedTable table : tables) if (table != null) table.timers.close();
     }
 
@@ -342,6 +347,20 @@ public final class Partition implements Rows {
         Longs entries = new Longs();
         for (byte[] key : keys) entries.add(KeyIndex.entry((int) Partitioning.hash(key, 0, key.length), 0));
         rows.warmRows(entries);
+    }
+
+    /** For the writer. It may give the keys of deleted rows too. */
+    public void forEachKey(int table, Consumer<byte[]> action) {
+        VersionedTable rows = existing(table);
+        if (rows == null) return;
+        var entries = new Longs();
+        for (long from = 0; from < KeyIndex.HASH_LIMIT; entries.truncate(0)) {
+            from = rows.index.collect(from, KeyIndex.HASH_LIMIT, entries);
+            for (int i = 0; i < entries.size(); i++) {
+                long row = rows.heap.address((int) entries.get(i));
+                action.accept(Memory.read(row + Version.HEADER_BYTES, Version.keyLength(Version.form(row))));
+            }
+        }
     }
 
     /** For the writer. */
@@ -452,6 +471,7 @@ public final class Partition implements Rows {
     public void abort(long epoch) {
         write(() -> {
             sweepRules.abort(epoch);
+            failedFirings.clear();
             for (VersionedTable table : tables) if (table != null) table.abort(epoch);
             holdsAborted = true;
             if (store.writersSpill(false)) freeAborted();

@@ -1,4 +1,5 @@
 package io.tidetable.engine.store;
+import java.util.function.IntPredicate;
 
 import io.tidetable.api.BinaryField;
 import io.tidetable.api.BooleanField;
@@ -58,6 +59,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     private final Buffer ownKey = new Buffer();
     private long digest;
     private long committedDigest;
+    private FailedFirings failedFirings = new FailedFirings();
 
     /** @param shape the table's fields as the job knows them */
     public RowEditor(
@@ -86,6 +88,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
         bind(partition, table, epoch, timeMillis, overwrites);
         expireAt(expiryMillis == 0 ? Long.MAX_VALUE : Sums.saturated(timeMillis, expiryMillis));
         this.digest = committedDigest = digest;
+        failedFirings = partition.failedFirings;
     }
 
     /** Moves to a row that is in no batch. */
@@ -109,6 +112,16 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     public void rollBack() {
         super.rollBack();
         digest = committedDigest;
+        failedFirings.onRollBack(table, committedDigest);
+    }
+
+    @Override
+    void onCreation() {
+        if (failedFirings.rows() > 0) overtakeFirings(_ -> true);
+    }
+
+    private void overtakeFirings(IntPredicate timers) {
+        failedFirings.onWrite(keyHash, table, timers, committedDigest);
     }
 
     /** Gives the row a record's fields, from {@code first} on. */
@@ -120,6 +133,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
         }
         fill(record, filling);
         largeIntegers.markRow(table, layout, fields);
+        if (failedFirings.rows() > 0) overtakeFirings(timer -> integerAt(timer) != 0);
         table().timers.replaced((int) keyHash, fields);
         note(DELETION, 0);
         for (int i = first; i < record.shape().width(); i++) {
@@ -166,6 +180,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
 
     @Override
     public void delete() {
+        if (failedFirings.rows() > 0) overtakeFirings(_ -> true);
         drop();
         note(DELETION, 0);
     }
@@ -399,6 +414,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
 
     /** Writes an integer that is or may be a timer. */
     private void putTimer(int offset, long value) {
+        if (failedFirings.rows() > 0 && value != 0) overtakeFirings(timer -> layout.offset(timer) == offset);
         table().timers.changed(offset, (int) keyHash, longAt(offset), value);
         putInteger(offset, value);
     }

@@ -21,6 +21,7 @@ import java.util.Map;
 /** Runs what has fallen due in a partition, on one thread, after each round's input. Only a live epoch comes here. */
 public final class TimerService {
     public final MadeRecords made;
+    public final FiringLetters firingLetters;
 
     private final Plan plan;
     private final Timing timing;
@@ -33,6 +34,7 @@ public final class TimerService {
         timing = plan.timing();
         this.partitions = partitions;
         made = new MadeRecords(plan, editors, folding);
+        firingLetters = new FiringLetters(plan, partitions, made);
         batchTimers = new BatchTimers(timing, made);
         sequencers = timing.sequences().stream()
                 .map(sequence -> new Sequencer(plan, sequence, made, letters))
@@ -52,9 +54,11 @@ public final class TimerService {
             long[] now = watermarks(task);
             if (now.length > 0) announce(before, now, timers.epoch);
         }
-        if (timing.paused()) return;
-        for (Sequencer sequencer : sequencers) if (sequencer.round() == round) sequencer.run(task, timers);
-        timers.epoch.fired.add(made.takeFired());
+        if (!timing.paused()) {
+            for (Sequencer sequencer : sequencers) if (sequencer.round() == round) sequencer.run(task, timers);
+            timers.epoch.fired.add(made.takeFired());
+        }
+        firingLetters.markOvertaken(task, round);
     }
 
     private void announce(long[] before, long[] now, EpochTimers epoch) {
