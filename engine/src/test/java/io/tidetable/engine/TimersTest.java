@@ -147,15 +147,23 @@ class TimersTest {
             for (String key : keys) rig.send("settings", Packing.pack(key, 500L));
             rig.commit();
             if (withAnotherOwner) rig.recoverAll();
-            rig.send("settings", Packing.pack("undone", 13L), Packing.pack("cancelled", 900_000L), Packing.pack("cancelled", CANCEL), Packing.pack("remade", DELETE));
+            rig.send(
+                    "settings",
+                    Packing.pack("undone", 13L),
+                    Packing.pack("cancelled", 900_000L),
+                    Packing.pack("cancelled", CANCEL),
+                    Packing.pack("remade", DELETE));
             rig.send("import:alarms", Packing.pack("imported", 900_000L)).commit();
-            rig.send("import:alarms", Packing.pack("remade", 0L), Packing.pack("imported", 0L)).commit();
+            rig.send("import:alarms", Packing.pack("remade", 0L), Packing.pack("imported", 0L))
+                    .commit();
             rig.recoverAll();
 
             var letters = rig.scan(Catalog.DEAD_LETTERS, rig.committed).values();
             assertThat(letters).hasSize(keys.size() + 1);
             assertThat(keys)
-                    .filteredOn(key -> letters.stream().anyMatch(letter -> letter.contains(Resent.OUTDATED_FIRING) && letter.toString().contains(key)))
+                    .filteredOn(key -> letters.stream()
+                            .anyMatch(letter -> letter.contains(Resent.OUTDATED_FIRING)
+                                    && letter.toString().contains(key)))
                     .containsExactly("cancelled", "remade", "imported");
         }
     }

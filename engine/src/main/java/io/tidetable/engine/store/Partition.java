@@ -1,12 +1,11 @@
 package io.tidetable.engine.store;
-import io.tidetable.engine.memory.Memory;
-import java.util.function.Consumer;
 
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.TableReader;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Gate;
 import io.tidetable.engine.memory.Longs;
+import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.spill.Stub;
 import io.tidetable.engine.store.row.Chains;
 import io.tidetable.engine.store.row.KeyIndex;
@@ -26,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;

@@ -1,5 +1,4 @@
 package io.tidetable.engine.store;
-import java.util.function.IntPredicate;
 
 import io.tidetable.api.BinaryField;
 import io.tidetable.api.BooleanField;
@@ -30,6 +29,7 @@ import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.RowUpdateReader;
 import io.tidetable.wire.catalog.Deadlines;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

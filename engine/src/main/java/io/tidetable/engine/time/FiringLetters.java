@@ -1,15 +1,15 @@
 package io.tidetable.engine.time;
-import io.tidetable.engine.tuple.Slots;
-import io.tidetable.wire.codec.MalformedException;
-import io.tidetable.wire.Partitioning;
-import io.tidetable.wire.PackedReader;
+
 import io.tidetable.engine.plan.Catalogs;
+import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.store.RowEditor;
 import io.tidetable.engine.task.TaskState;
-import io.tidetable.engine.plan.Timing;
-import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.frame.Resent;
-
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;

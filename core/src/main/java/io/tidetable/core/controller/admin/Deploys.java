@@ -135,8 +135,9 @@ final class Deploys {
         }
     }
 
+    /** The job defines itself twice: first in a process that must start, and then in this one. */
     private void giveUpLater(AdminCall call) {
-        context.after(context.tuning().stallAfter().toNanos() * 5, () -> {
+        context.after(context.tuning().stallAfter().toNanos() * 12, () -> {
             if (call.unsent() == null) call.refuse("the job did not finish defining itself");
             else putOffIfHeld(call);
         });
