@@ -128,6 +128,64 @@ class BackupSeriesTest extends LedgerCluster {
     }
 
     @Test
+    void aPlaceThatIsCopiedWithItsDataLinkSharesNoFateWithItsOriginal() throws Exception {
+        Path original = folder.resolve("original");
+        Path first = backUp(original);
+        Path disk = Files.move(original.resolve("data"), folder.resolve("disk-of-both"));
+        Files.createSymbolicLink(original.resolve("data"), disk);
+        Path copy = folder.resolve("copy");
+        assertThat(new ProcessBuilder("cp", "-a", original.toString(), copy.toString()).start().waitFor()).isZero();
+
+        backUp(copy, "--keep=1", "--full");
+        assertWhole(first);
+        backUp(original, "--keep=1", "--full");
+        assertThat(dataOf(first)).doesNotExist();
+        assertWhole(copy);
+    }
+
+    @Test
+    void aPlaceKeepsTheRowsOfAnotherThatLinksToItsDataFolder() throws IOException {
+        Path host = folder.resolve("host");
+        backUp(host);
+        Path guest = Files.createDirectory(folder.resolve("guest"));
+        Files.createSymbolicLink(guest.resolve("data"), host.resolve("data"));
+        Path guests = backUp(guest);
+        backUp(host, "--keep=1");
+        assertWhole(guests);
+    }
+
+    @Test
+    void aBackupInASubfolderKeepsItsRowsAndCanBeRead() throws IOException {
+        Path place = folder.resolve("sorted");
+        Path year = Files.createDirectories(backUp(place).resolveSibling("archive/2027"));
+        Path named = backUp(place, "--full");
+        Path moved = Files.move(named, year.resolve(named.getFileName()));
+        Path renamed = Files.move(backUp(place, "--full"), year.resolve("may"));
+        Files.writeString(year.resolve("notes.txt"), "mine");
+        Path old = backUp(place);
+        backUp(place, "--keep=1", "--full");
+        assertThat(old).doesNotExist();
+        assertWhole(moved);
+        assertWhole(renamed);
+    }
+
+    @Test
+    void aLinkKeepsItsBackupAndStopsNoPruningOnceThatIsDeleted() throws IOException {
+        Path place = folder.resolve("with-latest");
+        Path first = backUp(place);
+        Path latest = Files.createSymbolicLink(place.resolve("latest"), first.getFileName());
+        backUp(place, "--keep=1", "--full");
+        assertWhole(latest);
+
+        Files.delete(latest);
+        Path third = backUp(place, "--keep=1", "--full");
+        assertThat(first).doesNotExist();
+        Files.createSymbolicLink(latest, first);
+        backUp(place, "--keep=1", "--full");
+        assertThat(third).doesNotExist();
+    }
+
+    @Test
     void aLinkedBackupCountsEvenWhileItsDiskIsAway() throws IOException {
         Path place = folder.resolve("linked");
         backUp(place);

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 /**
  * What a user names as the place of backups.
  *
- * @param backup the name of one backup in that place, if the address ends in one
+ * @param backup the path of one backup in that place, if the address ends in one
  */
 public record BackupAddress(BackupPlace place, Optional<String> backup) {
     private static final String S3 = "s3://";
@@ -60,29 +60,39 @@ public record BackupAddress(BackupPlace place, Optional<String> backup) {
 
     /** The address of the one backup that this address means: the one that it names, by any name, or else the place's newest. */
     public BackupAddress resolved() throws IOException {
-        if (backup.isPresent()) return this;
+        if (backup.isPresent()) return withItsData();
         BackupStore store = store();
         store.requireReachable();
         Optional<String> newest = new BackupSeries(store).newest();
         if (newest.isPresent()) return new BackupAddress(place, newest);
-        // A backup without parts lies in the place itself. One with parts has been renamed, and its data lies beside
-        // it.
-        return BackupManifest.read(store).hasParts() ? inPlaceAbove() : this;
+        // A backup without parts lies in the place itself. One with parts has been renamed.
+        return BackupManifest.read(store).hasParts() ? inPlaceAbove().orElse(this).withItsData() : this;
     }
 
-    private BackupAddress inPlaceAbove() throws IOException {
+    /** The data of a backup that has been moved into a subfolder lies further up. */
+    private BackupAddress withItsData() throws IOException {
+        store().requireReachable();
+        if (backup.isEmpty() || !store().folder(backup.get()).has(BackupManifest.FILE)) return this;
+        for (var at = Optional.of(this); at.isPresent(); at = at.get().inPlaceAbove())
+            if (new BackupSeries(at.get().store()).hasData()) return at.get();
+        return this;
+    }
+
+    private Optional<BackupAddress> inPlaceAbove() throws IOException {
+        String below = backup.map(name -> "/" + name).orElse("");
         switch (place) {
             case BackupPlace.Folder folder -> {
                 Path path = Path.of(folder.path()).toRealPath();
-                return new BackupAddress(
-                        new BackupPlace.Folder(String.valueOf(path.getParent())),
-                        Optional.of(String.valueOf(path.getFileName())));
+                return Optional.ofNullable(path.getParent())
+                        .map(above -> new BackupAddress(
+                                new BackupPlace.Folder(above.toString()), Optional.of(path.getFileName() + below)));
             }
             case BackupPlace.Bucket(String name, String prefix, BackupPlace.S3Access access) -> {
+                if (prefix.isEmpty()) return Optional.empty();
                 int last = prefix.lastIndexOf('/', prefix.length() - 2) + 1;
-                return new BackupAddress(
+                return Optional.of(new BackupAddress(
                         new BackupPlace.Bucket(name, prefix.substring(0, last), access),
-                        Optional.of(prefix.substring(last).replace("/", "")));
+                        Optional.of(prefix.substring(last).replace("/", "") + below)));
             }
         }
     }

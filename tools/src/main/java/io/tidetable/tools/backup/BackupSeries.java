@@ -1,5 +1,6 @@
 package io.tidetable.tools.backup;
 
+import java.nio.file.Path;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.wire.backup.BackupPart;
 import io.tidetable.wire.backup.BackupTask;
@@ -29,10 +30,7 @@ import java.util.stream.Collectors;
  */
 record BackupSeries(BackupStore store) {
     private static final String DATA = "data/";
-    private static final String DATA_LINK = "data";
-
-    /** Only root may look into the second. */
-    private static final Set<String> NEVER_BACKUPS = Set.of(DATA_LINK, "lost+found");
+    static final String DATA_LINK = "data";
 
     /** The files that a backup writes under its name. No others are ever deleted there. */
     private static final Pattern OWN_FILE = Pattern.compile(
@@ -66,7 +64,7 @@ record BackupSeries(BackupStore store) {
         NavigableSet<String> begun = begun();
         if (begun.isEmpty()
                 && !(Set.of(DATA_LINK).containsAll(entriesIn(store))
-                        && store.folder(DATA).list().isEmpty())) throw notEmpty();
+                        && store.folder(DATA).list().stream().allMatch(DataSharers::isNote))) throw notEmpty();
         for (String name : begun)
             if (!filesUnder(name + "/").stream().allMatch(OWN_FILE.asMatchPredicate())
                     || !filesUnder(dataFolder(name) + "/").stream().allMatch(DATA_FILE.asMatchPredicate()))
@@ -88,6 +86,8 @@ record BackupSeries(BackupStore store) {
                 TIME.format(Instant.now()),
                 ThreadLocalRandom.current().nextInt(1 << 16));
         store.write(marker(name), new byte[] {'\n'});
+        Optional<Path> place = store.localPath();
+        if (place.isPresent()) new DataSharers(place.get()).join();
         return name;
     }
 
@@ -148,12 +148,14 @@ record BackupSeries(BackupStore store) {
         return store.list().contains(DATA_LINK);
     }
 
-    /** The finished backups that someone has given other names. They still need their data. */
-    List<String> renamed() throws IOException {
-        List<String> renamed = new ArrayList<>();
-        for (String entry : entriesIn(store))
-            if (!isName(entry) && !NEVER_BACKUPS.contains(entry) && isFinished(entry)) renamed.add(entry);
-        return renamed;
+    boolean hasData() throws IOException {
+        return entriesIn(store).contains(DATA_LINK);
+    }
+
+    /** The other places that have written backups to this one's data folder, and still use that. */
+    List<BackupStore> otherPlaces() throws IOException {
+        Optional<Path> place = store.localPath();
+        return place.isPresent() ? new DataSharers(place.get()).others() : List.of();
     }
 
     boolean isFinished(String name) throws IOException {

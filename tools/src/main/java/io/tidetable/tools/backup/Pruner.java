@@ -35,15 +35,16 @@ final class Pruner {
     void pruneAfter(String newest) throws IOException {
         NavigableSet<String> begun = series.begun();
         if (begun.higher(newest) != null) return;
-        // Other places may have links to the same folder, so data there that has no backup here is not known to be left
-        // over.
-        NavigableSet<String> own = series.hasLinkedData() ? series.names().headSet(newest, true) : begun;
+        List<BackupStore> others = series.otherPlaces();
+        var kept = new KeptBackups(store, others);
+        needed.addAll(kept.dataFiles());
+        // In a folder that other places may use, data that has no backup here is not known to be left over.
+        boolean mayBeShared = series.hasLinkedData() || !others.isEmpty();
+        NavigableSet<String> own = mayBeShared ? series.names().headSet(newest, true) : begun;
         for (String name : own.reversed()) {
             if (series.stopUnlessFinished(name)) dropped.add(name);
-            else keepOrDrop(name);
+            else keepOrDrop(name, kept);
         }
-        for (String name : series.renamed())
-            needed.addAll(FinishedBackup.read(store.folder(name)).dataFiles());
 
         List<String> data = new ArrayList<>();
         for (String name : begun)
@@ -55,7 +56,7 @@ final class Pruner {
         for (String name : dropped) Parallel.forEach(series.ownFiles(name), DELETES_AT_ONCE, store::delete);
     }
 
-    private void keepOrDrop(String name) throws IOException {
+    private void keepOrDrop(String name, KeptBackups kept) throws IOException {
         FinishedBackup backup;
         try {
             backup = FinishedBackup.read(store.folder(name));
@@ -65,7 +66,7 @@ final class Pruner {
             dropped.add(name);
             return;
         }
-        if (backup.isOf(cluster) && leftToKeep-- <= 0) {
+        if (backup.isOf(cluster) && leftToKeep-- <= 0 && !kept.hasLinkTo(store.folder(name))) {
             dropped.add(name);
             dataOfDropped.addAll(backup.dataFiles());
         } else needed.addAll(backup.dataFiles());

@@ -1,0 +1,63 @@
+package io.tidetable.tools.backup;
+
+import io.tidetable.backup.store.BackupStore;
+import io.tidetable.storage.io.Presence;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The finished backups that use a place's data folder, and that {@code --keep} leaves alone: those that someone has renamed,
+ * linked to or moved into a subfolder, and those of other places.
+ */
+final class KeptBackups {
+    /** Only root may look into it. */
+    private static final String LOST_AND_FOUND = "lost+found/";
+
+    private final List<BackupStore> folders = new ArrayList<>();
+
+    KeptBackups(BackupStore place, List<BackupStore> otherPlaces) throws IOException {
+        for (String entry : place.list()) if (!BackupSeries.isName(nameOf(entry))) search(place, entry);
+        for (BackupStore other : otherPlaces) for (String entry : other.list()) search(other, entry);
+    }
+
+    List<String> dataFiles() throws IOException {
+        List<String> files = new ArrayList<>();
+        for (BackupStore folder : folders) files.addAll(FinishedBackup.read(folder).dataFiles());
+        return files;
+    }
+
+    boolean hasLinkTo(BackupStore backup) throws IOException {
+        Optional<Path> path = backup.localPath();
+        if (path.isEmpty()) return false;
+        for (BackupStore folder : folders)
+            if (Files.isSameFile(folder.localPath().orElseThrow(), path.get())) return true;
+        return false;
+    }
+
+    /** It enters neither a link, which may lead in a circle, nor a folder that is a place of its own. */
+    private void search(BackupStore above, String entry) throws IOException {
+        String name = nameOf(entry);
+        BackupStore folder = above.folder(name);
+        if (name.equals(BackupSeries.DATA_LINK) || entry.equals(LOST_AND_FOUND) || linksToDeletedNeighbour(folder))
+            return;
+        if (folder.has(BackupManifest.FILE)) folders.add(folder);
+        else if (entry.endsWith("/") && !BackupSeries.isName(name) && !new BackupSeries(folder).hasData())
+            for (String inner : folder.list()) search(folder, inner);
+    }
+
+    /** Any other link that leads nowhere may lead to a disk that is not mounted. */
+    private static boolean linksToDeletedNeighbour(BackupStore folder) throws IOException {
+        Path link = folder.localPath().filter(Files::isSymbolicLink).orElse(null);
+        if (link == null || Presence.attributes(link).isPresent()) return false;
+        Path besideTarget = link.resolveSibling(Files.readSymbolicLink(link)).resolveSibling(".");
+        return Presence.attributes(besideTarget).isPresent() && Files.isSameFile(besideTarget, link.resolveSibling("."));
+    }
+
+    private static String nameOf(String entry) {
+        return entry.replaceFirst("/$", "");
+    }
+}
