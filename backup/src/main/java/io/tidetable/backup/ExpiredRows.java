@@ -1,5 +1,7 @@
 package io.tidetable.backup;
 
+import io.tidetable.wire.FieldType;
+import java.util.stream.IntStream;
 import io.tidetable.client.Row;
 import io.tidetable.client.Schema;
 import io.tidetable.client.json.ExportJson;
@@ -51,9 +53,14 @@ public record ExpiredRows(Schema table, Map<String, Long> timers, long timeMilli
         var table = new Schema(name, number, catalog.tables().get(number).fields());
         Map<String, Long> dates = TimerDates.of(catalog);
         Map<String, Long> timers = new LinkedHashMap<>();
-        for (Catalog.Field field : table.fields())
-            Optional.ofNullable(dates.get(name + "." + field.name()))
-                    .ifPresent(since -> timers.put(field.name(), since));
+        // Release 0.6.0 did not name its event timers. To keep a row in error does less harm than to lose one.
+        long unnamed = IntStream.range(0, catalog.sources().size()).anyMatch(catalog::hasEventTime)
+                ? TimerDates.ofEventTimers(catalog)
+                : TimerDates.UNDATED;
+        for (Catalog.Field field : table.fields()) {
+            long since = dates.getOrDefault(name + "." + field.name(), unnamed);
+            if (field.type() == FieldType.INTEGER && since != TimerDates.UNDATED) timers.put(field.name(), since);
+        }
         return new ExpiredRows(table, timers, batchMillis);
     }
 
