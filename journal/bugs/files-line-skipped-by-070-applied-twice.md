@@ -1,9 +1,15 @@
-# Line skipped by 070 applied twice
+# A line that 0.7.0 had skipped was applied twice
 
-Found by a model testing the running system. It is open.
+Found by a model testing the running system.
 
-**Shows:** A file's last lines were skipped by 0.7.0, or by a run with `--stream` that sent no event. A later run that can read them applies them, even if you have sent them from another file.
+**Shows:** 0.7.0 skipped a file's last lines, and the user sent them from another file. A later run that could read them applied them again.
 
-**Cause (read):** 0.7.0 did not record the lines that it skipped below the last event.
+**Cause:** 0.7.0 did not record the lines that it skipped below the last event.
 
-**Test:** `bugs/files-line-skipped-by-070-applied-twice`, which is expected to fail.
+**Fix:** it did record how many bytes it had read. An event in those bytes, below the last one that was sent, was either skipped or belongs to a run that was cut short. A run stops only at the end of a batch. So `ingest` goes on if a batch ends at that last event, and otherwise refuses until the user takes the lines out or gives `--assume-same`.
+
+**Cost:** an interrupted run of 0.7.0 on a file that had grown cut its batches elsewhere, and needs `--assume-same` once.
+
+**What has no right answer:** a run with `--stream` that sends no event has no batch with which to commit what it skipped, since that stream's offset must count events. It says that a later run reads those lines again, and that they must not be sent from another file. And if a file of 0.7.0 is edited and then given `--same-as`, the old count of bytes no longer marks a line. All that follows the last event is then sent, as that flag says.
+
+**Test:** `SkippedLinesTest`. The script of this name ran 0.7.0's own command.

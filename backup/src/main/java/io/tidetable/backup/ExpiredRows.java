@@ -1,11 +1,10 @@
 package io.tidetable.backup;
 
-import io.tidetable.wire.FieldType;
-import java.util.stream.IntStream;
 import io.tidetable.client.Row;
 import io.tidetable.client.Schema;
 import io.tidetable.client.json.ExportJson;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
 import io.tidetable.wire.TimerDates;
 import io.tidetable.wire.catalog.Deadlines;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Finds the rows of a backup that were gone at a batch time. One that an unfired timer kept past its deadline was not.

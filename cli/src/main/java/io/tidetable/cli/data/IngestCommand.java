@@ -79,7 +79,7 @@ public final class IngestCommand extends OneJobCommand {
     @Option(
             names = "--apply-whole",
             description =
-                    "All events of the file are new, although it begins or ends as an earlier file did, or holds one.")
+                    "All events of the file are new, although it begins or ends as an earlier file did, or holds a part of one.")
     private boolean applyWhole;
 
     @Option(
@@ -139,6 +139,7 @@ public final class IngestCommand extends OneJobCommand {
             streams = new FileStreams(client, source, input, sameAs);
             found = streams.find(sameAs, applyWhole, trust);
         }
+        if (!assumeSame) SkippedLines.refuseUnrecorded(input, source, found.start());
         SkippedLines skipped = SkippedLines.of(input, source, found.start());
         // Whoever goes on without a comparison has been told that edits above that place are not applied.
         boolean settles =

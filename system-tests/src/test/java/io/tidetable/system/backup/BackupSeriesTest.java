@@ -134,7 +134,10 @@ class BackupSeriesTest extends LedgerCluster {
         Path disk = Files.move(original.resolve("data"), folder.resolve("disk-of-both"));
         Files.createSymbolicLink(original.resolve("data"), disk);
         Path copy = folder.resolve("copy");
-        assertThat(new ProcessBuilder("cp", "-a", original.toString(), copy.toString()).start().waitFor()).isZero();
+        assertThat(new ProcessBuilder("cp", "-a", original.toString(), copy.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
 
         backUp(copy, "--keep=1", "--full");
         assertWhole(first);

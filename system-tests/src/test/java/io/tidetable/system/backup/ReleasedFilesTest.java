@@ -73,6 +73,10 @@ class ReleasedFilesTest {
         Files.writeString(
                 input("edited.jsonl"), Files.readString(input("plain.jsonl")).replace(":100}", ":0}"));
         assertThat(Run.on(cluster, "ingest", input("edited.jsonl")).error()).contains("--apply-whole");
+        String newLines = "{\"user\": \"joined\", \"cents\": 1}\n".repeat(40);
+        Files.writeString(input("joined.jsonl"), newLines + Files.readString(input("plain.jsonl")));
+        if (moved.contains("plain.jsonl"))
+            assertThat(Run.on(cluster, "ingest", input("joined.jsonl")).error()).contains("holds all 200 events");
 
         Files.writeString(input("plain.jsonl"), "{\"user\": \"plain\", \"cents\": 1}\n", APPEND);
         Files.writeString(input("grown.jsonl"), "{\"user\": \"grown\", \"cents\": 1}\n", APPEND);

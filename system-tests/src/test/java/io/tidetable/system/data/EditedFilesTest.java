@@ -165,6 +165,49 @@ class EditedFilesTest extends LedgerCluster {
     }
 
     @Test
+    void aPartOfAnIngestedFileIsRefused() throws IOException {
+        Path whole = file(csv("parted", 1, 200));
+        run("ingest", whole).json();
+        for (String part : List.of(csv("parted", 193, 200), csv("parted", 70, 90), csv("parted", 150, 250)))
+            assertThat(run("ingest", file(part)).error()).contains("a part of " + whole, "--apply-whole");
+        assertThat(sum("parted")).isEqualTo(20_100);
+    }
+
+    @Test
+    void anAppendedFileIsKnownAlthoughItHasGrownSince() throws IOException {
+        Path log = file(csv("since", 1, 2));
+        Path other = file(csv("since", 10, 12));
+        for (Path file : List.of(log, other)) run("ingest", file).json();
+        Files.writeString(log, rows("since", 100, 150) + rows("since", 10, 12), APPEND);
+        for (int first : List.of(20, 30))
+            run("ingest", Files.writeString(other, rows("since", first, first + 9), APPEND))
+                    .json();
+        assertThat(run("ingest", log).error()).contains("a part of " + other);
+    }
+
+    @Test
+    void aFileThatRepeatsItsOwnLinesIsRefusedOnlyTheFirstTime() throws IOException {
+        Path log = file(csv("cycle", 1, 10));
+        run("ingest", log).json();
+        assertThat(run("ingest", Files.writeString(log, csv("cycle", 1, 10), APPEND))
+                        .error())
+                .contains("its own earlier lines");
+        assertThat(applied(log, "--apply-whole")).isEqualTo(10);
+        assertThat(applied(Files.writeString(log, rows("cycle", 1, 10), APPEND)))
+                .isEqualTo(10);
+    }
+
+    @Test
+    void listsThatSharePassagesAndCyclesNeedNoFlag() throws IOException {
+        for (String text : List.of(
+                csv("lists", 1, 60),
+                csv("lists", 2, 20) + rows("lists", 22, 60),
+                HEADER + rows("lists", 101, 120).repeat(3),
+                csv("lists", 105, 120) + rows("lists", 101, 120)))
+            assertThat(applied(file(text))).isEqualTo((int) text.lines().count() - 1);
+    }
+
+    @Test
     void aFlagCanBeRepeatedOnAFileThatHasBeenCopied() throws IOException {
         Path file = file(csv("copied", 1, 2));
         String stream = streamOf(run("ingest", file, "--apply-whole"));

@@ -66,7 +66,9 @@ public record BackupAddress(BackupPlace place, Optional<String> backup) {
         Optional<String> newest = new BackupSeries(store).newest();
         if (newest.isPresent()) return new BackupAddress(place, newest);
         // A backup without parts lies in the place itself. One with parts has been renamed.
-        return BackupManifest.read(store).hasParts() ? inPlaceAbove().orElse(this).withItsData() : this;
+        return BackupManifest.read(store).hasParts()
+                ? inPlaceAbove().orElse(this).withItsData()
+                : this;
     }
 
     /** The data of a backup that has been moved into a subfolder lies further up. */

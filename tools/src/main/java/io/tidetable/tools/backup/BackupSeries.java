@@ -1,10 +1,10 @@
 package io.tidetable.tools.backup;
 
-import java.nio.file.Path;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.wire.backup.BackupPart;
 import io.tidetable.wire.backup.BackupTask;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;

@@ -26,7 +26,8 @@ final class KeptBackups {
 
     List<String> dataFiles() throws IOException {
         List<String> files = new ArrayList<>();
-        for (BackupStore folder : folders) files.addAll(FinishedBackup.read(folder).dataFiles());
+        for (BackupStore folder : folders)
+            files.addAll(FinishedBackup.read(folder).dataFiles());
         return files;
     }
 
@@ -54,7 +55,8 @@ final class KeptBackups {
         Path link = folder.localPath().filter(Files::isSymbolicLink).orElse(null);
         if (link == null || Presence.attributes(link).isPresent()) return false;
         Path besideTarget = link.resolveSibling(Files.readSymbolicLink(link)).resolveSibling(".");
-        return Presence.attributes(besideTarget).isPresent() && Files.isSameFile(besideTarget, link.resolveSibling("."));
+        return Presence.attributes(besideTarget).isPresent()
+                && Files.isSameFile(besideTarget, link.resolveSibling("."));
     }
 
     private static String nameOf(String entry) {

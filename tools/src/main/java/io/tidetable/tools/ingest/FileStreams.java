@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Any other file gets a new stream.
  * </ol>
  *
- * Without {@code --apply-whole}, a file is also refused if its new lines hold the whole of another stream's file.
+ * Without {@code --apply-whole}, a file is also refused if its new lines hold {@link HeldFiles lines that were taken}.
  */
 public final class FileStreams {
     /**
@@ -115,22 +115,20 @@ public final class FileStreams {
                 pathIsKnown ? "another file had this path before, so all events of this one are new" : "");
     }
 
-    /** Refuses new lines that hold the whole of another stream's file. */
+    /** Refuses new lines that hold an earlier file, or a part of one. */
     public void refuseHeldFile(NewEvents events) throws IOException {
         // A run that was cut short has checked just these bytes, or was told to apply them.
         for (Survey survey : surveys)
             if (survey.stream.equals(events.start().stream())
                     && survey.state.sha256().equals(events.print().whole())) return;
-        HeldFiles.Held held =
-                new HeldFiles(client, events).find(firstEvents.hashes()).orElse(null);
+        firstEvents.addThoseOfEarlierRelease();
+        HeldFiles.Held held = new HeldFiles(client, events).find(firstEvents).orElse(null);
         if (held == null) return;
         String moved = events.start().offset() > 0
                 ? ""
                 : " If this is that file, moved or edited, send only what follows its events with --same-as "
                         + held.stream();
-        throw new IOException(Printable.printable("this file holds all "
-                + held.state().last().events() + " events of "
-                + held.state().path().text() + ", which another run has taken; the last is in line " + held.lastLine()
+        throw new IOException(Printable.printable("this file holds " + held.finding()
                 + ". Nothing was applied, since they would count twice. Take those lines out or, if they are new events,"
                 + " use --apply-whole." + moved));
     }

@@ -5,6 +5,7 @@ import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
 import io.tidetable.tools.ingest.stream.FileIndex;
 import io.tidetable.tools.ingest.stream.FileState;
+import io.tidetable.tools.ingest.stream.FirstEvents;
 import io.tidetable.tools.ingest.stream.LinePlace;
 import io.tidetable.tools.ingest.stream.TakenRecords;
 import java.io.IOException;
@@ -15,16 +16,20 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Finds the whole of another stream's file among an input's new lines. A file whose events all have one text is not looked for,
- * since nothing tells it from an event that merely repeats.
+ * Finds lines that a stream has already taken among an input's new lines: the whole of another stream's file, or a part of any
+ * file. A file whose events all have one text is not looked for, since nothing tells it from an event that merely repeats.
  */
 final class HeldFiles {
-    /** @param lastLine where the held file's last event is in the input */
-    record Held(String stream, FileState state, long lastLine) {}
+    /** @param finding says what the input holds, and where */
+    record Held(String stream, String finding) {}
 
-    /** Release 0.7.0 kept no list of first events, so its files are found only if they start within that many new records. */
+    /** A part that lacks its file's first event is found only if that file is among so many of the newest. */
+    private static final int RECENT_FILES = 100;
+
+    /** Files of 0.7.0 may be missing from the list of first events. They are found if they start within that many new records. */
     private static final int UNLISTED_RECORDS = 17;
 
     /** In place of the one record that has a hash. */
@@ -47,8 +52,35 @@ final class HeldFiles {
         firstNew = record;
     }
 
-    Optional<Held> find(Set<Long> firstEvents) throws IOException {
-        List<Survey> files = startingInNewLines(firstEvents);
+    Optional<Held> find(FirstEvents listed) throws IOException {
+        Set<Long> starting = firstEventsInNewLines(listed.hashes());
+        List<Survey> files = filesWith(Stream.concat(starting.stream(), listed.newest(RECENT_FILES)));
+        return wholeFile(files.stream()
+                        .filter(file -> starting.contains(file.state.firstEvent()))
+                        .toList())
+                .or(() -> part(files))
+                .or(this::ownPart);
+    }
+
+    private Optional<Held> part(List<Survey> files) {
+        var search = new PassageSearch<Survey>(records, firstNew);
+        files.forEach(file -> search.add(file, file.state.passages()));
+        return search.find()
+                .map(found ->
+                        held(found.file().stream, found.file().state.path().text(), found));
+    }
+
+    private Optional<Held> ownPart() {
+        long taken = firstNew - 1;
+        return new PassageSearch<String>(records, firstNew)
+                .add(
+                        events.start().stream(),
+                        Passages.of(records, Passages.RECORDS, List.of(taken)).upTo(taken))
+                .find()
+                .map(found -> held(found.file(), "its own earlier lines", found));
+    }
+
+    private Optional<Held> wholeFile(List<Survey> files) throws IOException {
         if (files.isEmpty()) return Optional.empty();
         Map<Long, List<Survey>> byLastEvent = files.stream()
                 .collect(Collectors.groupingBy(file -> file.state.last().hash()));
@@ -91,12 +123,17 @@ final class HeldFiles {
                 && records.hashOfRun(record, taken.records()) == taken.hash();
     }
 
-    private List<Survey> startingInNewLines(Set<Long> firstEvents) {
+    private Set<Long> firstEventsInNewLines(Set<Long> firstEvents) {
         Set<Long> found = new HashSet<>();
         for (long record = firstNew; record <= records.size(); record++)
             if (record < firstNew + UNLISTED_RECORDS || firstEvents.contains(records.hash(record)))
                 found.add(records.hash(record));
-        var indexes = found.stream()
+        return found;
+    }
+
+    private List<Survey> filesWith(Stream<Long> firstEvents) {
+        var indexes = firstEvents
+                .distinct()
                 .map(hash -> FileIndex.ofFirstEvent(client, source, hash))
                 .toList();
         var streams = indexes.stream()
@@ -112,6 +149,16 @@ final class HeldFiles {
     }
 
     private static Held held(Survey file, long lastLine) {
-        return new Held(file.stream, file.state, lastLine);
+        return new Held(
+                file.stream,
+                "all " + file.state.last().events() + " events of "
+                        + file.state.path().text() + ", which another run has taken; the last is in line " + lastLine);
+    }
+
+    private static Held held(String stream, String file, PassageSearch.Found<?> part) {
+        return new Held(
+                stream,
+                "a part of " + file + ", which another run has taken; the lines " + part.firstLine() + " to "
+                        + part.lastLine() + " belong to that part");
     }
 }

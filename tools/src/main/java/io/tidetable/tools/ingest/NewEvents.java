@@ -2,6 +2,7 @@ package io.tidetable.tools.ingest;
 
 import io.tidetable.tools.ingest.stream.FileState;
 import io.tidetable.tools.ingest.stream.LinePlace;
+import io.tidetable.tools.ingest.stream.Passage;
 import io.tidetable.tools.ingest.stream.Skips;
 import io.tidetable.tools.ingest.stream.TakenRecords;
 import io.tidetable.tools.input.Fingerprint;
@@ -27,7 +28,8 @@ public record NewEvents(
         BitSet fields,
         Remarks remarks,
         RecordLog records,
-        Map<Long, TakenRecords> takenByLine) {
+        Map<Long, TakenRecords> takenByLine,
+        Passages passages) {
     /** @throws Overtaken if the input no longer has the stream's last event where the start says */
     public static NewEvents read(EventInput input, Start start, Spool spool, Remarks remarks) throws IOException {
         try (var log = new RecordLog.Writer()) {
@@ -39,6 +41,9 @@ public record NewEvents(
             RecordLog records = log.finish();
             var places = Stream.concat(Stream.of(start.after()), cutter.ends.stream())
                     .toList();
+            Map<Long, TakenRecords> taken = records.upTo(places);
+            List<Long> lengths =
+                    taken.values().stream().map(TakenRecords::records).toList();
             return new NewEvents(
                     input,
                     start,
@@ -49,8 +54,18 @@ public record NewEvents(
                     fields,
                     remarks,
                     records,
-                    records.upTo(places));
+                    taken,
+                    Passages.of(records, opening(start, lengths), lengths));
         }
+    }
+
+    /** A copy that was made after the file's first run has no more records than that run took. */
+    private static long opening(Start start, List<Long> lengths) {
+        Stream<Long> earlier =
+                start.passages().stream().filter(Passage::opensFile).map(Passage::records);
+        return Stream.concat(earlier, lengths.stream())
+                .filter(length -> length > 1)
+                .reduce((long) Passages.RECORDS, Math::min);
     }
 
     /** The stream's offset once it has taken that event. */
@@ -70,7 +85,8 @@ public record NewEvents(
                         print.whole(),
                         named,
                         taken,
-                        skipsBelow(last))
+                        skipsBelow(last),
+                        passages.upTo(taken.records()))
                 .encode();
     }
 

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** The line and the hash of each of a file's records, which are numbered from 1. They lie in a temporary file. */
 record RecordLog(MemorySegment entries) {
@@ -55,6 +56,16 @@ record RecordLog(MemorySegment entries) {
                 taken.put(line(record), new TakenRecords(record, hashOfRun(record, record), equal));
         }
         return taken;
+    }
+
+    /** The hashes of those of the chosen records that stand more than once among the records from the first to the last. */
+    Set<Long> repeatedAmong(LongStream chosen, long first, long last) {
+        Map<Long, Long> counts = new HashMap<>();
+        chosen.forEach(record -> counts.put(hash(record), 0L));
+        for (long record = first; record <= last; record++)
+            counts.computeIfPresent(hash(record), (_, count) -> count + 1);
+        counts.values().removeIf(count -> count <= 1);
+        return counts.keySet();
     }
 
     /** Record 0 is the place above the first, and has only zeros. */

@@ -36,6 +36,44 @@ public record SkippedLines(Start start, long readable) {
                 start, counter.events - start.after().events() - start.skips().settled());
     }
 
+    /**
+     * Release 0.7.0 did not record the lines that it skipped below the last event. Events in the lines that it read there were
+     * either skipped or are still to be sent. A run can only have been cut short at the end of a batch.
+     */
+    public static void refuseUnrecorded(EventInput input, Schema source, Start start) throws IOException {
+        if (start.unrecordedLines() <= start.takenLines()) return;
+        var reading = new LineListener() {
+            long lastEvent;
+            long doubtful;
+            boolean cutShort;
+
+            @Override
+            public void event(long line, long hash, long skippedBefore) {
+                lastEvent = line;
+                if (line > start.takenLines() && line <= start.unrecordedLines()) doubtful++;
+            }
+
+            @Override
+            public void batchEnded() {
+                cutShort |= lastEvent == start.takenLines();
+            }
+
+            @Override
+            public boolean hasEnough() {
+                return cutShort || lastEvent >= start.unrecordedLines();
+            }
+        };
+        try (Spool spool = new Spool(source)) {
+            input.tryOut(spool, 0, reading);
+        }
+        if (reading.doubtful > 0 && !reading.cutShort)
+            throw new IOException(
+                    "an earlier release read the lines " + (start.takenLines() + 1) + " to "
+                            + start.unrecordedLines()
+                            + " and did not send them, so it may have skipped them as bad. Nothing was"
+                            + " applied. Take out those that you have sent from another file, or add --assume-same to send them all.");
+    }
+
     /** The start from which the stream will remember that the user knows of them. */
     public Start settled() {
         return start.with(start.skips().settling(start.skips().settled() + readable));

@@ -2,8 +2,10 @@ package io.tidetable.tools.ingest;
 
 import io.tidetable.tools.ingest.stream.FileState;
 import io.tidetable.tools.ingest.stream.LinePlace;
+import io.tidetable.tools.ingest.stream.Passage;
 import io.tidetable.tools.ingest.stream.Skips;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * Where a run of {@code ingest} goes on.
@@ -13,16 +15,39 @@ import java.util.BitSet;
  * @param firstEvent the hash of the input's first event, if the stream has any
  * @param fields the numbers of the fields that the stream's events have had
  * @param uncompared how many of the stream's events are taken for the input's without proof
+ * @param passages those that the stream remembers of this input
+ * @param unrecordedLines how many lines the input had when 0.7.0 last read it, or 0 if a later release has read it since
  */
 public record Start(
-        String stream, long offset, LinePlace after, long firstEvent, BitSet fields, long uncompared, Skips skips) {
+        String stream,
+        long offset,
+        LinePlace after,
+        long firstEvent,
+        BitSet fields,
+        long uncompared,
+        Skips skips,
+        List<Passage> passages,
+        long unrecordedLines) {
+    Start(String stream, long offset, LinePlace after, long firstEvent, BitSet fields, long uncompared, Skips skips) {
+        this(stream, offset, after, firstEvent, fields, uncompared, skips, List.of(), 0);
+    }
+
     public static Start ofNew(String stream) {
         return new Start(stream, 0, LinePlace.START, 0, new BitSet(), 0, Skips.NONE);
     }
 
-    static Start of(String stream, FileState state, LinePlace last) {
+    /** @param lines how many the bytes have that the stream remembers */
+    static Start of(String stream, FileState state, LinePlace last, long lines) {
         return new Start(
-                stream, state.offset(), last, state.firstEvent(), BitSet.valueOf(state.fields()), 0, state.skips());
+                stream,
+                state.offset(),
+                last,
+                state.firstEvent(),
+                BitSet.valueOf(state.fields()),
+                0,
+                state.skips(),
+                state.passages(),
+                state.taken().areKnown() ? 0 : lines);
     }
 
     /** For an edited copy of the stream's file, which has the last event in that place. */
@@ -33,7 +58,7 @@ public record Start(
     }
 
     Start with(Skips other) {
-        return new Start(stream, offset, after, firstEvent, fields, uncompared, other);
+        return new Start(stream, offset, after, firstEvent, fields, uncompared, other, passages, unrecordedLines);
     }
 
     /** How many of the input's first lines earlier runs have sent or left out. */

@@ -78,7 +78,7 @@ class EventSenderTest {
                     .mapToObj(n -> new LinePlace(n, n, n - 1, n, 0))
                     .toList();
             var input = new EventInput(new EventFile(), "file", "file", false);
-            var print = new Fingerprint(0, "", new TreeMap<>(), Set.of());
+            var print = new Fingerprint(0, "", new TreeMap<>(), Set.of(), Map.of());
             new EventSender(
                             client,
                             new NewEvents(
@@ -91,7 +91,8 @@ class EventSenderTest {
                                     new BitSet(),
                                     Remarks.silent(0),
                                     new RecordLog(MemorySegment.NULL),
-                                    Map.of()),
+                                    Map.of(),
+                                    new Passages(new RecordLog(MemorySegment.NULL), Passages.RECORDS, Set.of())),
                             false,
                             false)
                     .send();

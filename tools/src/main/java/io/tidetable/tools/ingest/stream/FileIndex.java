@@ -10,6 +10,7 @@ import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.StoredCodec;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -23,6 +24,7 @@ public record FileIndex(Tidetable client, Schema source, String name, long chang
     /** Starts the names of the streams of files, and of their indexes. */
     public static final String PREFIX = "file-";
 
+    private static final String BY_FIRST_EVENT = PREFIX + "first-";
     private static final int MAX_STREAMS = 8;
     private static final StoredCodec<State> CODEC = StoredCodec.of(State.class);
 
@@ -33,7 +35,14 @@ public record FileIndex(Tidetable client, Schema source, String name, long chang
     }
 
     public static CompletableFuture<FileIndex> ofFirstEvent(Tidetable client, Schema source, long hash) {
-        return read(client, source, PREFIX + "first-" + HexFormat.of().toHexDigits(hash));
+        return read(client, source, BY_FIRST_EVENT + HexFormat.of().toHexDigits(hash));
+    }
+
+    /** Empty unless the stream is the index of a first event. */
+    static Optional<Long> firstEventOf(String stream) {
+        return Optional.of(stream)
+                .filter(name -> name.matches(BY_FIRST_EVENT + "[0-9a-f]{16}"))
+                .map(name -> HexFormat.fromHexDigitsToLong(name, BY_FIRST_EVENT.length(), name.length()));
     }
 
     private static CompletableFuture<FileIndex> read(Tidetable client, Schema source, String name) {

@@ -7,6 +7,7 @@ import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.StoredCodec;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -28,7 +29,8 @@ public record FileState(
         String sha256,
         byte[] fields,
         @Since(Format.V7) TakenRecords taken,
-        @Since(Format.V7) Skips skips) {
+        @Since(Format.V7) Skips skips,
+        @Since(Format.V7) List<Passage> passages) {
     /** Later fields are not remembered, so that the state stays within its limit. */
     public static final int MAX_FIELDS = 2048;
 
@@ -45,7 +47,11 @@ public record FileState(
         }
     }
 
+    /** Leaves out the last passages if a long path has taken their room. */
     public StreamState encode() {
-        return new StreamState(CODEC.encode(this));
+        byte[] state = CODEC.encode(this);
+        if (state.length <= StreamState.MAX_BYTES) return new StreamState(state);
+        List<Passage> fewer = passages.subList(0, passages.size() - 1);
+        return new FileState(offset, path, firstEvent, last, bytes, sha256, fields, taken, skips, fewer).encode();
     }
 }

@@ -4,20 +4,25 @@ import io.tidetable.client.ConflictException;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OverlapException;
+import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
+import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
 import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.StoredCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * The hashes of the first events of all files that a source has taken, so that a run can find those events anywhere in its file.
- * Each page is the state of a stream without events, whose offset counts the page's hashes. Every page but the last is full.
+ * Each page is the state of a stream without events, whose offset counts the page's changes. Every page but the last is full.
  */
 public final class FirstEvents {
     private static final int PAGE_HASHES = 100;
@@ -30,9 +35,13 @@ public final class FirstEvents {
         }
     }
 
+    /** Stands among the hashes once those of the files of 0.7.0 have been added. */
+    private static final long EARLIER_RELEASE_ADDED = 0;
+
     private final Tidetable client;
     private final Schema source;
     private final List<Page> pages = new ArrayList<>();
+    private long changesOfLastPage;
 
     public FirstEvents(Tidetable client, Schema source) {
         this.client = client;
@@ -44,16 +53,42 @@ public final class FirstEvents {
         return pages.stream().flatMap(page -> page.hashes.stream()).collect(Collectors.toSet());
     }
 
-    /** Adds the hash, whatever other runs add meanwhile. */
+    public Stream<Long> newest(int count) {
+        return pages.reversed().stream()
+                .flatMap(page -> page.hashes.reversed().stream())
+                .limit(count);
+    }
+
     public void add(long hash) {
-        while (!hashes().contains(hash)) {
-            List<Long> before = pages.removeLast().hashes;
-            var grown = new Page(Stream.concat(before.stream(), Stream.of(hash)).toList());
+        addAll(List.of(hash));
+    }
+
+    /** Release 0.7.0 kept no such list, but named a stream after each first event. Only an account that may read can list those. */
+    public void addThoseOfEarlierRelease() {
+        if (hashes().contains(EARLIER_RELEASE_ADDED)) return;
+        try {
+            Stream<Long> earlier = client.withSnapshot(Snapshot::streams).stream()
+                    .filter(stream -> stream.source() == source.number())
+                    .flatMap(stream -> FileIndex.firstEventOf(stream.stream()).stream());
+            addAll(Stream.concat(earlier, Stream.of(EARLIER_RELEASE_ADDED)).toList());
+        } catch (RefusedException e) {
+            if (e.reason() != Refusal.FORBIDDEN) throw e;
+        }
+    }
+
+    /** Adds the hashes in their order, whatever other runs add meanwhile. */
+    private void addAll(List<Long> wanted) {
+        for (Set<Long> known = hashes(); !known.containsAll(wanted); known = hashes()) {
+            Stream<Long> missing = wanted.stream().filter(Predicate.not(known::contains));
+            var grown = new Page(Stream.concat(pages.removeLast().hashes.stream(), missing)
+                    .limit(PAGE_HASHES)
+                    .toList());
             var state = new StreamState(CODEC.encode(grown));
             try {
-                var sent = client.send(
-                        name(pages.size()), before.size(), before.size() + 1L, new EventBatch(source), state);
-                pages.add(decode(Futures.await(sent).state()));
+                var sent = Futures.await(client.send(
+                        name(pages.size()), changesOfLastPage, changesOfLastPage + 1, new EventBatch(source), state));
+                pages.add(decode(sent.state()));
+                changesOfLastPage = sent.nextOffset();
             } catch (ConflictException | OverlapException _) {
                 // Another run has changed the page, which is read again.
             }
@@ -69,7 +104,11 @@ public final class FirstEvents {
                     .mapToObj(page -> client.stream(source.name(), name(page)))
                     .toList();
             for (var answer : asked)
-                if (mayHaveMore()) pages.add(decode(Futures.await(answer).state()));
+                if (mayHaveMore()) {
+                    Reply.StreamOffset page = Futures.await(answer);
+                    pages.add(decode(page.state()));
+                    changesOfLastPage = page.nextOffset();
+                }
         }
     }
 
