@@ -111,6 +111,11 @@ final class Attempt {
         return state;
     }
 
+    /** The account that owns the stream after it, or "". */
+    String owner() {
+        return sources.getLast().owner;
+    }
+
     int batches() {
         return batches.size();
     }

@@ -39,6 +39,7 @@ final class Backlog {
     private boolean allLarge;
 
     private long committed;
+    private String owner;
 
     /** The offset that this node's attempts reach. */
     private long taken;
@@ -57,6 +58,7 @@ final class Backlog {
         this.rangeBytes = rangeBytes;
         id = position.stream();
         committed = position.next();
+        owner = position.owner();
         taken = committed;
     }
 
@@ -100,6 +102,10 @@ final class Backlog {
                 && (taken != committed || !submission.dense() || submission.differs() || submission.isRefusedWhole()))
             return false;
         if (submission.follows() && !followsOwnEvents(submission)) return false;
+        Optional<String> nextOwner = submission.nextOwner(
+                attempts.isEmpty() ? owner : attempts.getLast().owner());
+        if (nextOwner.isEmpty()) return false;
+        submission.owner = nextOwner.get();
         boolean large =
                 (allLarge || submission.tooLarge) && submission.request().count() > 0;
         // A large batch gets an epoch to itself.
@@ -171,6 +177,7 @@ final class Backlog {
         allAwaitCommit = false;
         boolean moved = committed != position.next();
         committed = position.next();
+        owner = position.owner();
         boolean lost = false;
         while (!attempts.isEmpty() && attempts.getFirst().to <= committed) {
             Attempt done = attempts.removeFirst();
@@ -306,6 +313,9 @@ final class Backlog {
                     new Reply.Unknown(submission.request().id(), "its stream was closed while the batch waited"));
         } else if (asksPosition && !upToDate) {
             return false;
+        } else if (submission.to() > Math.max(submission.from(), taken)
+                && submission.nextOwner(position.owner()).isEmpty()) {
+            submission.reply(submission.notOwners());
         } else if (submission.differs()) {
             // A producer stops only for its oldest batch's conflict. It would send this one again, and all behind it.
             if (submission.behindUnanswered()) return false;

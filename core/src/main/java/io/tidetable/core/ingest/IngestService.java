@@ -77,15 +77,23 @@ public final class IngestService {
         reporter = new Reporter(context, programs, streams.values(), lag, hasUpdates, outOfRoom, roomForSlowStreams);
     }
 
-    /** @param restored a backup's checksums of the offsets that an empty batch skips */
-    public void submit(Request.Produce request, List<Span> restored, Caller caller, long arrivalNanos) {
+    /** @param restored for the empty batch that starts a stream where a backup has it */
+    public void submit(
+            Request.Produce request, Optional<Reply.StreamChecksums> restored, Caller caller, long arrivalNanos) {
         StreamPosition position = state.stream(new StreamId(request.source(), request.stream()));
         Backlog stream = streams.get(position.stream());
         if (stream == null) stream = new Backlog(position, context.tuning().rangeBytes(), this::shareBytes);
         Sequence sequence = resends.sequenceOf(request, caller, position.stream());
         var submission = new Submission(
                 request, caller, sequence, arrivalNanos, context.host().stalledNanos());
-        submission.restored = restored;
+        restored.ifPresent(backup ->
+                submission.restored = backup.checksums().stream().map(Span::of).toList());
+        submission.restoredOwner = restored.map(Reply.StreamChecksums::owner);
+        boolean isOwners = submission.nextOwner(position.owner()).isPresent();
+        if (!isOwners && request.to() > Math.max(request.from(), position.next())) {
+            caller.reply(submission.notOwners());
+            return;
+        }
         if (!request.bulk() && request.count() > 0 && unavailable().isEmpty())
             lag.arrived(position.stream(), caller, stream.heldBytes());
         Optional<Reply.Refused> refusal = refusal(request, position, stream, submission.queuedNanos());
@@ -102,7 +110,7 @@ public final class IngestService {
             caller.reply(refusal.get());
             return;
         }
-        reporter.finished().heard(request);
+        if (isOwners) reporter.finished().heard(request);
         if (mustWait(request, position)) {
             pushBack(submission, caller, position.stream());
             return;

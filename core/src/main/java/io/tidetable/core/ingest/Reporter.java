@@ -265,7 +265,8 @@ final class Reporter {
                     attempt.large,
                     attempt.kind,
                     attempt.state(),
-                    attempt.time));
+                    attempt.time,
+                    attempt.owner()));
         }
     }
 }

@@ -32,6 +32,12 @@ final class Submission {
     /** A backup's checksums of the offsets that it skips. */
     List<Span> restored = List.of();
 
+    /** For a batch of a restore, the stream's owner in the backup, which may be "". */
+    Optional<String> restoredOwner = Optional.empty();
+
+    /** The account that owns the stream after it, or "". Set when an attempt takes it. */
+    String owner = "";
+
     /** Whether a read task has found that it makes more than an epoch can take. */
     boolean tooLarge;
 
@@ -126,6 +132,18 @@ final class Submission {
     /** Its sender will send it again, unless the answer to an earlier batch has stopped it. */
     Reply.Refused turnedBack() {
         return new Reply.Refused(request.id(), Refusal.BUSY, "a batch before this one was refused");
+    }
+
+    /** As {@link Caller#nextOwner}. */
+    Optional<String> nextOwner(String current) {
+        return restoredOwner.or(() -> caller.nextOwner(request.stream(), current));
+    }
+
+    Reply.Refused notOwners() {
+        return new Reply.Refused(
+                request.id(),
+                Refusal.FORBIDDEN,
+                "stream '" + request.stream() + "' belongs to another account: use another name");
     }
 
     BatchKind kind() {

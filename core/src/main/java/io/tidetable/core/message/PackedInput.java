@@ -18,8 +18,8 @@ import java.util.List;
  * every node for every busy stream, so it leaves out what that state tells: names and starting offsets.
  *
  * <pre>
- * stream: its number + 1, or 0, source and name | count of spans * 4, + 2 with batches, + 1 with a time | spans
- *         | length of its new state | state | time | count of batches | their spans
+ * stream: its number + 1, or 0, source and name | count of spans * 8, + 4 with an owner, + 2 with batches, + 1 with a time | spans
+ *         | length of its new state | state | time | count of batches | their spans | new owner
  * time:   its newest time | when it was seen | when it was reported late
  * span:   its overlap with what came before | length | checksum + 1
  * </pre>
@@ -36,13 +36,17 @@ final class PackedInput {
             if (number < 0) out.add(stream.source()).add(stream.name().getBytes(StandardCharsets.UTF_8));
             StreamTime time = consumed.time();
             List<Span> batches = consumed.batches();
-            out.add(4L * consumed.spans().size() + (batches.isEmpty() ? 0 : 2) + (time.isKnown() ? 1 : 0));
+            out.add(8L * consumed.spans().size()
+                    + (consumed.owner().isEmpty() ? 0 : 4)
+                    + (batches.isEmpty() ? 0 : 2)
+                    + (time.isKnown() ? 1 : 0));
             long next = before.stream(stream).next();
             pack(consumed.spans(), next, out);
             out.add(consumed.state().bytes());
             if (time.isKnown())
                 out.add(time.newestMillis()).add(time.seenMillis()).add(time.reportedLateMillis());
             if (!batches.isEmpty()) pack(batches, next, out.add(batches.size()));
+            if (!consumed.owner().isEmpty()) out.add(consumed.owner().getBytes(StandardCharsets.UTF_8));
         }
         return out.toBytes();
     }
@@ -72,12 +76,13 @@ final class PackedInput {
             StreamPosition position = number < 0
                     ? before.stream(newStream(in, bytes))
                     : before.streams().get(number);
-            int head = in.length();
-            List<Span> spans = spans(in, head / 4, position.next());
+            int head = (int) in.varint();
+            List<Span> spans = spans(in, head / 8, position.next());
             var state = new StreamState(counted(in, bytes));
             StreamTime time = head % 2 == 0 ? StreamTime.NONE : new StreamTime(in.varint(), in.varint(), in.varint());
             List<Span> batches = (head & 2) == 0 ? List.of() : spans(in, in.length(), position.next());
-            input.add(new Decision.Consumed(position.stream(), spans, state, time, batches));
+            String owner = (head & 4) == 0 ? "" : new String(counted(in, bytes), StandardCharsets.UTF_8);
+            input.add(new Decision.Consumed(position.stream(), spans, state, time, batches, owner));
         }
         return input;
     }

@@ -177,6 +177,7 @@ public sealed interface ToController extends Message {
      * @param standaloneBatches the checksum of each of those that it holds
      * @param bytes the size of its packed events
      * @param large whether it is one batch that makes too much to be routed ahead of its epoch
+     * @param owner the account that owns the stream after it, or ""
      */
     record Range(
             StreamId stream,
@@ -191,7 +192,8 @@ public sealed interface ToController extends Message {
             boolean large,
             BatchKind kind,
             StreamState state,
-            StreamTime time) {}
+            StreamTime time,
+            String owner) {}
 
     /**
      * Goes in the packet of {@link Prepared}, and times the first round, which shows who is slow.

@@ -19,6 +19,7 @@ import java.util.List;
  *     each of its latest commits, its latest ranges, and the latest parts of ranges, each before its range
  * @param states the states that it has had since the start of its oldest mark, oldest first
  * @param batches the checksums of its latest standalone batches, oldest first
+ * @param owner the account that may move it on, or "" if any may
  */
 public record StreamPosition(
         StreamId stream,
@@ -27,7 +28,8 @@ public record StreamPosition(
         List<Span> spans,
         @Since(Format.V6) List<StateAt> states,
         @Since(Format.V6) StreamTime time,
-        @Since(Format.V6) List<Span> batches) {
+        @Since(Format.V6) List<Span> batches,
+        @Since(Format.V7) String owner) {
     /** The state that the stream has had from that offset on. */
     public record StateAt(long offset, StreamState state) {}
 
@@ -40,10 +42,10 @@ public record StreamPosition(
     private static final int WHOLE_SPANS = 4;
 
     static StreamPosition start(StreamId stream) {
-        return new StreamPosition(stream, 0, List.of(), List.of(), List.of(), StreamTime.NONE, List.of());
+        return new StreamPosition(stream, 0, List.of(), List.of(), List.of(), StreamTime.NONE, List.of(), "");
     }
 
-    StreamPosition advance(long epoch, List<Span> admitted, StreamState state, StreamTime reached) {
+    StreamPosition advance(long epoch, List<Span> admitted, StreamState state, StreamTime reached, String newOwner) {
         long end = admitted.getLast().to();
         List<Reply.Mark> newMarks = new ArrayList<>(marks);
         newMarks.add(new Reply.Mark(epoch, next, end));
@@ -52,12 +54,20 @@ public record StreamPosition(
         List<StateAt> newStates = new ArrayList<>(states);
         if (!state.isEmpty()) newStates.add(new StateAt(end, state));
         // A node knows that its attempt has won by finding its range, so none of this epoch's is left out.
-        return new StreamPosition(stream, end, newMarks, newSpans, newStates, time.then(reached), batches)
+        return new StreamPosition(
+                        stream,
+                        end,
+                        newMarks,
+                        newSpans,
+                        newStates,
+                        time.then(reached),
+                        batches,
+                        newOwner.isEmpty() ? owner : newOwner)
                 .keeping(REMEMBERED, REMEMBERED, admitted.size());
     }
 
     StreamPosition withBatches(List<Span> kept) {
-        return new StreamPosition(stream, next, marks, spans, states, time, kept);
+        return new StreamPosition(stream, next, marks, spans, states, time, kept, owner);
     }
 
     public boolean closed() {
@@ -109,7 +119,8 @@ public record StreamPosition(
                 List.copyOf(kept.reversed()),
                 List.copyOf(states.subList(outdated, states.size())),
                 time,
-                batches);
+                batches,
+                owner);
     }
 
     public StreamState state() {
@@ -147,6 +158,7 @@ public record StreamPosition(
                 spans.stream()
                         .filter(span -> span.checked() && span.to() <= offset.nextOffset())
                         .map(Span::toWire)
-                        .toList());
+                        .toList(),
+                owner);
     }
 }

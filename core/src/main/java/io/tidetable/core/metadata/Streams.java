@@ -32,7 +32,7 @@ final class Streams {
         StreamPosition own = own(stream);
         return own.next() == 0 && underClosure(stream)
                 ? new StreamPosition(
-                        stream, Request.Produce.CLOSED, List.of(), List.of(), List.of(), StreamTime.NONE, List.of())
+                        stream, Request.Produce.CLOSED, List.of(), List.of(), List.of(), StreamTime.NONE, List.of(), "")
                 : own;
     }
 
@@ -70,8 +70,8 @@ final class Streams {
     void commit(long epoch, List<Decision.Consumed> input) {
         boolean closing = false;
         for (Decision.Consumed consumed : input) {
-            StreamPosition position =
-                    own(consumed.stream()).advance(epoch, consumed.spans(), consumed.state(), consumed.time());
+            StreamPosition position = own(consumed.stream())
+                    .advance(epoch, consumed.spans(), consumed.state(), consumed.time(), consumed.owner());
             put(withBatches(position, consumed.batches()));
             closing |= isClosure(position);
         }

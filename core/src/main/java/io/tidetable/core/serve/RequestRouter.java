@@ -176,7 +176,7 @@ public final class RequestRouter {
                     yield () -> caller.reply(new Reply.Refused(produce.id(), Refusal.FORBIDDEN, forbidden.get()));
                 // P6 counts from now, however long the protocol thread takes to get to it.
                 long arrivalNanos = context.now();
-                Runnable submit = () -> ingest.submit(produce, List.of(), caller, arrivalNanos);
+                Runnable submit = () -> ingest.submit(produce, Optional.empty(), caller, arrivalNanos);
                 if (!caller.isOfEarlierRelease() || !ReleasedCommands.asksForFile(produce)) yield submit;
                 yield () -> ReleasedCommands.refusalOfFile(
                                 produce, context.state().streams())
@@ -243,6 +243,6 @@ public final class RequestRouter {
         RequestChecks.batch(skip, view.catalog());
         List<Span> spans = restore.stream().checksums().stream().map(Span::of).toList();
         RequestChecks.checksums(spans, skip.to());
-        return () -> ingest.submit(skip, spans, caller, context.now());
+        return () -> ingest.submit(skip, Optional.of(restore.stream()), caller, context.now());
     }
 }

@@ -25,7 +25,7 @@ class BacklogTest {
     @Test
     void inputKeepsItsAgeWhenALaterResendTakesItsPlace() {
         var position = new StreamPosition(
-                new StreamId(0, "s"), 31, List.of(), List.of(), List.of(), StreamTime.NONE, List.of());
+                new StreamId(0, "s"), 31, List.of(), List.of(), List.of(), StreamTime.NONE, List.of(), "");
         Backlog backlog = new Backlog(position, 1 << 20, _ -> Long.MAX_VALUE);
         Submission resend = batch(30, 36, 600);
         resend.overlap.exhausted(31);
@@ -41,7 +41,7 @@ class BacklogTest {
     @Test
     void batchesBeyondTheWindowWaitAndKeepTheirAge() {
         var position = new StreamPosition(
-                new StreamId(0, "s"), 0, List.of(), List.of(), List.of(), StreamTime.NONE, List.of());
+                new StreamId(0, "s"), 0, List.of(), List.of(), List.of(), StreamTime.NONE, List.of(), "");
         Backlog backlog = new Backlog(position, 1 << 20, _ -> 4);
         backlog.add(batch(10, 15, 100));
         backlog.add(batch(0, 5, 200));

@@ -39,7 +39,8 @@ class PackingTest {
                                 ? List.of(
                                         new Span(Math.max(0, from - 5), from + 10, 1),
                                         new Span(from + 900, from + 1000, 2))
-                                : List.of()))
+                                : List.of(),
+                        i == 8 ? "shop" : ""))
                 .toList();
     }
 

@@ -15,7 +15,7 @@ class ClosedPrefixTest {
         var closure = new StreamId(0, "feed" + Request.Produce.ANY_ENDING);
         var streams = new Streams();
         streams.restore(List.of(new StreamPosition(
-                closure, Request.Produce.CLOSED, List.of(), List.of(), List.of(), StreamTime.NONE, List.of())));
+                closure, Request.Produce.CLOSED, List.of(), List.of(), List.of(), StreamTime.NONE, List.of(), "")));
 
         assertThat(streams.get(new StreamId(0, "feed-2026")).closed()).isTrue();
         assertThat(streams.get(new StreamId(0, Feed.STREAM)).closed()).isFalse();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidetable.client.ClientOptions;
+import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Query;
 import io.tidetable.client.RefusedException;
@@ -18,6 +19,7 @@ import io.tidetable.system.support.VisitorsJob;
 import io.tidetable.tools.cluster.ClusterFolder;
 import io.tidetable.wire.Refusal;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -53,6 +55,22 @@ class RightsAcrossJobsTest {
     }
 
     @Test
+    void aStreamBelongsToItsFirstAccountForAsLongAsThatExists() throws IOException {
+        try (Tidetable ann = account("ann", "ingest");
+                Tidetable eve = account("eve", "ingest")) {
+            for (String job : List.of("main", "blue")) {
+                visit(ann.job(job), 0);
+                assertForbidden(() -> visit(eve.job(job), 1));
+                visit(admin.job(job), 1);
+                visit(ann.job(job), 2);
+            }
+            Files.writeString(accounts(), Files.readString(accounts()).replaceAll("(?m)^ann\\b.*\n", ""));
+
+            await().atMost(Teams.PATIENCE).ignoreExceptions().untilAsserted(() -> visit(eve, 3));
+        }
+    }
+
+    @Test
     void aRightOnAWatermarksTableMeansThatOfMain() throws IOException {
         try (Tidetable clocks = account("clocks", "read:table=visits_time", "update:table=visits_time")) {
             Session blue = clocks.job("blue").session();
@@ -71,6 +89,12 @@ class RightsAcrossJobsTest {
             assertForbidden(() -> Futures.await(team.metrics("main", node)));
         }
         assertThat(Futures.await(admin.metrics("main", node))).contains("tidetable_");
+    }
+
+    private static void visit(Tidetable job, long offset) {
+        var batch = new EventBatch(job.source("visits"));
+        batch.setString(batch.source().field("page"), "p").endEvent();
+        Futures.await(job.send("mine", offset, batch));
     }
 
     private static Path accounts() {

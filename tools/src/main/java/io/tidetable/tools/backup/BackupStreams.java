@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -29,8 +30,15 @@ public final class BackupStreams {
     private static final String FILE = "checksums.json";
     private static final int STREAMS_AT_ONCE = 1000;
 
-    /** @param state backups before format 5 have none */
-    public record Entry(BackupManifest.Offset offset, List<Reply.Checksum> checksums, byte @Nullable [] state) {
+    /**
+     * @param state backups before format 5 have none
+     * @param owner nor have those before format 7
+     */
+    public record Entry(
+            BackupManifest.Offset offset,
+            List<Reply.Checksum> checksums,
+            byte @Nullable [] state,
+            @Nullable String owner) {
         StreamState streamState() {
             return state == null ? StreamState.NONE : new StreamState(state);
         }
@@ -47,9 +55,11 @@ public final class BackupStreams {
             Catalog.Source source = snapshot.catalog().sources().get(at.source());
             if (!maySendAgain(source, at.stream())) continue;
             offsets.add(new BackupManifest.Offset(source.name(), at.stream(), at.nextOffset()));
-            if (!stream.checksums().isEmpty() || !at.state().isEmpty())
+            if (!stream.checksums().isEmpty()
+                    || !at.state().isEmpty()
+                    || !stream.owner().isEmpty())
                 entries.add(new Entry(
-                        offsets.getLast(), stream.checksums(), at.state().bytes()));
+                        offsets.getLast(), stream.checksums(), at.state().bytes(), stream.owner()));
         }
         dir.write(FILE, JsonMapper.shared().writeValueAsBytes(entries));
         return offsets;
@@ -91,13 +101,15 @@ public final class BackupStreams {
         Catalog catalog = client.map().catalog();
         Groups.inGroups(offsets, STREAMS_AT_ONCE, offset -> {
             int source = catalog.sourceIndex(sourceHere.apply(offset.source()));
-            Entry entry = checksums.getOrDefault(offset, new Entry(offset, List.of(), null));
+            Entry entry = checksums.getOrDefault(offset, new Entry(offset, List.of(), null, null));
             if (offset.stream().equals(Feed.STREAM)
                     && catalog.sources().get(source).live()
                     && restoreStartedFeed(client, offset.source(), entry.streamState()))
                 return CompletableFuture.completedFuture(null);
             var position = new Reply.StreamOffset(source, offset.stream(), offset.nextOffset(), entry.streamState());
-            return client.admin().restoreStream(new Reply.StreamChecksums(position, entry.checksums()));
+            return client.admin()
+                    .restoreStream(new Reply.StreamChecksums(
+                            position, entry.checksums(), Objects.requireNonNullElse(entry.owner(), "")));
         });
     }
 

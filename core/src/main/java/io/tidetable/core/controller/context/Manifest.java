@@ -3,6 +3,7 @@ package io.tidetable.core.controller.context;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.ClusterState;
+import io.tidetable.core.metadata.StreamPosition;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Span;
 import io.tidetable.core.metadata.decision.StreamId;
@@ -66,7 +67,8 @@ public record Manifest(
         long events = 0;
         int discarded = 0;
         for (Map.Entry<StreamId, List<Offer>> stream : offers.entrySet()) {
-            Span whole = state.stream(stream.getKey()).whole();
+            StreamPosition position = state.stream(stream.getKey());
+            Span whole = position.whole();
             long next = whole.to();
             List<Span> spans = new ArrayList<>();
             List<Span> batches = new ArrayList<>(0);
@@ -101,7 +103,9 @@ public record Manifest(
             }
             if (spans.isEmpty()) continue;
             if (whole.checked() && !whole.equals(spans.getLast())) spans.add(whole);
-            consumed.add(new Decision.Consumed(stream.getKey(), spans, streamState, time, batches));
+            String owner = ranges.getLast().owner();
+            consumed.add(new Decision.Consumed(
+                    stream.getKey(), spans, streamState, time, batches, owner.equals(position.owner()) ? "" : owner));
         }
         return new Manifest(attempts, ranges, consumed, events, leftBehind, leftOut, discarded);
     }

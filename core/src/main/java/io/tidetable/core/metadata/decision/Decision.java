@@ -90,13 +90,15 @@ public sealed interface Decision {
     /**
      * @param state the stream's new state, or none if it keeps its state
      * @param batches the checksums of the standalone batches among that input
+     * @param owner the stream's new owner, or "" if that stays the same
      */
     record Consumed(
             StreamId stream,
             List<Span> spans,
             @Since(Format.V6) StreamState state,
             @Since(Format.V6) StreamTime time,
-            @Since(Format.V6) List<Span> batches) {}
+            @Since(Format.V6) List<Span> batches,
+            @Since(Format.V7) String owner) {}
 
     /** @param paused whether the job is. It is false in the decisions of 0.7.0, which must have the same effect when they are replayed. */
     @Tag(0x5d07)

@@ -34,7 +34,8 @@ class ManifestTest {
                 false,
                 BatchKind.EVENTS,
                 StreamState.NONE,
-                StreamTime.NONE);
+                StreamTime.NONE,
+                "");
     }
 
     private static ToController.Report report(List<ToController.Range> ranges) {

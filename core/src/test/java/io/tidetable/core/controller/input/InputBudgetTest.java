@@ -53,6 +53,7 @@ class InputBudgetTest {
                 false,
                 BatchKind.EVENTS,
                 StreamState.NONE,
-                StreamTime.NONE);
+                StreamTime.NONE,
+                "");
     }
 }
