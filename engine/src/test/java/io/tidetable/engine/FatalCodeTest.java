@@ -14,6 +14,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -23,12 +24,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Code that would end its process fails only its record. */
 class FatalCodeTest {
     private static final Map<String, String> CAUSES = Map.of(
-            "array", "heap",
-            "matrix", "heap",
-            "string", "OutOfMemoryError",
-            "exit", "exit code 7",
-            "halt", "exit code 8",
-            "reference", "exit code 9");
+            "array",
+            "heap",
+            "matrix",
+            "heap",
+            "string",
+            "OutOfMemoryError",
+            "exit",
+            "exit code 7",
+            "halt",
+            "exit code 8",
+            "reflection",
+            "through reflection",
+            "reference",
+            "exit code 9");
 
     public static final class Fatal implements Job {
         /** The system property that counts the calls for which the heap is still short. */
@@ -47,6 +56,7 @@ class FatalCodeTest {
             String way = job.parameter("way", "");
             BiPredicate<String, String> pass = (at, key) -> !at.equals(place) || !key.equals("bad") || fail(way) >= 0;
             var _ = pass.test("define", "bad");
+            if (generate() != null) throw new AssertionError();
             var events = job.source("events");
             var key = events.key("key");
             var mapped = job.schema("mapped");
@@ -78,6 +88,11 @@ class FatalCodeTest {
                     .fold("note", job.table("notes"), (_, _, _) -> {});
         }
 
+        /** Its result must be left alone, although a method of {@link Stream} has that name. */
+        private static @Nullable Stream<String> generate() {
+            return null;
+        }
+
         private static int fail(String way) {
             int huge = Integer.MAX_VALUE;
             IntConsumer exit = Runtime.getRuntime()::exit;
@@ -96,6 +111,13 @@ class FatalCodeTest {
                 case "string" -> huge = "ab".repeat(huge).length();
                 case "exit" -> System.exit(7);
                 case "halt" -> Runtime.getRuntime().halt(8);
+                case "reflection" -> {
+                    try {
+                        Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 1);
+                    } catch (ReflectiveOperationException e) {
+                        throw new LinkageError(e.getMessage(), e);
+                    }
+                }
                 case "reference" -> exit.accept(9);
                 case "for a while" -> {
                     if (System.getProperties().get(SHORTAGES) instanceof AtomicInteger left

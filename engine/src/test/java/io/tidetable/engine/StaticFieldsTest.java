@@ -101,16 +101,29 @@ class StaticFieldsTest {
         }
     }
 
-    /** Stands for a job with a large constant. It tells the test of each copy of its classes. */
+    /** Stands for a job with a large constant, and with objects of its own in thread locals. It tells the test of each copy of its classes. */
     public static final class WatchedFees implements Job {
         static final String COPIES = "tidetable.test.copies";
+        static final ThreadLocal<Job> SUPPLIED = ThreadLocal.withInitial(WatchedFees::new);
+        private static final ThreadLocal<Job> PLAIN = new ThreadLocal<>();
+        private static final ThreadLocal<Job> OVERRIDING = new Overriding();
+
+        static final class Overriding extends ThreadLocal<Job> {
+            @Override
+            protected Job initialValue() {
+                return SUPPLIED.get();
+            }
+        }
 
         @Override
         @SuppressWarnings("unchecked")
         public void define(JobBuilder job) {
             ((List<Object>) System.getProperties().get(COPIES)).add(new WeakReference<>(getClass()));
             int fee = job.intParameter("fee", 1);
-            Payments.charge(job, () -> fee);
+            Payments.charge(job, () -> {
+                PLAIN.set(OVERRIDING.get());
+                return PLAIN.get().equals(SUPPLIED.get()) ? fee : 0;
+            });
         }
     }
 

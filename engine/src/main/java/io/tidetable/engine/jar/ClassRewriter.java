@@ -13,12 +13,14 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.MethodTransform;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.Superclass;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewMultiArrayInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.constant.ClassDesc;
@@ -27,22 +29,27 @@ import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.Method;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * Changes a job's class so that it cannot end its process, checks the heap as it allocates, and loads its own copy of each native
- * library. This guards against accidents: reflection and native code get past it.
+ * library. Its thread locals become {@link JobThreadLocal}s. This guards against accidents: method handles and native code get past it.
  */
 final class ClassRewriter {
     /** The classes that the changed code calls. */
-    static final Set<String> CALLED = Set.of(JobCalls.class.getName(), NativeLibraries.class.getName());
+    static final Set<String> CALLED =
+            Set.of(JobCalls.class.getName(), NativeLibraries.class.getName(), JobThreadLocal.class.getName());
 
     private static final ClassDesc CALLS = ClassDesc.of(JobCalls.class.getName());
     private static final ClassDesc LIBRARIES = ClassDesc.of(NativeLibraries.class.getName());
     private static final ClassDesc STREAM = ClassDesc.of(Stream.class.getName());
 
-    private static final Set<String> EXITS =
+    private static final ClassDesc METHOD = ClassDesc.of(Method.class.getName());
+    private static final ClassDesc THREAD_LOCAL = ClassDesc.of(ThreadLocal.class.getName());
+    private static final ClassDesc JOB_LOCAL = ClassDesc.of(JobThreadLocal.class.getName());
+    static final Set<String> EXITS =
             Set.of("java.lang.System.exit", "java.lang.Runtime.exit", "java.lang.Runtime.halt");
     private static final Set<String> LOADS = Set.of("java.lang.System.load", "java.lang.Runtime.load");
     private static final Set<String> STREAMS_OF_NEW_OBJECTS = Set.of("boxed", "mapToObj", "generate", "iterate");
@@ -70,13 +77,22 @@ final class ClassRewriter {
             if (part instanceof CodeAttribute body) method.withCode(out -> rewrite(body, out));
             else method.with(part);
         };
-        return classFile.transformClass(classFile.parse(code), ClassTransform.transformingMethods(change));
+        ClassTransform reparent = (type, part) -> {
+            if (part instanceof Superclass parent
+                    && parent.superclassEntry().asSymbol().equals(THREAD_LOCAL)) type.withSuperclass(JOB_LOCAL);
+            else type.with(part);
+        };
+        return classFile.transformClass(
+                classFile.parse(code),
+                ClassTransform.transformingMethods(change).andThen(reparent));
     }
 
     private static void rewrite(CodeAttribute body, CodeBuilder out) {
         body.forEach(step -> {
             if (body.codeLength() <= MAX_CHECKED_CODE_BYTES) checkHeapBefore(step, body.maxLocals(), out);
             switch (step) {
+                case NewObjectInstruction object
+                when object.className().asSymbol().equals(THREAD_LOCAL) -> out.new_(JOB_LOCAL);
                 case InvokeInstruction call -> redirect(call, out);
                 case InvokeDynamicInstruction site -> redirect(site, out);
                 default -> out.with(step);
@@ -145,10 +161,23 @@ final class ClassRewriter {
                     CALLS, "exit", call.opcode() == Opcode.INVOKESTATIC ? type : type.insertParameterTypes(0, owner));
             return;
         }
+        if (owner.equals(THREAD_LOCAL) && call.opcode() != Opcode.INVOKEVIRTUAL) {
+            out.invoke(call.opcode(), JOB_LOCAL, name, type, false);
+            return;
+        }
+        // The method lies under its receiver and arguments. The call itself stays, since it checks its caller's access.
+        if (owner.equals(METHOD) && name.equals("invoke"))
+            out.dup2_x1()
+                    .pop2()
+                    .invokestatic(CALLS, "unlessExit", MethodTypeDesc.of(METHOD, METHOD))
+                    .dup_x2()
+                    .pop();
         if (isOneOf(LOADS, owner, name))
             out.invokestatic(LIBRARIES, "ownCopy", MethodTypeDesc.of(CD_String, CD_String));
         out.with(call);
-        if (STREAMS_OF_NEW_OBJECTS.contains(name) && type.returnType().equals(STREAM))
+        if (owner.packageName().equals(STREAM.packageName())
+                && STREAMS_OF_NEW_OBJECTS.contains(name)
+                && type.returnType().equals(STREAM))
             out.invokestatic(CALLS, "checked", MethodTypeDesc.of(STREAM, STREAM));
     }
 

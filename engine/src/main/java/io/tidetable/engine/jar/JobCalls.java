@@ -1,6 +1,7 @@
 package io.tidetable.engine.jar;
 
 import io.tidetable.engine.heap.HeapBudget;
+import java.lang.reflect.Method;
 import java.util.stream.Stream;
 
 /** What a job's classes call once the {@link ClassRewriter} has changed them. */
@@ -49,19 +50,28 @@ public final class JobCalls {
     }
 
     public static void exit(int status) {
-        throw new ExitError(status);
+        throw new ExitError("with exit code " + status);
     }
 
     public static void exit(Runtime runtime, int status) {
         exit(status);
     }
 
+    /** Returns the method, which the job is about to call through reflection. */
+    public static Method unlessExit(Method method) {
+        Class<?> owner = method.getDeclaringClass();
+        if ((owner == System.class || owner == Runtime.class)
+                && ClassRewriter.EXITS.contains(owner.getName() + "." + method.getName()))
+            throw new ExitError("through reflection");
+        return method;
+    }
+
     /** An error, since the code after a call of exit does not expect to run. */
     private static final class ExitError extends Error {
         private static final long serialVersionUID = 1;
 
-        ExitError(int status) {
-            super("the job's code tried to end its process with exit code " + status);
+        ExitError(String how) {
+            super("the job's code tried to end its process " + how);
         }
     }
 }
