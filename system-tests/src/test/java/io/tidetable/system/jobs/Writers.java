@@ -58,10 +58,11 @@ final class Writers implements AutoCloseable {
     @Override
     public void close() {
         ending = true;
+        // A producer would wait for a paused job.
+        client.abort();
         try {
             threads.forEach(CompletableFuture::join);
         } finally {
-            client.abort();
             http.shutdownNow();
         }
     }
