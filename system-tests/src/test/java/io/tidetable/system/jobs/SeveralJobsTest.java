@@ -84,6 +84,8 @@ class SeveralJobsTest {
                                 "--drop",
                                 "writers:blue_looks",
                                 "--drop",
+                                "writers:blue_copy",
+                                "--drop",
                                 "writers:blue_heard")
                         .error())
                 .contains("taken by job 'red'");
