@@ -95,6 +95,7 @@ class JobCommandsPropertyTest {
         List<Step> steps = new ArrayList<>(List.of(Step.values()));
         steps.addAll(List.of(Step.ROLL_BACK, Step.MOVE_TABLE));
         Collections.shuffle(steps, random);
+        steps.add(Step.RESUME);
         for (Step step : steps) {
             String role = anyOf(chain.roles());
             LoggerFactory.getLogger(getClass()).info("seed {}: {}, perhaps on {}", seed, step, role);
@@ -307,7 +308,6 @@ class JobCommandsPropertyTest {
     }
 
     private void awaitEveryWriter() {
-        chain.letFlow();
         chain.set(chain.holderOfSpare().orElse("head"), "spare", true);
         long start = model.now();
         for (String table : chain.tables())
@@ -327,6 +327,7 @@ class JobCommandsPropertyTest {
     }
 
     private Map<String, Long> rowsOf(String table) {
+        client.jobOf(table).session().sync();
         return Teams.sums(client, table);
     }
 

@@ -58,11 +58,10 @@ final class Writers implements AutoCloseable {
     @Override
     public void close() {
         ending = true;
-        // A producer would wait for a paused job.
-        client.abort();
         try {
             threads.forEach(CompletableFuture::join);
         } finally {
+            client.abort();
             http.shutdownNow();
         }
     }
