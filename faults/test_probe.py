@@ -10,7 +10,7 @@ from test_promises import KEYS, call, judges, rows
 THROWN = "java.lang.IllegalStateException: trap b 1; at Ledger.java:66"
 MALFORMED = "topic feed, partition 0, offset 5: not JSON"
 HUNG = "n2: user code has been stuck for 3 s in stage 'post_entries' on key 'b-0'"
-DIFFERED = "n3: table 'accounts', partition 18, epoch 26 replayed to another digest; run accept-replay"
+DIFFERED = "n3: table 'dice', partition 18, epoch 26 replayed to another digest; run accept-replay"
 FULL = "input is pushed back on, because memory is at its limit on [n1]"
 LOST = "refusing to go on, because committed records may be lost"
 
@@ -159,7 +159,7 @@ class DrillsTest(unittest.TestCase):
 
     def test_a_replay_that_the_dice_do_not_explain(self) -> None:
         of_a_standby = "n3: table 'viewers', partition 18, epoch 26 replayed to another digest"
-        for other in (DIFFERED.replace("accounts", "viewers"), DIFFERED.replace("epoch 26", "epoch 30"), of_a_standby):
+        for other in (DIFFERED.replace("dice", "accounts"), DIFFERED.replace("epoch 26", "epoch 30"), of_a_standby):
             for entry in ("replay", "halted", "status"):
                 self.assertEqual(doctored(entry, problems=[DIFFERED, other]), {"drills"})
 

@@ -23,7 +23,7 @@ def unexplained_replays(problems: list[str], rolled: list[range]) -> Iterator[st
     """The problems that speak of a differing replay, by an owner or a standby, outside the table and the epochs of the dice."""
     for problem in problems:
         if asks_to_accept([problem]) or "replayed to another digest" in problem:
-            found = re.search(r"table 'accounts', partition \d+, epoch (\d+) ", problem)
+            found = re.search(r"table 'dice', partition \d+, epoch (\d+) ", problem)
             if not (found and any(int(found[1]) in epochs for epochs in rolled)):
                 yield problem
 

@@ -42,15 +42,16 @@ class Entry(NamedTuple):
 
 
 def keys_of(book):
-    return [f"books:{book}", *(f"{table}:{book}-{n}" for table in ("accounts", "recent") for n in range(ACCOUNTS))]
+    return [f"books:{book}", *(f"{table}:{book}-{n}" for table in ("accounts", "recent", "dice") for n in range(ACCOUNTS))]
 
 
 def packed(books, row_of):
     """Each book as [posted, accounts, the streaks in `recent`], with None for a missing row."""
     def pack(total, *rows):
+        accounts = [row and row | (dice or {}) for row, dice in zip(rows[:ACCOUNTS], rows[2 * ACCOUNTS:], strict=True)]
         return [total["posted"] if total else 0,
-                [row and [row.get(name, 0) for name in Account._fields] for row in rows[:ACCOUNTS]],
-                [row and row["streak"] for row in rows[ACCOUNTS:]]]
+                [row and [row.get(name, 0) for name in Account._fields] for row in accounts],
+                [row and row["streak"] for row in rows[ACCOUNTS:2 * ACCOUNTS]]]
 
     return {book: pack(*map(row_of, keys_of(book))) for book in books}
 

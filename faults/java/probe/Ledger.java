@@ -28,7 +28,6 @@ final class Ledger {
     private final IntegerField chain;
     private final IntegerField time;
     private final IntegerField streak;
-    private final IntegerField luck;
     private final IntegerField posted;
     private final IntegerField recentStreak;
     private final Edition edition;
@@ -42,7 +41,6 @@ final class Ledger {
         chain = accounts.integer("chain");
         time = accounts.integer("time");
         streak = accounts.integer("streak");
-        luck = accounts.integer("luck");
         books = job.table("books");
         posted = books.integer("posted");
         recent = job.table("recent");
@@ -51,7 +49,7 @@ final class Ledger {
         bells = new Bells(job);
     }
 
-    void wire(Source source, String name) {
+    void wire(Source source, String name, Table dice, IntegerField luck) {
         var book = source.key("book");
         var account = source.key("account");
         var line = source.integer("line");
@@ -70,9 +68,6 @@ final class Ledger {
             if (entry.get(trap) == Trap.THROW) {
                 throw new IllegalStateException("trap " + entry.get(book) + " " + entry.get(line) + ";");
             }
-            if (trapped && entry.get(trap) == Trap.DICE) {
-                row.set(luck, System.nanoTime());
-            }
             while (trapped && entry.get(trap) == Trap.HANG) {
                 Thread.interrupted();
                 LockSupport.park();
@@ -88,6 +83,11 @@ final class Ledger {
         });
         bells.wire(numbered, name);
         passed.keyBy(account).fold("touch_" + name, recent, (entry, row, context) -> row.add(recentStreak, 1));
+        passed.filter(entry -> entry.get(trap) == Trap.DICE).keyBy(account).fold("roll_" + name, dice, (entry, row, context) -> {
+            if (trapped) {
+                row.set(luck, System.nanoTime());
+            }
+        });
     }
 
     /** Call once every source is wired. outside/outputs.py follows it. */

@@ -1,5 +1,7 @@
 package io.tidetable.testkit;
 
+import java.util.TreeMap;
+import java.util.Map;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.scan.OutputShard;
 import io.tidetable.core.spi.engine.Engine;
@@ -62,16 +64,56 @@ final class Partitions {
 
     void runAndReplay(Program program, Catalog catalog, long timeMillis) {
         this.timeMillis = timeMillis;
+        epoch++;
+        Map<String, List<Long>> trial = tryOut(program, catalog);
+        awaitAnotherMillisecond();
+        Map<String, List<Long>> secondTrial = tryOut(program, catalog);
+        List<EpochRun.Outcome> outcomes = run(program, tasks);
+        offset += batches.stream().mapToLong(batch -> batch.events.size()).sum();
+        batches.clear();
+        if (!engine.problems().isEmpty()) throw new AssertionError(String.join("; ", engine.problems()));
+        awaitAnotherMillisecond();
+        for (EpochRun.Outcome outcome : outcomes) rebuild(program, catalog, outcome);
+        trial.entrySet().removeAll(secondTrial.entrySet());
+        if (!trial.isEmpty())
+            throw new AssertionError("user code is not deterministic: two runs of epoch " + epoch
+                    + " sent other records to " + trial.keySet());
+    }
+
+    /**
+     * Runs the epoch on copies, and returns each table's digests. A replay starts from the records that each fold got, so it
+     * cannot see a filter, a map or an emit that differs. Dead letters are left out, since a cause may name an object's identity.
+     */
+    private Map<String, List<Long>> tryOut(Program program, Catalog catalog) {
+        List<Program.Task> copies = IntStream.range(0, COUNT)
+                .mapToObj(partition -> new Program.Task(beforeEpoch(catalog, partition), tasks.get(partition).updates()))
+                .toList();
+        List<EpochRun.Outcome> outcomes = run(program, copies);
+        copies.forEach(copy -> copy.rows().close());
+        Map<String, List<Long>> digests = new TreeMap<>();
+        for (Catalog.Table table : catalog.tables()) {
+            int number = catalog.tableIndex(table.name());
+            digests.put(table.name(), outcomes.stream().map(outcome -> outcome.digests().get(number)).filter(digest -> digest != 0).toList());
+        }
+        digests.remove(Catalog.DEAD_LETTERS);
+        return digests;
+    }
+
+    private List<EpochRun.Outcome> run(Program program, List<Program.Task> partitions) {
         List<byte[]> blocks = route(program);
-        EpochRun run = program.begin(++epoch, timeMillis, tasks, ONE_NODE, new ThisThread());
+        EpochRun run = program.begin(epoch, timeMillis, partitions, ONE_NODE, new ThisThread());
         for (int round = 0; round < program.rounds(); round++) {
             List<byte[]> input = List.copyOf(blocks);
             blocks.clear();
             run.round(input, blocks::addAll);
         }
-        if (!engine.problems().isEmpty()) throw new AssertionError(String.join("; ", engine.problems()));
-        awaitAnotherMillisecond();
-        for (EpochRun.Outcome outcome : run.result().outcomes()) rebuild(program, catalog, outcome);
+        return run.result().outcomes();
+    }
+
+    private Rows beforeEpoch(Catalog catalog, int partition) {
+        Rows copy = engine.create(partition);
+        for (byte[] chunk : drain(tasks.get(partition).rows().checkpoint(0, epoch - 1))) copy.restore(catalog, epoch - 1, chunk);
+        return copy;
     }
 
     List<byte[]> scan(int table) {
@@ -112,22 +154,21 @@ final class Partitions {
      */
     private List<byte[]> route(Program program) {
         List<byte[]> blocks = new ArrayList<>();
+        long next = offset;
         for (Batch batch : batches) {
             List<byte[]> events = batch.events;
             for (List<byte[]> part : List.of(events.subList(0, events.size() - 1), List.of(events.getLast()))) {
                 if (part.isEmpty()) continue;
-                blocks.addAll(program.route(new Program.Input(batch.source, "test", offset, part), ONE_NODE));
-                offset += part.size();
+                blocks.addAll(program.route(new Program.Input(batch.source, "test", next, part), ONE_NODE));
+                next += part.size();
             }
         }
-        batches.clear();
         return blocks;
     }
 
     private void rebuild(Program program, Catalog catalog, EpochRun.Outcome outcome) {
         Program.Task lost = tasks.get(outcome.partition());
-        Rows rebuilt = engine.create(outcome.partition());
-        for (byte[] chunk : drain(lost.rows().checkpoint(0, epoch - 1))) rebuilt.restore(catalog, epoch - 1, chunk);
+        Rows rebuilt = beforeEpoch(catalog, outcome.partition());
         List<Long> digests =
                 program.replay(epoch, timeMillis, new Program.Task(rebuilt, lost.updates()), outcome.inputs());
         lost.rows().close();

@@ -1,5 +1,7 @@
 package io.tidetable.testkit;
 
+import io.tidetable.api.StringField;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -45,6 +47,33 @@ class JobTesterTest {
             try (JobTester job = new JobTester(adding(amount))) {
                 assertThatThrownBy(() -> job.send("events", Map.of("key", "a")).runEpoch())
                         .hasMessageContaining("not deterministic");
+            }
+        }
+    }
+
+    @Test
+    void failsAFilterOrAnEmitThatRollsDice() {
+        for (boolean inFilter : List.of(true, false)) {
+            Random dice = new Random(1);
+            Job rolling = job -> {
+                Source events = job.source("events");
+                StringField key = events.key("key");
+                Table seen = job.table("seen");
+                IntegerField count = seen.integer("count");
+                Table sums = job.table("sums");
+                IntegerField sum = sums.integer("sum");
+                events.filter(_ -> !inFilter || dice.nextBoolean())
+                        .keyBy(key)
+                        .fold("see", seen, (event, row, context) -> {
+                            row.add(count, 1);
+                            if (inFilter || dice.nextBoolean()) context.emit(event);
+                        })
+                        .keyBy(key)
+                        .fold("add", sums, (_, row, _) -> row.add(sum, 1));
+            };
+            try (JobTester job = new JobTester(rolling)) {
+                for (int i = 0; i < 20; i++) job.send("events", Map.of("key", "k" + i));
+                assertThatThrownBy(job::runEpoch).hasMessageContainingAll("not deterministic", "sums");
             }
         }
     }
