@@ -65,10 +65,12 @@ final class Partitions {
     void runAndReplay(Program program, Catalog catalog, long timeMillis) {
         this.timeMillis = timeMillis;
         epoch++;
-        Map<String, List<Long>> trial = tryOut(program, catalog);
+        // Routing goes by the last epoch's time, so all of it comes before the first run.
+        List<List<byte[]>> routed = List.of(route(program), route(program), route(program));
+        Map<String, List<Long>> trial = tryOut(program, catalog, routed.get(0));
         awaitAnotherMillisecond();
-        Map<String, List<Long>> secondTrial = tryOut(program, catalog);
-        List<EpochRun.Outcome> outcomes = run(program, tasks);
+        Map<String, List<Long>> secondTrial = tryOut(program, catalog, routed.get(1));
+        List<EpochRun.Outcome> outcomes = run(program, tasks, routed.get(2));
         offset += batches.stream().mapToLong(batch -> batch.events.size()).sum();
         batches.clear();
         if (!engine.problems().isEmpty()) throw new AssertionError(String.join("; ", engine.problems()));
@@ -84,11 +86,11 @@ final class Partitions {
      * Runs the epoch on copies, and returns each table's digests. A replay starts from the records that each fold got, so it
      * cannot see a filter, a map or an emit that differs. Dead letters are left out, since a cause may name an object's identity.
      */
-    private Map<String, List<Long>> tryOut(Program program, Catalog catalog) {
+    private Map<String, List<Long>> tryOut(Program program, Catalog catalog, List<byte[]> blocks) {
         List<Program.Task> copies = IntStream.range(0, COUNT)
                 .mapToObj(partition -> new Program.Task(beforeEpoch(catalog, partition), tasks.get(partition).updates()))
                 .toList();
-        List<EpochRun.Outcome> outcomes = run(program, copies);
+        List<EpochRun.Outcome> outcomes = run(program, copies, blocks);
         copies.forEach(copy -> copy.rows().close());
         Map<String, List<Long>> digests = new TreeMap<>();
         for (Catalog.Table table : catalog.tables()) {
@@ -99,8 +101,7 @@ final class Partitions {
         return digests;
     }
 
-    private List<EpochRun.Outcome> run(Program program, List<Program.Task> partitions) {
-        List<byte[]> blocks = route(program);
+    private List<EpochRun.Outcome> run(Program program, List<Program.Task> partitions, List<byte[]> blocks) {
         EpochRun run = program.begin(epoch, timeMillis, partitions, ONE_NODE, new ThisThread());
         for (int round = 0; round < program.rounds(); round++) {
             List<byte[]> input = List.copyOf(blocks);
