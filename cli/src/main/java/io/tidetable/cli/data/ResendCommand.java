@@ -1,5 +1,7 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.tools.deadletter.OldestLetters;
+import java.util.function.Supplier;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.tidetable.cli.command.OneJobCommand;
@@ -55,11 +57,12 @@ public final class ResendCommand extends OneJobCommand {
     private static final int KEYS_NAMED = 10;
 
     /**
-     * @param letters in the order of their events
+     * @param letters all up to {@code throughMillis}, in the order of their events
+     * @param newestMillis the time of the snapshot's newest letter
      * @param outdated the letters that only say that a firing was sent too late
      */
     private record Pending(
-            List<DeadLetter> letters, List<DeadLetter> outdated, ResendMarks marks, ResendStream stream) {}
+            List<DeadLetter> letters, long throughMillis, long newestMillis, List<DeadLetter> outdated, ResendMarks marks, ResendStream stream) {}
 
     @Option(names = "--stage", paramLabel = "NAME", description = "Only those of this stage.")
     private @Nullable String stage;
@@ -72,9 +75,26 @@ public final class ResendCommand extends OneJobCommand {
 
     private final Map<String, Optional<RecordDecoder>> decoders = new HashMap<>();
 
+    private long resent;
+    private long outdatedFirings;
+
     @Override
     public void run(Tidetable client) {
-        Pending first = client.withSnapshot(this::scan);
+        // A pass holds its letters up to three times. A sink takes all its letters at once.
+        long budgetBytes = SinkState.STAGE.equals(stage) ? Long.MAX_VALUE : Runtime.getRuntime().maxMemory() / 12;
+        Pending first = scan(client, () -> new OldestLetters(budgetBytes, Long.MIN_VALUE, Long.MAX_VALUE));
+        long lastMillis = first.newestMillis;
+        Pending left = runPass(client, first);
+        while (first.throughMillis < lastMillis) {
+            long passedMillis = first.throughMillis;
+            first = scan(client, () -> new OldestLetters(budgetBytes, passedMillis, lastMillis));
+            left = runPass(client, first);
+        }
+        summarize(client, first, left);
+    }
+
+    /** Sends those letters, and returns the ones that stay. */
+    private Pending runPass(Tidetable client, Pending first) {
         Set<ByteBuffer> keys = new HashSet<>();
         first.letters.forEach(letter -> keys.add(letter.identity()));
         if (SinkState.STAGE.equals(stage))
@@ -85,13 +105,18 @@ public final class ResendCommand extends OneJobCommand {
         for (boolean done = keys.isEmpty(); !done; ) {
             if (left.stream.isOpen()) done = send(client, left);
             else left.stream.toggle(client);
-            left = client.withSnapshot(this::scan);
+            left = scan(client, () -> OldestLetters.allThrough(Math.min(first.throughMillis, first.newestMillis)));
             left.letters.removeIf(letter -> !keys.contains(letter.identity()));
         }
         if (!keys.isEmpty() && left.stream.isOpen()) left.stream.toggle(client);
         advanceMarks(client, first.letters, left);
         discardOutdated(client, left.outdated);
+        resent += keys.size() - left.letters.size();
+        outdatedFirings += left.outdated.size();
+        return left;
+    }
 
+    private void summarize(Tidetable client, Pending first, Pending left) {
         List<String> refusals = new ArrayList<>();
         for (List<DeadLetter> kept : byOrigin(left.letters)) {
             var byDoubt = kept.stream().collect(Collectors.partitioningBy(first.marks::mayHaveBeenSent));
@@ -102,7 +127,6 @@ public final class ResendCommand extends OneJobCommand {
             });
         }
         int kept = left.letters.size();
-        int resent = keys.size() - kept;
         String summary = "sent " + resent + " dead letters again";
         if (!refusals.isEmpty())
             throw new IllegalStateException(Printable.printable(summary + ", but " + String.join("; ", refusals)
@@ -111,7 +135,7 @@ public final class ResendCommand extends OneJobCommand {
                     + " --stream and a new name."));
         report(
                 summary + (kept == 0 ? "" : ", and kept " + kept + " that cannot be sent"),
-                JsonObjects.object().put("resent", resent).put("kept", kept).put("outdated", left.outdated.size()));
+                JsonObjects.object().put("resent", resent).put("kept", kept).put("outdated", outdatedFirings));
     }
 
     private void discardOutdated(Tidetable client, List<DeadLetter> outdated) {
@@ -125,15 +149,16 @@ public final class ResendCommand extends OneJobCommand {
         client.admin().deleteRows(Catalog.DEAD_LETTERS, tests, _ -> {});
     }
 
-    private Pending scan(Snapshot snapshot) {
-        List<DeadLetter> letters = new ArrayList<>();
-        List<DeadLetter> outdated = new ArrayList<>();
-        DeadLetter.scan(
-                snapshot,
-                stage,
-                letter -> (letter.cause().equals(Resent.OUTDATED_FIRING) ? outdated : letters).add(letter));
-        letters.sort(DeadLetter.OLDEST_FIRST);
-        return new Pending(letters, outdated, new ResendMarks(snapshot, marksName), ResendStream.in(snapshot));
+    private Pending scan(Tidetable client, Supplier<OldestLetters> choice) {
+        return client.withSnapshot(snapshot -> {
+            OldestLetters oldest = choice.get();
+            List<DeadLetter> outdated = new ArrayList<>();
+            DeadLetter.scan(snapshot, stage, letter -> {
+                if (letter.cause().equals(Resent.OUTDATED_FIRING)) outdated.add(letter);
+                else oldest.offer(letter);
+            });
+            return new Pending(oldest.letters(), oldest.throughMillis(), oldest.newestMillis(), outdated, new ResendMarks(snapshot, marksName), ResendStream.in(snapshot));
+        });
     }
 
     /** Returns false if another run or an erasure got in between. */
