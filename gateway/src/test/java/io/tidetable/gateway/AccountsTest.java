@@ -56,6 +56,16 @@ class AccountsTest {
     }
 
     @Test
+    void aFilesStreamGetsAnOwnerButTheListsOfFilesAreForAll() throws IOException {
+        Accounts accounts = Accounts.load(file, false);
+        Account first = accounts.authenticate("moderator", moderator).orElseThrow();
+
+        assertThat(accounts.nextOwner(first, "file-0a1b-0", "")).contains("moderator");
+        for (String list : Set.of("file-firsts-0", "file-first-0a1b", "file-path-0a1b"))
+            assertThat(accounts.nextOwner(first, list, "")).contains("");
+    }
+
+    @Test
     void theFileIsPrivateAndHoldsNoSecret() throws IOException {
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
                 .isEqualTo("rw-------");

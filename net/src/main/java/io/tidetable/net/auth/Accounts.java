@@ -1,5 +1,6 @@
 package io.tidetable.net.auth;
 
+import java.util.regex.Pattern;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,6 +18,9 @@ import java.util.stream.Stream;
 
 /** Who may call a node, on any of its ports. Safe to share between threads. */
 public final class Accounts {
+    /** The streams in which {@code ingest} lists a source's files, for all accounts. */
+    private static final Pattern FILE_INDEX = Pattern.compile("file-(first|firsts|path)-");
+
     private static final byte[] NO_HASH = new byte[32];
 
     private record Watch(String account, Channel connection) {}
@@ -119,6 +123,7 @@ public final class Accounts {
         // The built-in streams need a second right, and all who have that right share them.
         boolean claims = entries.containsKey(caller.name())
                 && !builtIn.containsKey(caller.name())
+                && !FILE_INDEX.matcher(stream).lookingAt()
                 && Right.alsoNeededFor("", stream).isEmpty();
         return Optional.of(claims ? caller.name() : owner);
     }
