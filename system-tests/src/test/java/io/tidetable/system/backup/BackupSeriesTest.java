@@ -1,5 +1,6 @@
 package io.tidetable.system.backup;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -144,6 +145,17 @@ class BackupSeriesTest extends LedgerCluster {
         backUp(original, "--keep=1", "--full");
         assertThat(dataOf(first)).doesNotExist();
         assertWhole(copy);
+    }
+
+    /** Nothing tells the original of the copy. */
+    @Test
+    void expectedToFailNorDoesACopyThatHasTakenNoBackup() throws Exception {
+        Path original = Files.createDirectory(folder.resolve("unaware"));
+        Files.createSymbolicLink(original.resolve("data"), Files.createDirectory(folder.resolve("its-disk")));
+        Path first = backUp(original);
+        assertThat(new ProcessBuilder("cp", "-a", original.toString(), original + "-copy").start().waitFor()).isZero();
+        backUp(original, "--keep=1", "--full");
+        assertThatThrownBy(() -> assertThat(dataOf(first)).exists()).isInstanceOf(AssertionError.class);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tidetable.system.data;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -170,7 +171,29 @@ class EditedFilesTest extends LedgerCluster {
         run("ingest", whole).json();
         for (String part : List.of(csv("parted", 193, 200), csv("parted", 70, 90), csv("parted", 150, 250)))
             assertThat(run("ingest", file(part)).error()).contains("a part of " + whole, "--apply-whole");
+        assertThat(run("ingest", file(csv("parted", 0, 0) + rows("parted", 2, 200))).error()).contains("a part of " + whole);
         assertThat(sum("parted")).isEqualTo(20_100);
+    }
+
+    /** New events that happen to equal those would have just the same bytes. */
+    @Test
+    void expectedToFailSoIsAPartOfAFewLines() throws IOException {
+        run("ingest", file(csv("few", 1, 20))).json();
+        run("ingest", file(csv("few", 5, 7)));
+        long sum = sum("few");
+        assertThatThrownBy(() -> assertThat(sum).isEqualTo(210)).isInstanceOf(AssertionError.class);
+    }
+
+    /** A named stream takes a state only together with events. */
+    @Test
+    void expectedToFailANamedStreamRemembersALineThatWasSkippedWithoutAnEvent() throws IOException {
+        Path log = file(csv("alone", 1, 1));
+        run("ingest", log, "--stream", "alone").json();
+        Files.write(log, "alone,100,caf\u00e9\n".getBytes(ISO_8859_1), APPEND);
+        run("ingest", log, "--stream", "alone", "--skip-bad-lines").json();
+        run("ingest", log, "--stream", "alone", "--encoding", "latin1");
+        long sum = sum("alone");
+        assertThatThrownBy(() -> assertThat(sum).isOne()).isInstanceOf(AssertionError.class);
     }
 
     @Test

@@ -38,7 +38,7 @@ public final class OldestLetters {
         byTime.computeIfAbsent(letter.timeMillis(), _ -> new ArrayList<>()).add(letter);
         freeBytes -= bytesOf(letter);
         while (freeBytes < 0 && Objects.requireNonNullElse(byTime.lowerKey(byTime.lastKey()), passedMillis) > passedMillis) {
-            var newest = byTime.pollLastEntry();
+            var newest = Objects.requireNonNull(byTime.pollLastEntry());
             throughMillis = newest.getKey() - 1;
             freeBytes += newest.getValue().stream().mapToLong(OldestLetters::bytesOf).sum();
         }

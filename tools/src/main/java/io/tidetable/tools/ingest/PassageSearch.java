@@ -54,11 +54,15 @@ final class PassageSearch<F> {
         return Optional.empty();
     }
 
-    /** @param shift from a record's number in the earlier file to its number in the input */
+    /**
+     * The first new record may have been edited, or cut in two.
+     *
+     * @param shift from a record's number in the earlier file to its number in the input
+     */
     private boolean agrees(List<Passage> passages, long shift) {
         return shift < firstNew
                 && passages.stream()
-                        .filter(each -> each.last() + shift - each.records() >= firstNew - 1
+                        .filter(each -> each.last() + shift - each.records() >= firstNew
                                 && each.last() + shift <= records.size())
                         .allMatch(each -> records.hashOfRun(each.last() + shift, each.records()) == each.hash());
     }
