@@ -40,6 +40,14 @@ Each ran on both builds. Each control passed on both.
 | `CommittingTwiceTest` turns retransmissions off, and pauses 100 ms longer | A retransmission on top of the pause may rightly make a read stale, so the old test depended on its seed. |
 | `OldJarsTest` no longer demands that four jars pile up | A deploy now brings on checkpoints. The limit for freeing the jars is the same. |
 | `UnloadableJobTest` waits for one stall's time before it demands that all nodes are ready | A node that cannot load a jar is now fenced. Without the wait, the test could pass before that. |
+| `TeamJob`, `GreedyJob` and `Neighbour` later halt through a method handle | The same reason as for reflection. |
+| `OutdatedBatchesTest`, `OutputsTest` and `TimersTest` turn expected failures into plain tests | Stricter. What is left has expected failures of its own. |
+| `run-tests` runs the long tests and the upgrade by default | Stricter. |
+
+## Milder
+
+`FieldWatchTest` briefly demanded that a partition stops at a renamed field. That stop also hit topics with several kinds of record, and was taken back.
+The test now demands only that `status` reports the rename. That is stricter than in 0.7.0, but such records are applied with the field's default, which is an open bug.
 
 ## Drills
 

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a job on the real engine, inside a test and on its thread. Each record is folded twice before it counts, and each
- * epoch is replayed from a checkpoint as after the loss of a node, so code that is not deterministic fails here first.
+ * epoch is run several times and replayed from a checkpoint, so code that is not deterministic fails here first.
  */
 public final class JobTester implements AutoCloseable {
     private static final Duration INTERVAL = Duration.ofMillis(500);
