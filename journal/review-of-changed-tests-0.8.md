@@ -39,9 +39,10 @@ Each ran on both builds. Each control passed on both.
 | The simulator's hand-overs no longer succeed after healing | Stricter. This undoes an easing of 0.7.0. |
 | `CommittingTwiceTest` turns retransmissions off, and pauses 100 ms longer | A retransmission on top of the pause may rightly make a read stale, so the old test depended on its seed. |
 | `OldJarsTest` no longer demands that four jars pile up | A deploy now brings on checkpoints. The limit for freeing the jars is the same. |
-| `UnloadableJobTest` waits for one stall's time before it demands that all nodes are ready | A node that cannot load a jar is now fenced. Without the wait, the test could pass before that. |
+| `UnloadableJobTest` waits for one stall's time before it demands that all nodes are ready | The other nodes now go on without that node, so a commit no longer shows that it has loaded the jar. It gets one retry's time, and the assertions are the same. |
 | `TeamJob`, `GreedyJob` and `Neighbour` later halt through a method handle | The same reason as for reflection. |
 | `OutdatedBatchesTest`, `OutputsTest` and `TimersTest` turn expected failures into plain tests | Stricter. What is left has expected failures of its own. |
+| `OverflowBesideEventsTest` scripts which owner ends last | The old test left that to its seed. |
 | `run-tests` runs the long tests and the upgrade by default | Stricter. |
 
 ## Milder

@@ -1,7 +1,5 @@
 package io.tidetable.testkit;
 
-import java.util.TreeMap;
-import java.util.Map;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.scan.OutputShard;
 import io.tidetable.core.spi.engine.Engine;
@@ -20,6 +18,8 @@ import io.tidetable.wire.RowUpdate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -88,14 +88,20 @@ final class Partitions {
      */
     private Map<String, List<Long>> tryOut(Program program, Catalog catalog, List<byte[]> blocks) {
         List<Program.Task> copies = IntStream.range(0, COUNT)
-                .mapToObj(partition -> new Program.Task(beforeEpoch(catalog, partition), tasks.get(partition).updates()))
+                .mapToObj(partition -> new Program.Task(
+                        beforeEpoch(catalog, partition), tasks.get(partition).updates()))
                 .toList();
         List<EpochRun.Outcome> outcomes = run(program, copies, blocks);
         copies.forEach(copy -> copy.rows().close());
         Map<String, List<Long>> digests = new TreeMap<>();
         for (Catalog.Table table : catalog.tables()) {
             int number = catalog.tableIndex(table.name());
-            digests.put(table.name(), outcomes.stream().map(outcome -> outcome.digests().get(number)).filter(digest -> digest != 0).toList());
+            digests.put(
+                    table.name(),
+                    outcomes.stream()
+                            .map(outcome -> outcome.digests().get(number))
+                            .filter(digest -> digest != 0)
+                            .toList());
         }
         digests.remove(Catalog.DEAD_LETTERS);
         return digests;
@@ -113,7 +119,8 @@ final class Partitions {
 
     private Rows beforeEpoch(Catalog catalog, int partition) {
         Rows copy = engine.create(partition);
-        for (byte[] chunk : drain(tasks.get(partition).rows().checkpoint(0, epoch - 1))) copy.restore(catalog, epoch - 1, chunk);
+        for (byte[] chunk : drain(tasks.get(partition).rows().checkpoint(0, epoch - 1)))
+            copy.restore(catalog, epoch - 1, chunk);
         return copy;
     }
 

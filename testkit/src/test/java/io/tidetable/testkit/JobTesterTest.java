@@ -1,17 +1,17 @@
 package io.tidetable.testkit;
 
-import io.tidetable.api.StringField;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
 import io.tidetable.api.Source;
+import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
 import io.tidetable.client.Update;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;

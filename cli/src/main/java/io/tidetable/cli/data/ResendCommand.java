@@ -1,18 +1,16 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.tools.deadletter.OldestLetters;
-import java.util.function.Supplier;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.tidetable.cli.command.OneJobCommand;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.ResendStream;
-import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Where;
 import io.tidetable.kafka.record.RecordDecoder;
 import io.tidetable.kafka.sink.SinkResends;
 import io.tidetable.tools.deadletter.DeadLetter;
+import io.tidetable.tools.deadletter.OldestLetters;
 import io.tidetable.tools.deadletter.ResendMarks;
 import io.tidetable.tools.text.JsonObjects;
 import io.tidetable.tools.text.Printable;
@@ -32,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -62,7 +61,12 @@ public final class ResendCommand extends OneJobCommand {
      * @param outdated the letters that only say that a firing was sent too late
      */
     private record Pending(
-            List<DeadLetter> letters, long throughMillis, long newestMillis, List<DeadLetter> outdated, ResendMarks marks, ResendStream stream) {}
+            List<DeadLetter> letters,
+            long throughMillis,
+            long newestMillis,
+            List<DeadLetter> outdated,
+            ResendMarks marks,
+            ResendStream stream) {}
 
     @Option(names = "--stage", paramLabel = "NAME", description = "Only those of this stage.")
     private @Nullable String stage;
@@ -81,7 +85,9 @@ public final class ResendCommand extends OneJobCommand {
     @Override
     public void run(Tidetable client) {
         // A pass holds its letters up to three times. A sink takes all its letters at once.
-        long budgetBytes = SinkState.STAGE.equals(stage) ? Long.MAX_VALUE : Runtime.getRuntime().maxMemory() / 12;
+        long budgetBytes = SinkState.STAGE.equals(stage)
+                ? Long.MAX_VALUE
+                : Runtime.getRuntime().maxMemory() / 12;
         Pending first = scan(client, () -> new OldestLetters(budgetBytes, Long.MIN_VALUE, Long.MAX_VALUE));
         long lastMillis = first.newestMillis;
         Pending left = runPass(client, first);
@@ -157,7 +163,13 @@ public final class ResendCommand extends OneJobCommand {
                 if (letter.cause().equals(Resent.OUTDATED_FIRING)) outdated.add(letter);
                 else oldest.offer(letter);
             });
-            return new Pending(oldest.letters(), oldest.throughMillis(), oldest.newestMillis(), outdated, new ResendMarks(snapshot, marksName), ResendStream.in(snapshot));
+            return new Pending(
+                    oldest.letters(),
+                    oldest.throughMillis(),
+                    oldest.newestMillis(),
+                    outdated,
+                    new ResendMarks(snapshot, marksName),
+                    ResendStream.in(snapshot));
         });
     }
 

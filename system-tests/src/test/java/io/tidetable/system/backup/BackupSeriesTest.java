@@ -1,8 +1,8 @@
 package io.tidetable.system.backup;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.system.support.Backups;
 import io.tidetable.system.support.LedgerCluster;
@@ -153,7 +153,10 @@ class BackupSeriesTest extends LedgerCluster {
         Path original = Files.createDirectory(folder.resolve("unaware"));
         Files.createSymbolicLink(original.resolve("data"), Files.createDirectory(folder.resolve("its-disk")));
         Path first = backUp(original);
-        assertThat(new ProcessBuilder("cp", "-a", original.toString(), original + "-copy").start().waitFor()).isZero();
+        assertThat(new ProcessBuilder("cp", "-a", original.toString(), original + "-copy")
+                        .start()
+                        .waitFor())
+                .isZero();
         backUp(original, "--keep=1", "--full");
         assertThatThrownBy(() -> assertThat(dataOf(first)).exists()).isInstanceOf(AssertionError.class);
     }

@@ -1,11 +1,11 @@
 package io.tidetable.system.data;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Tidetable;
@@ -171,7 +171,9 @@ class EditedFilesTest extends LedgerCluster {
         run("ingest", whole).json();
         for (String part : List.of(csv("parted", 193, 200), csv("parted", 70, 90), csv("parted", 150, 250)))
             assertThat(run("ingest", file(part)).error()).contains("a part of " + whole, "--apply-whole");
-        assertThat(run("ingest", file(csv("parted", 0, 0) + rows("parted", 2, 200))).error()).contains("a part of " + whole);
+        assertThat(run("ingest", file(csv("parted", 0, 0) + rows("parted", 2, 200)))
+                        .error())
+                .contains("a part of " + whole);
         assertThat(sum("parted")).isEqualTo(20_100);
     }
 

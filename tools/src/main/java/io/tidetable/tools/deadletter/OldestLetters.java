@@ -1,9 +1,9 @@
 package io.tidetable.tools.deadletter;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -37,10 +37,12 @@ public final class OldestLetters {
         if (letter.timeMillis() > throughMillis) return;
         byTime.computeIfAbsent(letter.timeMillis(), _ -> new ArrayList<>()).add(letter);
         freeBytes -= bytesOf(letter);
-        while (freeBytes < 0 && Objects.requireNonNullElse(byTime.lowerKey(byTime.lastKey()), passedMillis) > passedMillis) {
+        while (freeBytes < 0
+                && Objects.requireNonNullElse(byTime.lowerKey(byTime.lastKey()), passedMillis) > passedMillis) {
             var newest = Objects.requireNonNull(byTime.pollLastEntry());
             throughMillis = newest.getKey() - 1;
-            freeBytes += newest.getValue().stream().mapToLong(OldestLetters::bytesOf).sum();
+            freeBytes +=
+                    newest.getValue().stream().mapToLong(OldestLetters::bytesOf).sum();
         }
     }
 

@@ -25,7 +25,13 @@ class OldestLettersTest {
         var kept = new OldestLetters(35_000, passedMillis, Long.MAX_VALUE);
         for (long time : times)
             kept.offer(new DeadLetter(
-                    ByteBuffer.allocate(0), LetterPlace.of("0-1-0", "add", ""), time, "add", "events", "", new byte[10_000]));
+                    ByteBuffer.allocate(0),
+                    LetterPlace.of("0-1-0", "add", ""),
+                    time,
+                    "add",
+                    "events",
+                    "",
+                    new byte[10_000]));
         return kept;
     }
 }

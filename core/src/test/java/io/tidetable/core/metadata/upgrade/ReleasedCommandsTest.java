@@ -23,7 +23,8 @@ class ReleasedCommandsTest {
                 new Request.GetPurge(1, 5),
                 new AdminRequest.Drain(1, "n1", true),
                 deployOn(3)))
-            assertThat(ReleasedCommands.refusal(request).orElseThrow().message()).contains("upgrade the command");
+            assertThat(ReleasedCommands.refusal(request).orElseThrow().message())
+                    .contains("upgrade the command");
     }
 
     @Test
