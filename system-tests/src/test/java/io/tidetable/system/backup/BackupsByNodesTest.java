@@ -163,8 +163,11 @@ class BackupsByNodesTest extends LedgerCluster {
         assertThat(erased.get("reused_bytes").asLong()).isZero();
         try (Stream<Path> files = Files.walk(place)) {
             assertThat(files.filter(Files::isRegularFile))
-                    .allMatch(file ->
-                            file.toString().contains(erased.get("backup").asString()));
+                    .filteredOn(file ->
+                            !file.toString().contains(erased.get("backup").asString()))
+                    .as("only the note of which place uses the data")
+                    .map(file -> Files.readString(file))
+                    .containsExactly(place.toRealPath().toString());
         }
         assertThat(lines(place)).hasLineCount(rows(cluster).size()).doesNotContain("\"user11\"");
         assertThat(run("backup", folder).error()).contains("is not an empty folder");
