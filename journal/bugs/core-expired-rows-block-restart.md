@@ -22,4 +22,4 @@ Dropping tombstones during a replay broke a delta that `TwinTest` takes after a 
 
 **Later:** one partition is loaded as its history ran, so it needs room for the most that it has held since its last base. That peak [now counts against memory](../permanent-stops.md#a-partitions-peak).
 
-**Still open:** By reading, the standby of a quiet partition also keeps its expired rows until it has run epochs as the owner, and they count against a nearly full heir's other loads.
+**Elsewhere:** [the standby of a quiet partition](core-quiet-standby-keeps-expired-rows.md) also kept its expired rows.

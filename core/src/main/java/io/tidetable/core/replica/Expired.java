@@ -1,5 +1,6 @@
 package io.tidetable.core.replica;
 
+import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
@@ -7,8 +8,7 @@ import io.tidetable.core.spi.engine.Program;
 import java.util.Optional;
 
 /**
- * The rows that had expired by the newest readable epoch. Sweeping is not in lineage, so only an owner that has run epochs for
- * a while is rid of them.
+ * The rows that had expired by the newest readable epoch. Sweeping is not in lineage, so each replica must free them by itself.
  *
  * @param program the job that ran that epoch. A later one may lack a timer that keeps a row for the epoch's readers.
  */
@@ -27,6 +27,10 @@ record Expired(CommittedEpoch asOf, Program program) {
     /** For a load, as {@link Program#sweep}. A later epoch's checkpoint may be a later job's, and so is left as it is. */
     void free(Replica replica) {
         if (replica.restoredAt <= asOf.epoch()) program.sweep(replica.rows, asOf.timeMillis());
+    }
+
+    void sweepQuiet(Rows rows) {
+        program.sweepQuiet(rows, asOf.epoch(), asOf.timeMillis());
     }
 
     void leaveOutOfBase(Replica replica) {

@@ -1,5 +1,6 @@
 package io.tidetable.core.replica;
 
+import java.util.function.Consumer;
 import io.tidetable.core.history.Batches;
 import io.tidetable.core.history.HistoryReplicator;
 import io.tidetable.core.idempotency.FingerprintBudget;
@@ -19,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -287,6 +289,18 @@ public final class Replicas {
             replica.rows.retain(oldestKept(oldest, scans), scans, replica.head);
         }
         if (!scanned.isEmpty()) tidy(scanned);
+        if (state.job().catalog().rowsMayExpire() && !state.arrears().any())
+            Expired.now(state, programs).ifPresent(this::sweepQuietStandbys);
+    }
+
+    /** An owner sweeps in every epoch, and a standby only when it folds lineage. Its expired rows would take the room of a later load. */
+    private void sweepQuietStandbys(Expired expired) {
+        List<Rows> quiet = standbys.stream()
+                .filter(replica -> replica.head < expired.asOf().epoch() && replica.head == state.head(replica.partition()))
+                .filter(replica -> !replica.busy() && !replica.spoiled)
+                .map(Replica::rows)
+                .toList();
+        if (!quiet.isEmpty()) onWorkers(Workers.Urgency.STANDBY, quiet, expired::sweepQuiet);
     }
 
     private static long oldestKept(long oldestReadable, long[] scans) {
@@ -301,12 +315,14 @@ public final class Replicas {
      */
     private void tidy(List<Rows> rows) {
         long committed = state.committed();
+        onWorkers(Workers.Urgency.INPUT, rows, partition -> partition.tidy(committed));
+    }
+
+    private void onWorkers(Workers.Urgency urgency, List<Rows> rows, Consumer<Rows> work) {
         for (List<Rows> batch : Batches.of(rows, _ -> 1, Math.ceilDiv(rows.size(), TIDYING_TASKS))) {
             context.workers()
                     .run(
-                            Workers.Urgency.INPUT,
-                            () -> {
-                                batch.forEach(partition -> partition.tidy(committed));
+                            urgency, () -> { batch.forEach(work);
                                 return batch;
                             },
                             _ -> {});

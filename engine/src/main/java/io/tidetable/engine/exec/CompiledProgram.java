@@ -146,7 +146,12 @@ public final class CompiledProgram implements Program {
     }
 
     @Override
-    public void noteExpired(Rows rows, long epoch, long timeMillis) {
+    public void sweepQuiet(Rows rows, long epoch, long timeMillis) {
+expiry.sweepQuiet(rows, epoch, timeMillis);
+}
+
+@Override
+public void noteExpired(Rows rows, long epoch, long timeMillis) {
         expiry.noteExpired(rows, epoch, timeMillis);
     }
 

@@ -28,6 +28,10 @@ final class ExpiryRules {
         ((Partition) rows).sweepAll(timeMillis, true, this::reportedAfter, this::unfired);
     }
 
+    void sweepQuiet(Rows rows, long epoch, long timeMillis) {
+        ((Partition) rows).sweepQuiet(epoch, timeMillis, this::reportedAfter, this::unfired);
+    }
+
     void noteExpired(Rows rows, long epoch, long timeMillis) {
         ((Partition) rows).noteExpired(epoch, timeMillis, this::reportedAfter, this::unfired);
     }

@@ -88,7 +88,12 @@ public final class ReloadableProgram implements Program {
     }
 
     @Override
-    public void noteExpired(Rows rows, long epoch, long timeMillis) {
+    public void sweepQuiet(Rows rows, long epoch, long timeMillis) {
+expiry.sweepQuiet(rows, epoch, timeMillis);
+}
+
+@Override
+public void noteExpired(Rows rows, long epoch, long timeMillis) {
         expiry.noteExpired(rows, epoch, timeMillis);
     }
 

@@ -394,6 +394,16 @@ public final class Partition implements Rows {
         });
     }
 
+    /** As {@link #prepareFor}, for a committed epoch that has written nothing here. Any worker. */
+    public void sweepQuiet(long epoch, long timeMillis, IntToLongFunction reportedAfter, IntFunction<UnfiredTimers> unfired) {
+        ifWriterIdle(() -> {
+            if (preparedEpoch < epoch) write(() -> {
+                dropTimers();
+                prepareFor(epoch, timeMillis, reportedAfter, unfired);
+            });
+        });
+    }
+
     /** The newest epoch that is readable, and that the writer is sure to have left. For work in the writer's place. */
     long lastEpochBehindWriter() {
         return Math.max(retention.oldest(), preparedEpoch - 1);

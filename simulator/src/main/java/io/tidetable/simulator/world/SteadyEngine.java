@@ -168,7 +168,12 @@ final class SteadyEngine implements Engine {
         }
 
         @Override
-        public void noteExpired(Rows rows, long epoch, long timeMillis) {
+        public void sweepQuiet(Rows rows, long epoch, long timeMillis) {
+real.sweepQuiet(rows, epoch, timeMillis);
+}
+
+@Override
+public void noteExpired(Rows rows, long epoch, long timeMillis) {
             real.noteExpired(rows, epoch, timeMillis);
         }
 

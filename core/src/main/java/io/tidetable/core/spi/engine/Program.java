@@ -111,6 +111,12 @@ public interface Program {
      */
     void sweep(Rows rows, long timeMillis);
 
+    /**
+     * Sweeps a standby's rows as far as their owner has in a committed epoch of this job that gave them no lineage. It does nothing
+     * once that epoch or a later one has begun to write. Any worker, beside a writer too.
+     */
+    void sweepQuiet(Rows rows, long epoch, long timeMillis);
+
     /** Has bases leave out the rows that had expired in that committed epoch of this job, and need no report. Any thread. */
     void noteExpired(Rows rows, long epoch, long timeMillis);
 
