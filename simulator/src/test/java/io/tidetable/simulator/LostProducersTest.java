@@ -159,6 +159,29 @@ class LostProducersTest extends Script {
         assertThat(stale()).isFalse();
     }
 
+    /** That node was gone while the voters were told whom the last controller was waiting for. */
+    @Test
+    void itsOwnNodeGoesOnWaitingIfThatReturnsAsTheController() {
+        Server victim = victim(false);
+        turnTo(victim);
+        run(2 * SECOND);
+        contact = null;
+        victim.handicaps.slandered = true;
+        within(1, () -> state.member(victim.name) == null);
+        victim.handicaps.slandered = false;
+        long lostAt = world.now();
+        run(300 * MILLI);
+
+        do {
+            world.control.depose();
+            within(1, () -> world.control.leader().isPresent());
+            assertThat(world.now() - lostAt).isLessThan(4 * SECOND);
+        } while (!leader().equals(victim));
+        run(lostAt + 4500 * MILLI - world.now());
+
+        assertThat(stale()).isTrue();
+    }
+
     private Server victim(boolean controller) {
         serve();
         run(6 * SECOND);

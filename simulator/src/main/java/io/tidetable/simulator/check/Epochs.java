@@ -31,6 +31,7 @@ public final class Epochs implements Watcher {
 
     private final TreeSet<Long> ledByNewcomerAt = new TreeSet<>();
     private boolean calendarsWereStepped;
+    private final Calendars calendars = new Calendars();
     private final Map<Long, Long> timersMillisOf = new HashMap<>();
 
     private final TreeMap<Long, Long> committedByTime = new TreeMap<>();
@@ -43,11 +44,13 @@ public final class Epochs implements Watcher {
     @Override
     public void sent(Server from, Server to, Message message) {
         calendarsWereStepped |= from.handicaps.wallStepMillis != 0;
+        if (message instanceof ToExecutor.Tick tick) calendars.ticked(from, tick.tick());
         if (message instanceof ToController.Overflowed) world.trace.count("overflows", 1);
         if (message instanceof ToExecutor.FetchBlock) world.trace.count("fetched blocks", 1);
         if (!(message instanceof ToExecutor.Opening open)) return;
         if (open.shuffleBudget().work().readsBatch()) world.trace.count("large batches", 1);
-        openedAt.putIfAbsent(open.epoch().epoch(), world.now());
+        // Later copies of an opening may come from relays.
+        if (openedAt.putIfAbsent(open.epoch().epoch(), world.now()) == null) requireTimersNotBehind(from, open);
         long timersMillis = open.time().timersMillis();
         if (timersMillis > open.epoch().timeMillis()) throw new Violation("OnTime", "timers run ahead of batch time");
         if (timersMillis != open.epoch().timeMillis()
@@ -55,6 +58,19 @@ public final class Epochs implements Watcher {
                 && !state.arrears().any())
             throw new Violation("OnTime", "timers do not go by batch time, though every calendar has been right");
         timersMillisOf.put(open.epoch().epoch(), timersMillis);
+    }
+
+    @Override
+    public void received(Server to, Message message) {
+        if (message instanceof ToController.Report report) calendars.reported(to, report);
+    }
+
+    private void requireTimersNotBehind(Server controller, ToExecutor.Opening open) {
+        if (open.version() != state.version()) return;
+        calendars.reachedMillis(controller, state.participants().size()).ifPresent(wallMillis -> {
+            if (open.time().timersMillis() < Math.min(wallMillis, open.epoch().timeMillis()))
+                throw new Violation("OnTime", "timers lag behind both batch time and most calendars");
+        });
     }
 
     @Override

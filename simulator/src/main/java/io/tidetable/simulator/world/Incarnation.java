@@ -116,6 +116,7 @@ public final class Incarnation {
             server.world.trace.note(
                     from.incarnation() ^ envelope.message().getClass().getName().hashCode(),
                     () -> from + " > " + peer + " g" + envelope.routingVersion() + " " + Show.of(envelope.message()));
+            for (Watcher watcher : server.world.watchers) watcher.received(server, envelope.message());
             node.receive(from, envelope);
         });
     }

@@ -6,6 +6,8 @@ import io.tidetable.core.message.Message;
 public interface Watcher {
     default void sent(Server from, Server to, Message message) {}
 
+    default void received(Server to, Message message) {}
+
     default void proposed(byte[] controlRecord) {}
 
     default void committed(byte[] controlRecord) {}
