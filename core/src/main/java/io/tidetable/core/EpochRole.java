@@ -1,5 +1,6 @@
 package io.tidetable.core;
 
+import io.tidetable.core.message.ToController;
 import io.tidetable.core.epoch.EpochExecutor;
 import io.tidetable.core.ingest.IngestService;
 import io.tidetable.core.ingest.SourcePlanner;
@@ -14,16 +15,20 @@ import io.tidetable.core.spi.engine.Workers;
 final class EpochRole implements Role {
     final IngestService ingest;
     final EpochExecutor executor;
+    private final Context context;
     private final ClusterState state;
     private final Workers workers;
     private final SourcePlanner sources;
     private long tickedIn;
     private long lastTick;
     private long openedEpoch;
+    private long tickNanos;
     private boolean bulkAlone;
+    private boolean holdsBackground;
 
     /** @param changed asks for all roles to be reconciled */
     EpochRole(Context context, Lease lease, ReplicaRole rows, UpdateRole log, Runnable changed) {
+this.context = context;
         state = context.state();
         workers = context.workers();
         ingest = new IngestService(
@@ -34,8 +39,7 @@ final class EpochRole implements Role {
                         || !log.logs.allOpen()
                         || rows.checkpointer.awaitsEpochs()
                         || rows.replicas.spilling().awaitsEpochs(),
-                log.updates::outOfRoom,
-                log.updates::leavesRoomForSlowStreams);
+                () -> new ToController.Memory(context.memoryFull(), log.updates.outOfRoom(), log.updates.leavesRoomForSlowStreams(), rows.checkpointer.isBehind()));
         sources = new SourcePlanner(context);
         executor = new EpochExecutor(
                 context, rows.programs, rows.replicas, log.updates, log.logs::allOpen, rows.replicator, changed);
@@ -43,10 +47,17 @@ final class EpochRole implements Role {
 
     @Override
     public void reconcile() {
-        if (state.nextEpoch() > openedEpoch) workers.holdBackground(0);
+        if (holdsBackground && state.nextEpoch() > openedEpoch) releaseBackground();
         sources.reconcile();
         ingest.reconcile();
         executor.advance();
+    }
+
+    /** After a late epoch the next tick is due at once, so there is no time between the two. */
+    private void releaseBackground() {
+        holdsBackground = false;
+        boolean late = context.now() - tickNanos > state.intervalNanos();
+        workers.holdBackground(late ? state.intervalNanos() : 0);
     }
 
     @Override
@@ -63,13 +74,15 @@ final class EpochRole implements Role {
                 if (tickedIn == state.routingVersion() && tick.tick() - lastTick < 0) return;
                 tickedIn = state.routingVersion();
                 lastTick = tick.tick();
+tickNanos = context.now();
                 bulkAlone = tick.quotas().bulkAlone();
                 ingest.gatedTables().ticked(tick.version());
                 ingest.tick(tick);
             }
             case ToExecutor.Opening opening -> {
                 // Bulk input that is alone is routed while an epoch runs, and has no live input to give way to.
-                if (!bulkAlone) workers.holdBackground(state.intervalNanos());
+                holdsBackground = !bulkAlone;
+workers.holdBackground(bulkAlone ? 0 : Math.max(state.intervalNanos(), context.tuning().stallAfter().toNanos()));
                 openedEpoch = opening.epoch().epoch();
                 ingest.gatedTables().close(opening.closing());
                 executor.open(opening.unpack(state.layout().owners()));

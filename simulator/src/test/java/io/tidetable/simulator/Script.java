@@ -277,6 +277,11 @@ abstract class Script {
         return new Setup(nodes, nodes, partitions, 500, small.tuning(), sizes, 64, small.delays(), false);
     }
 
+    /** One partition for each node, whose checkpoints only the size of its lineage brings about. */
+    static Setup withLittleLineage(int nodes, long lineageBytes, long bulkBytesPerSecond) {
+        return setup(nodes, nodes, 2, false, new Pace(bulkBytesPerSecond, 3600, lineageBytes), false, 1, Patience.USUAL);
+    }
+
     static Setup committing(int commitsPerInterval) {
         return setup(5, 5, 2, false, 1 << 20, true, 3, commitsPerInterval, Patience.USUAL);
     }
@@ -299,6 +304,13 @@ abstract class Script {
             int checkpointSeconds,
             int commitsPerInterval,
             Patience patience) {
+        var pace = new Pace(bulkBytesPerSecond, checkpointSeconds, 1 << 20);
+        return setup(nodes, partitions, readableEpochs, balance, pace, standbys, commitsPerInterval, patience);
+    }
+
+    private record Pace(long bulkBytesPerSecond, int checkpointSeconds, long lineageBytes) {}
+
+    private static Setup setup(int nodes, int partitions, int readableEpochs, boolean balance, Pace pace, boolean standbys, int commitsPerInterval, Patience patience) {
         Tuning tuning = new Tuning(
                 patience.suspectAfter(),
                 patience.stallAfter(),
@@ -311,10 +323,7 @@ abstract class Script {
                 Tuning.DEFAULTS.keyLifetime(),
                 readableEpochs,
                 Duration.ofSeconds(4),
-                Duration.ofSeconds(checkpointSeconds),
-                1 << 20,
-                1 << 12,
-                bulkBytesPerSecond,
+                Duration.ofSeconds(pace.checkpointSeconds()), pace.lineageBytes(), 1 << 12, pace.bulkBytesPerSecond(),
                 4,
                 standbys,
                 balance);

@@ -49,6 +49,7 @@ final class WideNode {
                 .withSetting("memory-limit", AMPLE_MEMORY)
                 .withSetting("bulk-rate", "1GiB/s")
                 .withSetting("checkpoint-age", "20s")
+                .withSetting("lineage-size", "256MiB")
                 .arranged(WideNode::arrange)
                 .acting(WideNode::kill);
     }

@@ -1,5 +1,7 @@
 package io.tidetable.core.ingest;
 
+import io.tidetable.core.message.ToController;
+import java.util.function.Supplier;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
@@ -32,7 +34,7 @@ public final class IngestService {
     private static final String RUNS_AHEAD = "runs ahead of event time, and must wait for the slower streams";
     private static final String YIELDS = "must wait, because memory is at its limit until event time has caught up";
 
-    /** The refusal of a stream that runs ahead waits this part of an interval, since its sender tries again almost at once. */
+    /** The refusal of a stream that must wait is delayed by this part of an interval, since its sender tries again almost at once. */
     private static final int PUSH_BACK_DIVISOR = 2;
 
     private final Context context;
@@ -42,6 +44,7 @@ public final class IngestService {
     private final Reporter reporter;
     private final InputLag lag;
     private final GatedTables gatedTables;
+    private final BulkGate bulkGate;
     private final Map<StreamId, Backlog> streams = new LinkedHashMap<>();
     private Set<EpochRun.StreamHash> ahead = Set.of();
 
@@ -67,14 +70,14 @@ public final class IngestService {
             Lease lease,
             Programs programs,
             BooleanSupplier hasUpdates,
-            BooleanSupplier outOfRoom,
-            BooleanSupplier roomForSlowStreams) {
+            Supplier<ToController.Memory> memory) {
         this.context = context;
         this.state = context.state();
         this.lease = lease;
         gatedTables = new GatedTables(programs);
         lag = new InputLag(context, lease, streams, this::shareBytes);
-        reporter = new Reporter(context, programs, streams.values(), lag, hasUpdates, outOfRoom, roomForSlowStreams);
+        reporter = new Reporter(context, programs, streams.values(), lag, hasUpdates, memory);
+bulkGate = new BulkGate(context);
     }
 
     /** @param restored for the empty batch that starts a stream where a backup has it */
@@ -112,7 +115,11 @@ public final class IngestService {
         }
         if (isOwners) reporter.finished().heard(request);
         if (mustWait(request, position)) {
-            pushBack(submission, caller, position.stream());
+            pushBack(submission, caller, position.stream(), waitsForSlowStreams(request.id(), position.stream()));
+            return;
+        }
+        if (request.bulk() && hasNewEvents(request, position) && !bulkGate.passes(request, position)) {
+            pushBack(submission, caller, position.stream(), bulkGate.refusal(request.id()));
             return;
         }
         sequence.to = request.to();
@@ -183,17 +190,15 @@ public final class IngestService {
         return state.job().catalog().hasEventTime(stream.source());
     }
 
+    private Reply.Refused waitsForSlowStreams(long id, StreamId stream) {
+        return new Reply.Refused(id, Refusal.BUSY, whyItWaits(stream), inEventTime(stream) ? RefusalDetail.RUNS_AHEAD : RefusalDetail.NONE);
+    }
+
     /**
      * The batch waits at its sender. Here it would take the room that the slow streams need, and would hold up every
      * question for a stream's position, which waits for all earlier input.
      */
-    private void pushBack(Submission submission, Caller caller, StreamId stream) {
-        Request.Produce request = submission.request();
-        var refusal = new Reply.Refused(
-                request.id(),
-                Refusal.BUSY,
-                whyItWaits(stream),
-                inEventTime(stream) ? RefusalDetail.RUNS_AHEAD : RefusalDetail.NONE);
+    private void pushBack(Submission submission, Caller caller, StreamId stream, Reply.Refused refusal) {
         long waitNanos = state.intervalNanos() / PUSH_BACK_DIVISOR;
         long queuedNanos = submission.queuedNanos();
         lag.pushedBack(stream, queuedNanos);
@@ -338,6 +343,7 @@ public final class IngestService {
     }
 
     public void tick(ToExecutor.Tick tick) {
+        bulkGate.follow(tick.checkpointsBehind());
         ahead = Set.copyOf(tick.ahead());
         only = Set.copyOf(tick.only());
         full = only.isEmpty() ? tick.full() : List.of();

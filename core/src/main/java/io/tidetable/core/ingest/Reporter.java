@@ -1,5 +1,6 @@
 package io.tidetable.core.ingest;
 
+import java.util.function.Supplier;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.StreamQuotas;
@@ -38,8 +39,7 @@ final class Reporter {
     private final ClusterState state;
     private final Collection<Backlog> streams;
     private final BooleanSupplier hasUpdates;
-    private final BooleanSupplier roomForSlowStreams;
-    private final BooleanSupplier outOfRoom;
+    private final Supplier<ToController.Memory> memory;
     private final ReadTasks tasks;
     private final InputLag lag;
     private final FinishedStreams finished;
@@ -70,10 +70,8 @@ final class Reporter {
             Collection<Backlog> streams,
             InputLag lag,
             BooleanSupplier hasUpdates,
-            BooleanSupplier outOfRoom,
-            BooleanSupplier roomForSlowStreams) {
-        this.roomForSlowStreams = roomForSlowStreams;
-        this.outOfRoom = outOfRoom;
+            Supplier<ToController.Memory> memory) {
+this.memory = memory;
         this.context = context;
         this.streams = streams;
         this.lag = lag;
@@ -209,16 +207,11 @@ final class Reporter {
         var input = new ToController.Input(ranges, demands, lag.takeBehind(), finished.take());
         reporting.run();
         context.tellController(
-                new ToController.Report(answered.tick(), input, age, hasUpdates.getAsBoolean(), memory(), clocks(now)));
+                new ToController.Report(answered.tick(), input, age, hasUpdates.getAsBoolean(), memory.get(), clocks(now)));
         for (Backlog stream : streams) {
             stream.takeAll();
             route(stream);
         }
-    }
-
-    private ToController.Memory memory() {
-        return new ToController.Memory(
-                context.memoryFull(), outOfRoom.getAsBoolean(), roomForSlowStreams.getAsBoolean());
     }
 
     private ToController.Clocks clocks(long now) {

@@ -134,13 +134,14 @@ public sealed interface ToController extends Message {
     record InputAge(long backlogNanos, long lagNanos, Outside outside) {}
 
     /**
-     * What a member's memory has room for.
+     * What a member has room for.
      *
      * @param full whether its memory is at the limit
      * @param outOfRoom whether it is so far past the limit that it takes no more updates either
      * @param takesSlowStreams whether it has room past the limit for the streams that the watermark waits for
+     * @param checkpointsBehind whether its partitions have so much lineage on disk that bulk input must wait
      */
-    record Memory(boolean full, boolean outOfRoom, boolean takesSlowStreams) {}
+    record Memory(boolean full, boolean outOfRoom, boolean takesSlowStreams, boolean checkpointsBehind) {}
 
     /**
      * What a member knows of the time.

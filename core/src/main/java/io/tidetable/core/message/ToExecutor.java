@@ -32,6 +32,7 @@ public sealed interface ToExecutor extends Message {
      * @param only if there are any, memory is at its limit, and these streams alone are taken, since the watermark waits for them
      * @param clocks the event times that the epoch will judge its input by. A controller knows none before its first commit.
      * @param full the nodes that were at their memory limit at the last tick
+     * @param checkpointsBehind the nodes whose checkpoints bulk input must wait for
      */
     @Tag(0xc5bd)
     record Tick(
@@ -43,7 +44,8 @@ public sealed interface ToExecutor extends Message {
             List<EpochRun.StreamHash> ahead,
             List<EpochRun.StreamHash> only,
             List<WatermarkPosition> clocks,
-            List<String> full)
+            List<String> full,
+ List<String> checkpointsBehind)
             implements Order {}
 
     /**

@@ -35,6 +35,7 @@ final class CheckpointPace {
     private final Replicas replicas;
     private double forDebt = MIN_PACE;
     private double forRepair;
+    private boolean behind;
     private long seenNanos;
     private long calmNanos;
 
@@ -53,8 +54,10 @@ final class CheckpointPace {
      *
      * @param writingAgeNanos the age of the oldest lineage that a checkpoint under way is to cover. It counts until that
      *     is recorded, or a large partition would be written at the least pace, however long overdue it was.
+     * @param writingBytes the size of all such lineage
      */
-    void watch(long writingAgeNanos) {
+    void watch(long writingAgeNanos, long writingBytes) {
+        behind = replicas.totals().debt().bytes() + writingBytes >= FULL_PACE_PRESSURE * tuning.lineageBytes();
         long now = context.now();
         if (calm()) calmNanos = now;
         if (now - seenNanos < state.intervalNanos() || givesWay()) return;
@@ -125,9 +128,14 @@ final class CheckpointPace {
         return replicas.shortOfMemory();
     }
 
+    /** Whether the disks keep so much lineage that even the full pace may not keep up with the input. */
+    boolean isBehind() {
+        return behind;
+    }
+
     /** Repairs wait behind the checkpoints that are under way, so those take on their pace. */
     private double share() {
-        if (shortOfMemory()) return 1;
+        if (shortOfMemory() || (behind && !givesWay())) return 1;
         return givesWay() ? forDebt : Math.max(forDebt, forRepair);
     }
 

@@ -1,5 +1,6 @@
 package io.tidetable.core.replica;
 
+import java.util.stream.IntStream;
 import io.tidetable.core.history.HistoryReplicator;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
@@ -33,6 +34,7 @@ public final class Checkpointer {
         final Decision.Checkpoint checkpoint;
         final CheckpointWriter writer;
         final ReplayDebt.Amount covered;
+final long rowBytes;
 
         /** A delta picks request ids by their stamps, so one that followed a partial epoch would lack the rest of them. */
         final boolean partial;
@@ -40,13 +42,14 @@ public final class Checkpointer {
         long bytes;
         boolean written;
 
-        Job(Replica replica, Decision.Checkpoint checkpoint, long since, boolean partial) {
+        Job(Replica replica, Decision.Checkpoint checkpoint, long since, boolean partial, long rowBytes) {
             this.replica = replica;
             this.partial = partial;
             this.checkpoint = checkpoint;
             writer = new CheckpointWriter(replica, checkpoint, since);
             covered = replica.debt.clear();
             replica.coveredNanos = covered.nanos();
+this.rowBytes = rowBytes;
         }
     }
 
@@ -103,7 +106,7 @@ public final class Checkpointer {
         }
         written++;
         if (job.checkpoint.base()) replica.peak.baseRecorded();
-        replica.debt.wrote(job.checkpoint.base(), job.bytes);
+        replica.debt.wrote(job.checkpoint.base(), job.bytes, job.rowBytes);
         if (replica.diverged) {
             replica.diverged = false;
             replica.problem = "";
@@ -113,7 +116,7 @@ public final class Checkpointer {
     }
 
     public void startDue() {
-        pace.watch(writingAgeNanos());
+        pace.watch(writingAgeNanos(), jobs.values().stream().mapToLong(job -> job.covered.bytes()).sum());
         pacer.keepAtLeast(pace.ofRepair());
         pacer.advance();
         int most = pace.shortOfMemory() ? 1 : MAX_WRITING;
@@ -171,6 +174,11 @@ public final class Checkpointer {
         return state.committed() < sweptByEpoch || awaitsHeads;
     }
 
+    /** Whether bulk input must wait for this node's checkpoints. */
+    public boolean isBehind() {
+        return pace.isBehind();
+    }
+
     private boolean accepted(Replica replica) {
         int partition = replica.partition();
         return replica.diverged
@@ -203,7 +211,7 @@ public final class Checkpointer {
                 replica,
                 new Decision.Checkpoint(partition, placement.assigned().term(), epoch, base),
                 base ? 0 : replica.deltaFrom,
-                partial);
+partial, IntStream.range(0, state.job().catalog().tables().size()).mapToLong(replica.rows::rowBytes).sum());
         jobs.put(partition, job);
         if (base) replica.deltaFrom = replica.head;
         writeNext(job);

@@ -5,7 +5,9 @@ import java.util.List;
 
 /** The lineage that a partition's checkpoints do not cover, and what those checkpoints have cost. */
 final class ReplayDebt {
-    record Amount(long nanos, long bytes, long sinceNanos) {}
+    record Amount(long nanos, long bytes, long sinceNanos) {
+static final Amount NONE = new Amount(0, 0, 0);
+}
 
     /** The debt of several partitions. */
     record Total(long nanos, long bytes, long oldestNanos) {
@@ -25,6 +27,7 @@ final class ReplayDebt {
     private long baseBytes;
     private long deltaBytes;
     private long expectedDeltaBytes;
+    private long mostRowBytes;
 
     static Total total(List<Replica> replicas, long now) {
         long nanos = 0;
@@ -81,15 +84,21 @@ final class ReplayDebt {
         return deltaBytes + expectedDeltaBytes >= baseBytes * 2 / 3;
     }
 
-    void wrote(boolean base, long checkpointBytes) {
+    /** @param rowBytes what the rows took in memory and in the spill file, when the checkpoint began */
+    void wrote(boolean base, long checkpointBytes, long rowBytes) {
         if (base) {
+            mostRowBytes = rowBytes;
             baseBytes = checkpointBytes;
             deltaBytes = 0;
             // Decays, so that a partition that has cooled down tries a delta again.
             expectedDeltaBytes -= expectedDeltaBytes / 20;
         } else {
-            deltaBytes += checkpointBytes;
-            expectedDeltaBytes = checkpointBytes;
+            // New rows replace nothing in the base. Another base would only put them on the disks twice.
+            long newBytes = Math.clamp(rowBytes - mostRowBytes, 0, checkpointBytes);
+            mostRowBytes = Math.max(mostRowBytes, rowBytes);
+            baseBytes += newBytes;
+            expectedDeltaBytes = checkpointBytes - newBytes;
+            deltaBytes += expectedDeltaBytes;
         }
     }
 }

@@ -41,6 +41,8 @@ public final class Server {
     /** As in the control log's ledger, which outlasts the process. */
     final Set<String> retiredNames = new TreeSet<>();
 
+    long backgroundHeldUntil;
+
     final World world;
     final MachineStopwatch stopwatch;
     public final long clockOffsetNanos;
@@ -191,6 +193,11 @@ public final class Server {
     /** How often its workers have been told to hurry. */
     public long hurries() {
         return hurries;
+    }
+
+    /** Whether its node wants background work to wait. The simulated workers do not obey. */
+    public boolean holdsBackground() {
+        return world.now() < backgroundHeldUntil;
     }
 
     void hurried() {

@@ -34,6 +34,11 @@ final class SideThreads implements Workers {
     }
 
     @Override
+    public void holdBackground(long nanos) {
+        server.backgroundHeldUntil = world.now() + nanos;
+    }
+
+    @Override
     public void hurry() {
         server.hurried();
     }

@@ -99,8 +99,16 @@ public final class Reports {
 
     /** The members that are at their memory limit. */
     public List<String> full() {
+        return namesOf(ToController.Memory::full);
+    }
+
+    public List<String> checkpointsBehind() {
+        return namesOf(ToController.Memory::checkpointsBehind);
+    }
+
+    private List<String> namesOf(Predicate<ToController.Memory> test) {
         return reports.entrySet().stream()
-                .filter(entry -> entry.getValue().memory().full())
+                .filter(entry -> test.test(entry.getValue().memory()))
                 .map(entry -> entry.getKey().name())
                 .toList();
     }

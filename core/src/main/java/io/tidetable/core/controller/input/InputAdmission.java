@@ -37,6 +37,7 @@ public final class InputAdmission {
     private BehindStreams behind = new BehindStreams(new TreeSet<>());
     private List<EpochRun.StreamHash> finished = List.of();
     private List<String> full = List.of();
+    private List<String> checkpointsBehind = List.of();
     private boolean admitsInput;
 
     /**
@@ -74,12 +75,13 @@ public final class InputAdmission {
                 alignment.pushedBack(),
                 alignment.only(),
                 clocks.all(),
-                full);
+full, checkpointsBehind);
     }
 
     /** Call with the answers to each tick. Returns whether a lack of room keeps the saved work, and so any epoch, from running. */
     public boolean waitsForRoom(Reports reports, long nowNanos) {
         full = reports.full();
+checkpointsBehind = reports.checkpointsBehind();
         admitsInput = false;
         return shuffleBudgets.waitsForRoom(nowNanos);
     }

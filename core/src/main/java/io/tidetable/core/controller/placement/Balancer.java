@@ -35,6 +35,11 @@ public final class Balancer {
     /** Moves cost epochs time, so they wait while those are short of it, but for no more than this many intervals. A node that is stopping or full cannot wait. */
     private static final int PATIENCE_INTERVALS = 8;
 
+    /** While epochs stay late, a round starts only so many moves, or one for so many partitions. */
+    private static final int FEW_MOVES = 4;
+
+    private static final int PARTITIONS_PER_LATE_MOVE = 256;
+
     private record PlacesSeen(long routingVersion, List<Member> fit, boolean forLoad) {}
 
     private final LeaderContext context;
@@ -86,16 +91,26 @@ public final class Balancer {
         promote(heartbeats, fit, moves);
         if (fit.size() >= ReplicaSet.SIZE) {
             if (room) returns.plan(moves);
+            Set<Integer> underWay = Set.copyOf(moves.keySet());
             boolean forLoad = context.tuning().balance();
             // All input waits for a full node. It can hand on only to followers, so nodes with room need places first.
             Set<String> relieved = context.tuning().balance() ? Set.copyOf(full) : Set.of();
             if (room || stopping) moveFollowers(fit, forLoad || !relieved.isEmpty(), moves);
             nameTransferTargets(fit, relieved, room && forLoad, moves);
+            if (tasks.late() && !stopping && full.isEmpty()) keepFew(moves, underWay);
         }
         if (room)
             atRest = moves.isEmpty() && namedNanos.isEmpty() && level != null && !returns.anyOwed() ? level : null;
         moves.values().forEach(this::note);
         return List.copyOf(moves.values());
+    }
+
+    private void keepFew(Map<Integer, Decision> moves, Set<Integer> underWay) {
+        moves.keySet().stream()
+                .filter(partition -> !underWay.contains(partition))
+                .skip(Math.max(FEW_MOVES, state.partitions() / PARTITIONS_PER_LATE_MOVE))
+                .toList()
+                .forEach(moves::remove);
     }
 
     /** Whether every member has its share or is drained, so that no partition is to move. */

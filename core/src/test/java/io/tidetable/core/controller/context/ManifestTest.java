@@ -44,7 +44,7 @@ class ManifestTest {
                 new ToController.Input(ranges, List.of(), List.of(), List.of()),
                 new ToController.InputAge(0, 0, ToController.Outside.NONE),
                 false,
-                new ToController.Memory(false, false, true),
+                new ToController.Memory(false, false, true, false),
                 new ToController.Clocks(0, 0, ToController.Clocks.UNMEASURED));
     }
 

@@ -1,0 +1,87 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.message.Message;
+import io.tidetable.core.message.ToReplicator;
+import io.tidetable.core.spi.storage.ChunkBatch;
+import io.tidetable.core.spi.storage.ChunkId;
+import io.tidetable.simulator.job.Ledger;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.io.ByteArrayOutputStream;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Bulk input adds rows far faster than checkpoints can write them. */
+class DiskUseOfBulkInputTest extends Script {
+    private static final int NODES = 5;
+    private static final int LINEAGE_BYTES = 16 << 10;
+    private static final int BATCH_EVENTS = 500;
+
+    /** Three times the limit, and the batches that pass while the slow checkpoints are written. All batches make 4 MB. */
+    private static final int MAX_LINEAGE_BYTES = NODES * 10 * LINEAGE_BYTES;
+
+    private long offset;
+
+    DiskUseOfBulkInputTest() {
+        super(Mode.FAULTS, withLittleLineage(NODES, LINEAGE_BYTES, 4 << 10));
+    }
+
+    @Test
+    void lineageStaysBoundedAndReadsStayFresh() {
+        serve();
+        Map<ChunkId, Integer> lineage = new HashMap<>();
+        world.watch(new Watcher() {
+            @Override
+            public void sent(Server from, Server to, Message message) {
+                if (!(message instanceof ToReplicator.Store store)) return;
+                for (ChunkBatch batch : store.batches())
+                    for (int i = 0; i < batch.size() && batch.kind() == ChunkId.Kind.LINEAGE; i++)
+                        lineage.put(batch.id(i), batch.bytes(i));
+            }
+        });
+
+        for (int batch = 0; batch < 100; batch++) {
+            commitNewRows();
+            lineage.keySet().removeIf(id -> state.checkpoints(id.partition()).cover(id));
+            assertThat(lineage.values().stream().mapToInt(bytes -> bytes).sum()).isLessThan(MAX_LINEAGE_BYTES);
+            var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0);
+            assertThat(((Reply.Row) answer(owner(partition(ACCOUNT)), read)).stale()).isFalse();
+        }
+    }
+
+    @Test
+    void aTableThatOnlyGrowsIsNotWrittenAgain() {
+        serve();
+        for (int batch = 0; batch < 40; batch++) commitNewRows();
+
+        Set<Long> bases = new HashSet<>();
+        for (int batch = 0; batch < 100; batch++) {
+            commitNewRows();
+            bases.add(state.checkpoints(0).base());
+        }
+
+        assertThat(bases).hasSize(1).doesNotContain(0L);
+    }
+
+    private void commitNewRows() {
+        long from = offset;
+        var events = new ByteArrayOutputStream();
+        for (; offset < from + BATCH_EVENTS; offset++) {
+            String key = Long.toHexString(offset * 0x9e3779b97f4a7c15L);
+            events.writeBytes(Ledger.event(key, new Ledger.Key(Ledger.ACCOUNTS, key), new Ledger.Key(Ledger.TARGETS, key), 2));
+        }
+        List<Reply> answers = produce(follower(),
+                new Request.Produce(0, 0, move(0).source(), "s", from, offset, BATCH_EVENTS, events.toByteArray(), Request.Produce.BULK));
+        assertThat(world.timeline.runUntil(() -> !answers.isEmpty(), 15 * SECOND)).isTrue();
+        assertThat(answers).singleElement().isInstanceOf(Reply.Committed.class);
+    }
+}
