@@ -1,11 +1,11 @@
 package io.tidetable.core;
 
-import io.tidetable.core.message.ToController;
 import io.tidetable.core.epoch.EpochExecutor;
 import io.tidetable.core.ingest.IngestService;
 import io.tidetable.core.ingest.SourcePlanner;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
+import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.spi.cluster.Peer;
@@ -28,7 +28,7 @@ final class EpochRole implements Role {
 
     /** @param changed asks for all roles to be reconciled */
     EpochRole(Context context, Lease lease, ReplicaRole rows, UpdateRole log, Runnable changed) {
-this.context = context;
+        this.context = context;
         state = context.state();
         workers = context.workers();
         ingest = new IngestService(
@@ -39,7 +39,11 @@ this.context = context;
                         || !log.logs.allOpen()
                         || rows.checkpointer.awaitsEpochs()
                         || rows.replicas.spilling().awaitsEpochs(),
-                () -> new ToController.Memory(context.memoryFull(), log.updates.outOfRoom(), log.updates.leavesRoomForSlowStreams(), rows.checkpointer.isBehind()));
+                () -> new ToController.Memory(
+                        context.memoryFull(),
+                        log.updates.outOfRoom(),
+                        log.updates.leavesRoomForSlowStreams(),
+                        rows.checkpointer.isBehind()));
         sources = new SourcePlanner(context);
         executor = new EpochExecutor(
                 context, rows.programs, rows.replicas, log.updates, log.logs::allOpen, rows.replicator, changed);
@@ -74,7 +78,7 @@ this.context = context;
                 if (tickedIn == state.routingVersion() && tick.tick() - lastTick < 0) return;
                 tickedIn = state.routingVersion();
                 lastTick = tick.tick();
-tickNanos = context.now();
+                tickNanos = context.now();
                 bulkAlone = tick.quotas().bulkAlone();
                 ingest.gatedTables().ticked(tick.version());
                 ingest.tick(tick);
@@ -82,7 +86,12 @@ tickNanos = context.now();
             case ToExecutor.Opening opening -> {
                 // Bulk input that is alone is routed while an epoch runs, and has no live input to give way to.
                 holdsBackground = !bulkAlone;
-workers.holdBackground(bulkAlone ? 0 : Math.max(state.intervalNanos(), context.tuning().stallAfter().toNanos()));
+                workers.holdBackground(
+                        bulkAlone
+                                ? 0
+                                : Math.max(
+                                        state.intervalNanos(),
+                                        context.tuning().stallAfter().toNanos()));
                 openedEpoch = opening.epoch().epoch();
                 ingest.gatedTables().close(opening.closing());
                 executor.open(opening.unpack(state.layout().owners()));

@@ -4,12 +4,15 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.message.ToController;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Reply;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -75,6 +78,31 @@ class ClocksTest extends Script {
         world.timeline.runFor(90 * SECOND);
         serve();
         world.timeline.runFor(2 * SECOND);
+        assertThat(world.now() / MILLI - batchTimeMillis()).isLessThan(lagMillis + 1000);
+    }
+
+    @Test
+    void norDoesOneAfterWhichThatMemberFirstHearsOfTheLastCommit() {
+        long lagMillis = world.now() / MILLI - batchTimeMillis();
+        Server survivor = follower();
+        untilSent(ToController.Prepared.class, () -> {});
+        world.control.stall(100 * MILLI);
+        world.timeline.runFor(5 * MILLI);
+        survivor.setPaused(true);
+        List<Server> others = world.servers.stream()
+                .filter(server -> !server.equals(survivor))
+                .toList();
+        others.forEach(server -> Arrays.fill(server.handicaps.trafficClassDelayNanos, SECOND));
+        long before = state.committed();
+        within(1, () -> state.committed() > before);
+        others.forEach(Server::kill);
+        others.forEach(server -> Arrays.fill(server.handicaps.trafficClassDelayNanos, 0));
+        survivor.setPaused(false);
+
+        world.timeline.runFor(90 * SECOND);
+        serve();
+        world.timeline.runFor(2 * SECOND);
+
         assertThat(world.now() / MILLI - batchTimeMillis()).isLessThan(lagMillis + 1000);
     }
 

@@ -54,7 +54,8 @@ class DiskUseOfBulkInputTest extends Script {
             lineage.keySet().removeIf(id -> state.checkpoints(id.partition()).cover(id));
             assertThat(lineage.values().stream().mapToInt(bytes -> bytes).sum()).isLessThan(MAX_LINEAGE_BYTES);
             var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0);
-            assertThat(((Reply.Row) answer(owner(partition(ACCOUNT)), read)).stale()).isFalse();
+            assertThat(((Reply.Row) answer(owner(partition(ACCOUNT)), read)).stale())
+                    .isFalse();
         }
     }
 
@@ -77,11 +78,23 @@ class DiskUseOfBulkInputTest extends Script {
         var events = new ByteArrayOutputStream();
         for (; offset < from + BATCH_EVENTS; offset++) {
             String key = Long.toHexString(offset * 0x9e3779b97f4a7c15L);
-            events.writeBytes(Ledger.event(key, new Ledger.Key(Ledger.ACCOUNTS, key), new Ledger.Key(Ledger.TARGETS, key), 2));
+            events.writeBytes(
+                    Ledger.event(key, new Ledger.Key(Ledger.ACCOUNTS, key), new Ledger.Key(Ledger.TARGETS, key), 2));
         }
-        List<Reply> answers = produce(follower(),
-                new Request.Produce(0, 0, move(0).source(), "s", from, offset, BATCH_EVENTS, events.toByteArray(), Request.Produce.BULK));
-        assertThat(world.timeline.runUntil(() -> !answers.isEmpty(), 15 * SECOND)).isTrue();
+        List<Reply> answers = produce(
+                follower(),
+                new Request.Produce(
+                        0,
+                        0,
+                        move(0).source(),
+                        "s",
+                        from,
+                        offset,
+                        BATCH_EVENTS,
+                        events.toByteArray(),
+                        Request.Produce.BULK));
+        assertThat(world.timeline.runUntil(() -> !answers.isEmpty(), 15 * SECOND))
+                .isTrue();
         assertThat(answers).singleElement().isInstanceOf(Reply.Committed.class);
     }
 }

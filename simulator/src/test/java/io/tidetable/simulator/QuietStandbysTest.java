@@ -15,7 +15,11 @@ import org.junit.jupiter.api.Test;
 /** Rows expire in partitions that get no more input. */
 class QuietStandbysTest extends Script {
     QuietStandbysTest() {
-        super(Mode.FAULTS, Extra.NONE, job -> job.table("visits").expireAfter(Duration.ofSeconds(10)).integer("count"), setup(5, 5, 2, false));
+        super(
+                Mode.FAULTS,
+                Extra.NONE,
+                job -> job.table("visits").expireAfter(Duration.ofSeconds(10)).integer("count"),
+                setup(5, 5, 2, false));
     }
 
     @Test
@@ -37,6 +41,9 @@ class QuietStandbysTest extends Script {
     }
 
     private long rowBytes() {
-        return world.servers.stream().mapToLong(server -> Objects.requireNonNull(server.incarnation()).rowBytes()).sum();
+        return world.servers.stream()
+                .mapToLong(
+                        server -> Objects.requireNonNull(server.incarnation()).rowBytes())
+                .sum();
     }
 }

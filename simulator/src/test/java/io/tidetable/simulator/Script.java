@@ -279,7 +279,8 @@ abstract class Script {
 
     /** One partition for each node, whose checkpoints only the size of its lineage brings about. */
     static Setup withLittleLineage(int nodes, long lineageBytes, long bulkBytesPerSecond) {
-        return setup(nodes, nodes, 2, false, new Pace(bulkBytesPerSecond, 3600, lineageBytes), false, 1, Patience.USUAL);
+        return setup(
+                nodes, nodes, 2, false, new Pace(bulkBytesPerSecond, 3600, lineageBytes), false, 1, Patience.USUAL);
     }
 
     static Setup committing(int commitsPerInterval) {
@@ -310,7 +311,15 @@ abstract class Script {
 
     private record Pace(long bulkBytesPerSecond, int checkpointSeconds, long lineageBytes) {}
 
-    private static Setup setup(int nodes, int partitions, int readableEpochs, boolean balance, Pace pace, boolean standbys, int commitsPerInterval, Patience patience) {
+    private static Setup setup(
+            int nodes,
+            int partitions,
+            int readableEpochs,
+            boolean balance,
+            Pace pace,
+            boolean standbys,
+            int commitsPerInterval,
+            Patience patience) {
         Tuning tuning = new Tuning(
                 patience.suspectAfter(),
                 patience.stallAfter(),
@@ -323,7 +332,10 @@ abstract class Script {
                 Tuning.DEFAULTS.keyLifetime(),
                 readableEpochs,
                 Duration.ofSeconds(4),
-                Duration.ofSeconds(pace.checkpointSeconds()), pace.lineageBytes(), 1 << 12, pace.bulkBytesPerSecond(),
+                Duration.ofSeconds(pace.checkpointSeconds()),
+                pace.lineageBytes(),
+                1 << 12,
+                pace.bulkBytesPerSecond(),
                 4,
                 standbys,
                 balance);

@@ -1,11 +1,11 @@
 package io.tidetable.simulator;
 
-import io.tidetable.core.spi.cluster.TrafficClass;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.metadata.Placement;
+import io.tidetable.core.spi.cluster.TrafficClass;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.AdminRequest;
 import java.util.stream.IntStream;
@@ -31,7 +31,8 @@ class WorkBesideLateEpochsTest extends Script {
     @Test
     void queriesAndBackupsGetNoSpareTimeUntilEpochsAreOnTimeAgain() {
         Server node = follower();
-        assertThat(world.timeline.runUntil(() -> !node.holdsBackground(), 10 * SECOND)).isFalse();
+        assertThat(world.timeline.runUntil(() -> !node.holdsBackground(), 10 * SECOND))
+                .isFalse();
 
         delayEpochs(0);
 
@@ -44,7 +45,10 @@ class WorkBesideLateEpochsTest extends Script {
         ask(leader(), new AdminRequest.Drain(0, drained.name, true));
 
         within(300, () -> {
-            assertThat(IntStream.range(0, state.partitions()).mapToObj(state::placement).filter(Placement::hasTransferTarget).count())
+            assertThat(IntStream.range(0, state.partitions())
+                            .mapToObj(state::placement)
+                            .filter(Placement::hasTransferTarget)
+                            .count())
                     .isLessThanOrEqualTo(4);
             return !state.placed(drained.name);
         });

@@ -1,10 +1,9 @@
 package io.tidetable.core.ingest;
 
-import io.tidetable.core.message.ToController;
-import java.util.function.Supplier;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
+import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.FeedGate;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Takes producers' batches, holds them for the {@link Reporter} to offer to epochs, and answers at commit. */
 public final class IngestService {
@@ -76,8 +76,8 @@ public final class IngestService {
         this.lease = lease;
         gatedTables = new GatedTables(programs);
         lag = new InputLag(context, lease, streams, this::shareBytes);
-        reporter = new Reporter(context, programs, streams.values(), lag, hasUpdates, memory);
-bulkGate = new BulkGate(context);
+        reporter = new Reporter(context, lease, programs, streams.values(), lag, hasUpdates, memory);
+        bulkGate = new BulkGate(context);
     }
 
     /** @param restored for the empty batch that starts a stream where a backup has it */
@@ -191,7 +191,11 @@ bulkGate = new BulkGate(context);
     }
 
     private Reply.Refused waitsForSlowStreams(long id, StreamId stream) {
-        return new Reply.Refused(id, Refusal.BUSY, whyItWaits(stream), inEventTime(stream) ? RefusalDetail.RUNS_AHEAD : RefusalDetail.NONE);
+        return new Reply.Refused(
+                id,
+                Refusal.BUSY,
+                whyItWaits(stream),
+                inEventTime(stream) ? RefusalDetail.RUNS_AHEAD : RefusalDetail.NONE);
     }
 
     /**

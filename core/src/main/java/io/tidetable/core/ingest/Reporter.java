@@ -1,7 +1,7 @@
 package io.tidetable.core.ingest;
 
-import java.util.function.Supplier;
 import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.StreamQuotas;
 import io.tidetable.core.message.ToController;
@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Has each stream's share routed in time for the tick, and answers the tick with the ranges that have been sent. */
@@ -36,6 +37,7 @@ final class Reporter {
     private static final long NOT_YET = -1;
 
     private final Context context;
+    private final Lease lease;
     private final ClusterState state;
     private final Collection<Backlog> streams;
     private final BooleanSupplier hasUpdates;
@@ -66,13 +68,15 @@ final class Reporter {
 
     Reporter(
             Context context,
+            Lease lease,
             Programs programs,
             Collection<Backlog> streams,
             InputLag lag,
             BooleanSupplier hasUpdates,
             Supplier<ToController.Memory> memory) {
-this.memory = memory;
+        this.memory = memory;
         this.context = context;
+        this.lease = lease;
         this.streams = streams;
         this.lag = lag;
         this.hasUpdates = hasUpdates;
@@ -109,9 +113,9 @@ this.memory = memory;
     void reconcile() {
         if (committed != state.committed()) {
             committedNanos = context.now();
-            // A commit that is only read from the log may be of any age.
+            // A commit that is only read from the log may be of any age, and so may one that comes after an outage.
             // The stopwatch runs on while batch time stands still, so that the next controller can make up the pause.
-            if (hasReported && !state.arrears().any())
+            if (hasReported && lease.held() && !state.arrears().any())
                 context.ports().stopwatch().set(state.committed(), state.committedMillis());
             hasReported = false;
         }
@@ -206,8 +210,8 @@ this.memory = memory;
                 now - oldest, lag.report(answered.tick(), tickNanos, ranges), OutsideLag.of(context));
         var input = new ToController.Input(ranges, demands, lag.takeBehind(), finished.take());
         reporting.run();
-        context.tellController(
-                new ToController.Report(answered.tick(), input, age, hasUpdates.getAsBoolean(), memory.get(), clocks(now)));
+        context.tellController(new ToController.Report(
+                answered.tick(), input, age, hasUpdates.getAsBoolean(), memory.get(), clocks(now)));
         for (Backlog stream : streams) {
             stream.takeAll();
             route(stream);

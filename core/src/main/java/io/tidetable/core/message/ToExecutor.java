@@ -45,7 +45,7 @@ public sealed interface ToExecutor extends Message {
             List<EpochRun.StreamHash> only,
             List<WatermarkPosition> clocks,
             List<String> full,
- List<String> checkpointsBehind)
+            List<String> checkpointsBehind)
             implements Order {}
 
     /**

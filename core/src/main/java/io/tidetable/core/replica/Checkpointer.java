@@ -1,6 +1,5 @@
 package io.tidetable.core.replica;
 
-import java.util.stream.IntStream;
 import io.tidetable.core.history.HistoryReplicator;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Checkpoints this node's partitions in the background, at a bounded pace. A base also repairs: once it is on the
@@ -34,7 +34,7 @@ public final class Checkpointer {
         final Decision.Checkpoint checkpoint;
         final CheckpointWriter writer;
         final ReplayDebt.Amount covered;
-final long rowBytes;
+        final long rowBytes;
 
         /** A delta picks request ids by their stamps, so one that followed a partial epoch would lack the rest of them. */
         final boolean partial;
@@ -49,7 +49,7 @@ final long rowBytes;
             writer = new CheckpointWriter(replica, checkpoint, since);
             covered = replica.debt.clear();
             replica.coveredNanos = covered.nanos();
-this.rowBytes = rowBytes;
+            this.rowBytes = rowBytes;
         }
     }
 
@@ -116,7 +116,9 @@ this.rowBytes = rowBytes;
     }
 
     public void startDue() {
-        pace.watch(writingAgeNanos(), jobs.values().stream().mapToLong(job -> job.covered.bytes()).sum());
+        pace.watch(
+                writingAgeNanos(),
+                jobs.values().stream().mapToLong(job -> job.covered.bytes()).sum());
         pacer.keepAtLeast(pace.ofRepair());
         pacer.advance();
         int most = pace.shortOfMemory() ? 1 : MAX_WRITING;
@@ -211,7 +213,10 @@ this.rowBytes = rowBytes;
                 replica,
                 new Decision.Checkpoint(partition, placement.assigned().term(), epoch, base),
                 base ? 0 : replica.deltaFrom,
-partial, IntStream.range(0, state.job().catalog().tables().size()).mapToLong(replica.rows::rowBytes).sum());
+                partial,
+                IntStream.range(0, state.job().catalog().tables().size())
+                        .mapToLong(replica.rows::rowBytes)
+                        .sum());
         jobs.put(partition, job);
         if (base) replica.deltaFrom = replica.head;
         writeNext(job);

@@ -1,10 +1,10 @@
 package io.tidetable.core.replica;
 
-import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.spi.engine.Program;
+import io.tidetable.core.spi.engine.Rows;
 import java.util.Optional;
 
 /**

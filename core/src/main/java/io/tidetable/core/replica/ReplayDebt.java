@@ -6,8 +6,8 @@ import java.util.List;
 /** The lineage that a partition's checkpoints do not cover, and what those checkpoints have cost. */
 final class ReplayDebt {
     record Amount(long nanos, long bytes, long sinceNanos) {
-static final Amount NONE = new Amount(0, 0, 0);
-}
+        static final Amount NONE = new Amount(0, 0, 0);
+    }
 
     /** The debt of several partitions. */
     record Total(long nanos, long bytes, long oldestNanos) {

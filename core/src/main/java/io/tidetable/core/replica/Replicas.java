@@ -1,6 +1,5 @@
 package io.tidetable.core.replica;
 
-import java.util.function.Consumer;
 import io.tidetable.core.history.Batches;
 import io.tidetable.core.history.HistoryReplicator;
 import io.tidetable.core.idempotency.FingerprintBudget;
@@ -296,7 +295,8 @@ public final class Replicas {
     /** An owner sweeps in every epoch, and a standby only when it folds lineage. Its expired rows would take the room of a later load. */
     private void sweepQuietStandbys(Expired expired) {
         List<Rows> quiet = standbys.stream()
-                .filter(replica -> replica.head < expired.asOf().epoch() && replica.head == state.head(replica.partition()))
+                .filter(replica ->
+                        replica.head < expired.asOf().epoch() && replica.head == state.head(replica.partition()))
                 .filter(replica -> !replica.busy() && !replica.spoiled)
                 .map(Replica::rows)
                 .toList();
@@ -322,7 +322,9 @@ public final class Replicas {
         for (List<Rows> batch : Batches.of(rows, _ -> 1, Math.ceilDiv(rows.size(), TIDYING_TASKS))) {
             context.workers()
                     .run(
-                            urgency, () -> { batch.forEach(work);
+                            urgency,
+                            () -> {
+                                batch.forEach(work);
                                 return batch;
                             },
                             _ -> {});

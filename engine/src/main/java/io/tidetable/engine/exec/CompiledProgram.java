@@ -147,11 +147,11 @@ public final class CompiledProgram implements Program {
 
     @Override
     public void sweepQuiet(Rows rows, long epoch, long timeMillis) {
-expiry.sweepQuiet(rows, epoch, timeMillis);
-}
+        expiry.sweepQuiet(rows, epoch, timeMillis);
+    }
 
-@Override
-public void noteExpired(Rows rows, long epoch, long timeMillis) {
+    @Override
+    public void noteExpired(Rows rows, long epoch, long timeMillis) {
         expiry.noteExpired(rows, epoch, timeMillis);
     }
 

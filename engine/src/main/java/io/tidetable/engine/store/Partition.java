@@ -395,12 +395,14 @@ public final class Partition implements Rows {
     }
 
     /** As {@link #prepareFor}, for a committed epoch that has written nothing here. Any worker. */
-    public void sweepQuiet(long epoch, long timeMillis, IntToLongFunction reportedAfter, IntFunction<UnfiredTimers> unfired) {
+    public void sweepQuiet(
+            long epoch, long timeMillis, IntToLongFunction reportedAfter, IntFunction<UnfiredTimers> unfired) {
         ifWriterIdle(() -> {
-            if (preparedEpoch < epoch) write(() -> {
-                dropTimers();
-                prepareFor(epoch, timeMillis, reportedAfter, unfired);
-            });
+            if (preparedEpoch < epoch)
+                write(() -> {
+                    dropTimers();
+                    prepareFor(epoch, timeMillis, reportedAfter, unfired);
+                });
         });
     }
 

@@ -169,11 +169,11 @@ final class SteadyEngine implements Engine {
 
         @Override
         public void sweepQuiet(Rows rows, long epoch, long timeMillis) {
-real.sweepQuiet(rows, epoch, timeMillis);
-}
+            real.sweepQuiet(rows, epoch, timeMillis);
+        }
 
-@Override
-public void noteExpired(Rows rows, long epoch, long timeMillis) {
+        @Override
+        public void noteExpired(Rows rows, long epoch, long timeMillis) {
             real.noteExpired(rows, epoch, timeMillis);
         }
 

@@ -75,13 +75,14 @@ public final class InputAdmission {
                 alignment.pushedBack(),
                 alignment.only(),
                 clocks.all(),
-full, checkpointsBehind);
+                full,
+                checkpointsBehind);
     }
 
     /** Call with the answers to each tick. Returns whether a lack of room keeps the saved work, and so any epoch, from running. */
     public boolean waitsForRoom(Reports reports, long nowNanos) {
         full = reports.full();
-checkpointsBehind = reports.checkpointsBehind();
+        checkpointsBehind = reports.checkpointsBehind();
         admitsInput = false;
         return shuffleBudgets.waitsForRoom(nowNanos);
     }
