@@ -13,6 +13,14 @@ Found by a model testing the running system.
 **Fix:** a step of over 14 minutes is a jump. A jump from which the stream comes back is ignored, and a Kafka partition gets ten seconds to come back. A jump passes no other stream until its own events cover more than the lateness, since rightly dated they could not have passed it either.
 The new rules start only at a new kind of report, which released lineage lacks, so that replays as before.
 
+A model testing this fix found three faults in it:
+
+| fault | cause | now |
+| --- | --- | --- |
+| time-last-gap-holds-whole-replay | A last gap held the watermark at a silent stream that the events before the gap had long passed. | The watermark remembers how far events had come without the jump. |
+| time-second-jump-makes-others-late | A stream's second jump was ignored, and a source's first event counted as its first. | The second jump takes the place of the first. |
+| time-repeated-wrong-date-makes-others-late | A second wrong date looked ordinary beside the first. | It is a jump if its batch has taken the first back. |
+
 **Rejected:** refusing the jump, since files of different hours are replayed side by side, and Kafka cannot be refused. A silent stream that holds the watermark for good, since a stream of posts never says that it has finished.
 
 **Left:** a stream that stays in the wrong zone gives the very events of a stream that is really ahead. It passes the streams that are silent for their whole wait. So does a record after which its Kafka partition is silent for ten seconds, if there is no other stream.

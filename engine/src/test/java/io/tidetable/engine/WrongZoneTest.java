@@ -18,20 +18,23 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Some events are dated two hours too new. The watermark has its default waits, and each epoch takes a second. */
 class WrongZoneTest {
     private static final long LATENESS = 30_000, MINUTE = 60_000, HOUR = 60 * MINUTE, ZONE = 2 * HOUR;
     private static final long NOON = 12 * HOUR, PRESENT = 100 * HOUR;
 
-    private final Rig rig = new Rig(WrongZoneTest::job, 2, 1);
+    private Rig rig = new Rig(WrongZoneTest::declare, 2, 1);
 
-    private static void job(JobBuilder job) {
+    private static EventTime declare(JobBuilder job) {
         Source events = job.source("events");
         StringField key = events.key("key");
         IntegerField at = events.integer("at");
         EventTime clock = events.eventTime(at, Duration.ofMillis(LATENESS));
         events.keyBy(key).inEventTime(clock, at).fold("note", job.table("notes"), (_, _, _) -> {});
+        return clock;
     }
 
     @BeforeEach
@@ -68,7 +71,44 @@ class WrongZoneTest {
         post("right", NOON);
         post("wrong", NOON + 1);
         post("wrong", PRESENT + ZONE);
-        assertThat(watermarkAfter(200)).isEqualTo(NOON - LATENESS);
+        assertThat(watermarkAfter(200)).isEqualTo(NOON + 1 - LATENESS);
+    }
+
+    @Test
+    void norIfItsStreamWasTheFirstToGiveAnEvent() {
+        post("wrong", NOON);
+        aSilentStreamIsLeftBehind();
+    }
+
+    @Test
+    void norIfEachOfItsBatchesEndsInAWrongDateUntilTheRightOnesPassThatStream() {
+        post("right", NOON);
+        for (long at = NOON; at <= NOON + 10_000; at += 5000) post("gateway", at, at + 1, at + 2, at + ZONE);
+        assertThat(watermarkAfter(200)).isEqualTo(NOON + 10_002 - LATENESS);
+        post("gateway", NOON + MINUTE, NOON + MINUTE + ZONE);
+        assertThat(watermarkAfter(11)).isGreaterThan(NOON);
+    }
+
+    @Test
+    void aGapAtTheEndHoldsNothingBackIfTheEventsBeforeItHavePassedTheSilentStream() {
+        post("first", NOON);
+        post(
+                "file",
+                LongStream.rangeClosed(0, 600)
+                        .map(i -> NOON + i * MINUTE + i / 600 * HOUR)
+                        .toArray());
+        assertThat(watermarkAfter(70)).isEqualTo(NOON + 11 * HOUR - LATENESS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 6})
+    void norDoesASparseKafkaPartition(int recordsInARead) {
+        post("first", NOON);
+        for (long from = 0; from < 6; from += recordsInARead)
+            read(LongStream.range(from, from + recordsInARead)
+                    .map(i -> NOON + i * 20 * MINUTE)
+                    .toArray());
+        assertThat(watermarkAfter(70)).isEqualTo(NOON + 100 * MINUTE - LATENESS);
     }
 
     @Test
@@ -97,6 +137,16 @@ class WrongZoneTest {
         aSilentStreamIsLeftBehind();
         rig.finished = List.of(EpochRun.StreamHash.of(rig.catalog.sourceIndex("events"), "right"));
         assertThat(watermarkAfter(2)).isEqualTo(NOON + ZONE - LATENESS);
+    }
+
+    @Test
+    void aJobThatWaitsForNoStreamFollowsAJumpAtOnce() {
+        rig.close();
+        rig = new Rig(job -> declare(job).waitForStreams(Duration.ZERO), 2, 1);
+        begin();
+        post("silent", NOON);
+        post("last", NOON + ZONE);
+        assertThat(watermarkAfter(0)).isEqualTo(NOON + ZONE - LATENESS);
     }
 
     @Test

@@ -89,8 +89,10 @@ public final class StreamProgress {
         long jumpMillis = Math.max(latenessMillis, SourceWatermark.JUMP_MILLIS);
         dropJumps(latenessMillis, jumpMillis);
         int jump = lastJump(jumpMillis);
-        shuffle.send(first, fill(report, stream, TimeReport.LONE.of(loneTime(jump, latenessMillis))));
-        long[] leaps = takeLastLeap(latenessMillis, shared ? jump : 0);
+        long lone = loneTime(jump, latenessMillis);
+        if (jump == 0) shuffle.send(first, fill(report, stream, TimeReport.LONE.of(lone)));
+        long[] leaps = takeLastLeap(latenessMillis, jump);
+        boolean leaptEarlier = times.size() < jump;
         dropLeaps(latenessMillis);
         long newest = newestUpTo(Long.MAX_VALUE);
         boolean mayAllBeWrong = shared && newest - oldest() <= jumpMillis;
@@ -101,6 +103,7 @@ public final class StreamProgress {
         if (newestByCalendar > reported) shuffle.send(stage, fill(report, stream, offer.applyAsLong(newestByCalendar)));
         if (newest > Math.max(reported, newestByCalendar))
             shuffle.send(stage, fill(report, stream, offer.applyAsLong(newest)));
+        if (jump > 0) shuffle.send(stage, fill(report, stream, TimeReport.LONE_END.of(leaptEarlier ? 0 : lone)));
         for (long leap : leaps) shuffle.send(stage, fill(report, stream, ofLeap.of(leap)));
         clock = NO_CLOCK;
         ended = 0;

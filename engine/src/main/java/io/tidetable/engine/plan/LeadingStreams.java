@@ -17,7 +17,7 @@ import java.util.OptionalLong;
  */
 final class LeadingStreams {
     /** What its entries have in place of a silence. */
-    private static final long JUMP = Long.MIN_VALUE, LEADER = Long.MIN_VALUE + 1;
+    private static final long JUMP = Long.MIN_VALUE, LEADER = JUMP + 1, BEFORE = JUMP + 2, AGAIN = JUMP + 3;
 
     static final Entry NO_JUMP = jump(0, 0);
 
@@ -25,19 +25,45 @@ final class LeadingStreams {
     private Entry jump = NO_JUMP;
     private boolean kept;
 
+    /** How far events had come without the jump. */
+    private long before;
+
+    /** The jump that has been taken back since the last tick. */
+    private Entry takenBack = NO_JUMP;
+
+    /** Precedes a jump's entry. */
+    static Entry before(long time) {
+        return new Entry(0, time, BEFORE);
+    }
+
+    /** Counts as a jump if its stream has just taken one back, whose time made this one look ordinary. */
+    static Entry again(long stream, long time) {
+        return new Entry(stream, time, AGAIN);
+    }
+
     static Entry jump(long stream, long time) {
         return new Entry(stream, time, JUMP);
     }
 
     static boolean owns(long silentMillis) {
-        return silentMillis <= LEADER;
+        return silentMillis <= AGAIN;
     }
 
-    void read(Entry entry) {
+    void read(Entry entry, long latenessMillis) {
         kept = true;
-        if (entry.silentMillis() == LEADER) leaders.add(entry);
-        // A stream that jumps twice has gone on from its first jump.
-        else if (entry.id() != jump.id()) jump = entry;
+        if (entry.silentMillis() == LEADER) {
+            leaders.add(entry);
+        } else if (entry.silentMillis() == BEFORE) {
+            before = Math.max(before, entry.newest());
+        } else if (entry.silentMillis() == AGAIN) {
+            if (entry.id() == takenBack.id()) jump = jump(entry.id(), entry.newest());
+        } else if (entry.id() != jump.id()) {
+            jump = entry;
+        } else if (entry.newest() - jump.newest() > Math.max(latenessMillis, SourceWatermark.JUMP_MILLIS)) {
+            // A stream that jumps twice has gone on from its first jump.
+            before = Math.max(before, jump.newest());
+            jump = entry;
+        }
     }
 
     void onFinished(long stream) {
@@ -53,6 +79,8 @@ final class LeadingStreams {
                 || report.newest() >= jump.newest() - Math.max(latenessMillis, SourceWatermark.JUMP_MILLIS))
             return false;
         onFinished(jump.id());
+        before = Math.max(before, report.newest());
+        takenBack = jump;
         jump = NO_JUMP;
         return true;
     }
@@ -79,14 +107,15 @@ final class LeadingStreams {
         }
     }
 
-    /** The newest time of the stream that only the jump would leave behind, if there is one. */
+    /** How far events have come without the jump, if only the jump would leave a stream behind. */
     OptionalLong leftBehind(long watermark, long latenessMillis) {
         return leaders.stream()
                 .filter(leader -> leader.id() != jump.id())
                 .limit(1)
                 .mapToLong(Entry::newest)
-                .filter(time -> time >= watermark
+                .filter(time -> time >= Math.max(watermark, before - latenessMillis)
                         && jump.newest() - time > Math.max(latenessMillis, SourceWatermark.JUMP_MILLIS))
+                .map(time -> Math.max(time, before))
                 .findAny();
     }
 
@@ -94,6 +123,7 @@ final class LeadingStreams {
         if (!kept) return List.of();
         List<Entry> all = new ArrayList<>(leaders);
         all.addFirst(jump);
+        all.addFirst(before(before));
         return all;
     }
 }

@@ -187,7 +187,7 @@ public final class SourceWatermark implements EventTime {
         return BACKLOG - time;
     }
 
-    /** The newest time of a silent stream that the watermark waits for, because only one other stream's jump would pass it. */
+    /** The time at which the watermark waits for a silent stream, because only one other stream's jump would pass it. */
     public OptionalLong leftBehind(RowView row) {
         return read(row).leading.leftBehind(row.get(time), latenessMillis);
     }
@@ -253,13 +253,20 @@ public final class SourceWatermark implements EventTime {
 
     private void report(TimeReport kind, long stream, long reported, Row row, Context context) {
         long given = Math.min(reported, context.timeMillis());
-        if (kind == TimeReport.LONE) {
+        if (kind == TimeReport.LONE || kind == TimeReport.LONE_END) {
             if (!isLeading(row, awaitsInput(row) ? 1 : 0)) {
                 List<Entry> entries = read(row).thinned();
                 entries.addFirst(LeadingStreams.NO_JUMP);
                 rewrite(row, entries);
             }
-            if (isJump(reported, row, context)) append(row, LeadingStreams.jump(stream, given));
+            if (patienceMillis == 0) return; // The job has asked not to wait for silent streams.
+            if (isJump(reported, row, context)) {
+                append(row, LeadingStreams.before(row.get(newest)));
+                makeRoom(row);
+                append(row, LeadingStreams.jump(stream, given));
+            } else if (kind == TimeReport.LONE_END && given > 0) {
+                append(row, LeadingStreams.again(stream, given));
+            }
             return;
         }
         if (reported > given && kind != TimeReport.SHARED_TIME) return;

@@ -14,14 +14,17 @@ public enum TimeReport {
      */
     LEAP,
 
-    /** Comes first from each read task. It has the first time after the task's last jump, if the events from there cover no more than the lateness, and else 0. */
+    /** Each read task gives this or a {@link #LONE_END}. It has the task's first time if its events cover no more than the lateness, and else 0. */
     LONE,
 
     /** A Kafka partition's time. Many senders share a partition, so after a jump the watermark waits for the records of the others. */
     SHARED_TIME,
 
     SHARED_OFFER,
-    SHARED_LEAP;
+    SHARED_LEAP,
+
+    /** As {@link #LONE}, for the events after the last jump within a task. It follows the reports of the events before those. */
+    LONE_END;
 
     private static final List<TimeReport> ALL = List.of(values());
     private static final long MAX_TIME = 1L << 50;

@@ -83,7 +83,7 @@ final class WatermarkStreams {
         for (ByteBuffer in = ByteBuffer.wrap(entries); in.remaining() >= Entry.BYTES; ) {
             Entry entry = new Entry(in.getLong(), in.getLong(), in.getLong());
             if (LeadingStreams.owns(entry.silentMillis)) {
-                leading.read(entry);
+                leading.read(entry, latenessMillis);
             } else if (entry.isLeap()) {
                 leaps.merge(entry.id, entry, Entry::andLeap);
             } else if (entry.silentMillis == FINISHED) {

@@ -125,6 +125,24 @@ class FieldWatchTest {
         assertThat(state.toStreamState().bytes()).hasSizeLessThan(StreamState.MAX_BYTES);
     }
 
+    /** Such a partition has no history. */
+    @Test
+    void aPartitionThatAnEarlierReleaseReadFlowsAndIsSuspectOnlyUntilItsOptionalFieldComes() {
+        offset = 5000;
+        assertThat(read(1001, WITHOUT)).contains("offset 5000");
+        assertThat(read(1, WHOLE)).isEmpty();
+        assertThat(read(1001, WITHOUT)).isEmpty();
+        assertThat(deadLetters).isZero();
+    }
+
+    /** The record is just like the first of a new kind, which must be applied. */
+    @Test
+    void expectedToFailNoRecordIsAppliedWithTheDefaultOfARenamedField() {
+        read(5, WHOLE);
+        read(1, RENAMED);
+        assertThatThrownBy(() -> assertThat(deadLetters).isOne()).isInstanceOf(AssertionError.class);
+    }
+
     /** The records are just those of a topic with two kinds of record. */
     @Test
     void expectedToFailARenameIsReportedWhileOtherProducersStillSendTheOldName() {
