@@ -8,7 +8,7 @@ Found by a model testing the clients.
 
 **Fix:** An owner refuses a table that is newer than the listing's pin, so the cursor expires. Going on with the old table was rejected, since the cursor has no room for a table's number.
 
-**Elsewhere:** all ports share the code. A first page chose its epoch by the old table's waiting updates, and now chooses again. The cursor does not name its job either. If the table has gone to another job, the cursor expires unless that job happens to keep an epoch with the same low 15 bits.
+**Elsewhere:** all ports share the code. A first page chose its epoch by the old table's waiting updates, and now chooses again. A cursor has no bits left to name its job, so a named job mixes its id into the cursor's epoch. If the table has gone to another job, the cursor expires, unless it falls on a kept epoch by a chance of about one in 5,000.
 
 **Cost:** None.
 

@@ -147,7 +147,31 @@ class ClientsAcrossJobsTest {
     }
 
     @Test
-    void aCursorAtNowFitsOnlyItsSessionsJob() {
+void norIsTheEpochOfABatchThatWasSentThroughItsJobsClient() throws IOException {
+try (Tidetable sender = teams.connect()) {
+long epoch;
+int sent = 0;
+do epoch = Futures.await(sender.job("red").send("through", sent++, batch(sender.source("red_in"), "through"))).epoch();
+while (epoch < sender.map().epoch() + 5);
+Session session = sender.session();
+session.advanceTo(epoch);
+
+assertThat(session.get("red", "through").row()).hasToString("{\"sum\":" + sent + "}");
+assertThat(session.get("home", "through").row()).isNull();
+}
+}
+
+@Test
+void aNamedJobRefusesACursorOfMainEvenIfItKeepsAnEpochOfThatNumber() {
+for (String key : List.of("x", "y")) client.session().update(Update.of("red", key).set("sum", 1));
+Query query = Query.of("red").limit(1);
+long cursorOfMain = (client.session().query(query).epoch() << 38) | 1;
+
+assertRefused(Refusal.EPOCH_GONE, () -> client.session().query(query.after(cursorOfMain)));
+}
+
+@Test
+void aCursorAtNowFitsOnlyItsSessionsJob() {
         OutputCursor ofMain = OutputCursor.parse(
                 Futures.await(OutputCursor.from("now", client.session())).toString());
         OutputCursor ofRed =
@@ -326,7 +350,19 @@ class ClientsAcrossJobsTest {
 
     @Test
     @Order(Order.DEFAULT + 3)
-    void theFirstCallOfEveryOldClientFindsWhatHasMovedFromMain() throws Exception {
+    void theFirstCallOfEveryOldClientFindsWhatHasMovedFromMainToANewJob() throws Exception {
+assertFoundAfterMove("home", "spare", () -> teams.deploy("home", "--param", "source=home_in").json());
+}
+
+@Test
+@Order(Order.DEFAULT + 4)
+void theFirstCallOfEveryOldClientFindsWhatHasMovedFromMainToAnExistingJob() throws Exception {
+assertFoundAfterMove("spare", "last", () -> teams.run("job", "deploy", "--name", "red", "--param", "table=spare", "--param", "source=spare_in", "--drop", "writers:red").json());
+}
+
+/** @param successor the table that main keeps instead */
+private static void assertFoundAfterMove(String table, String successor, Runnable deploy) throws Exception {
+String source = table + "_in";
         List<Tidetable> old = new ArrayList<>();
         try (Jedis redis = redis(3);
                 HttpClient http = HttpClient.newBuilder()
@@ -334,27 +370,27 @@ class ClientsAcrossJobsTest {
                         .build()) {
             while (old.size() < 6) old.add(teams.connect());
             redis.readonly();
-            redis.hget("home:moved", "sum");
-            assertThat(post(http, "before")).isEqualTo(200);
-            deployMain("spare", "--drop", "writers:home");
-            teams.run("table", "drop", "home").json();
-            teams.deploy("home", "--param", "source=home_in").json();
+            redis.hget(table + ":moved", "sum");
+            assertThat(post(http, source, "before")).isEqualTo(200);
+            deployMain(successor, "--drop", "writers:" + table);
+            teams.run("table", "drop", table).json();
+            deploy.run();
 
-            assertThat(post(http, "after")).isEqualTo(200);
-            assertThat(Futures.await(old.get(0).position("home_in", "after"))).isOne();
-            try (Producer producer = old.get(1).producer("home_in")) {
-                Futures.await(producer.send(batch(old.get(1).source("home_in"), "moved")));
+            assertThat(post(http, source, "after")).isEqualTo(200);
+            assertThat(Futures.await(old.get(0).position(source, "after"))).isOne();
+            try (Producer producer = old.get(1).producer(source)) {
+                Futures.await(producer.send(batch(old.get(1).source(source), "moved")));
             }
-            old.get(2).session().update(Update.of("home", "moved").add("sum", 1));
-            assertThat(old.get(3).list("home", _ -> true, 10, Listing.NO_CURSOR).rows())
+            old.get(2).session().update(Update.of(table, "moved").add("sum", 1));
+            assertThat(old.get(3).list(table, _ -> true, 10, Listing.NO_CURSOR).rows())
                     .hasSize(1);
             assertThat(old.get(4)
                             .session()
-                            .query(Query.of("home").orderBy("sum"))
+                            .query(Query.of(table).orderBy("sum"))
                             .rows())
                     .hasSize(1);
-            assertThat(old.get(5).session().get("home", "moved").row()).hasToString("{\"sum\":3}");
-            assertThat(redis.hget("home:moved", "sum")).isEqualTo("3");
+            assertThat(old.get(5).session().get(table, "moved").row()).hasToString("{\"sum\":3}");
+            assertThat(redis.hget(table + ":moved", "sum")).isEqualTo("3");
         } finally {
             old.forEach(Tidetable::abort);
         }
@@ -387,10 +423,10 @@ class ClientsAcrossJobsTest {
                     .waitFor();
     }
 
-    private static int post(HttpClient http, String stream) throws IOException, InterruptedException {
+    private static int post(HttpClient http, String source, String stream) throws IOException, InterruptedException {
         var target =
                 URI.create("http://" + teams.cluster().nodes().get(4).address().http()
-                        + "/v1/sources/home_in/events?offset=0&stream=" + stream);
+                        + "/v1/sources/" + source + "/events?offset=0&stream=" + stream);
         var event = HttpRequest.BodyPublishers.ofString("{\"key\": \"moved\", \"amount\": 1}");
         return http.send(HttpRequest.newBuilder(target).POST(event).build(), HttpResponse.BodyHandlers.ofString())
                 .statusCode();
