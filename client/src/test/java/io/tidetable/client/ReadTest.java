@@ -1,6 +1,5 @@
 package io.tidetable.client;
 
-import java.util.concurrent.locks.LockSupport;
 import static io.tidetable.client.Futures.await;
 import static org.assertj.core.api.Assertions.*;
 
@@ -22,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -166,17 +166,18 @@ class ReadTest {
     }
 
     @Test
-void anIdleClientsSchemaFollowsADeploy() {
-Tidetable client = cluster.connect();
-cluster.catalog = FakeCluster.catalog(2, List.of(FakeCluster.ROW_FIELDS.get(1), FakeCluster.ROW_FIELDS.get(0)));
+    void anIdleClientsSchemaFollowsADeploy() {
+        Tidetable client = cluster.connect();
+        cluster.catalog = FakeCluster.catalog(2, List.of(FakeCluster.ROW_FIELDS.get(1), FakeCluster.ROW_FIELDS.get(0)));
 
-long endNanos = System.nanoTime() + Duration.ofSeconds(10).toNanos();
-while (client.table("t").field("count") == 0 && System.nanoTime() - endNanos < 0) LockSupport.parkNanos(10_000_000);
-assertThat(client.table("t").field("count")).isOne();
-}
+        long endNanos = System.nanoTime() + Duration.ofSeconds(10).toNanos();
+        while (client.table("t").field("count") == 0 && System.nanoTime() - endNanos < 0)
+            LockSupport.parkNanos(10_000_000);
+        assertThat(client.table("t").field("count")).isOne();
+    }
 
-@Test
-void aReadFollowsAMove() {
+    @Test
+    void aReadFollowsAMove() {
         cluster.move(2, 1);
         cluster.script = got -> {
             if (got.node() == 2) got.row(10, count(2));

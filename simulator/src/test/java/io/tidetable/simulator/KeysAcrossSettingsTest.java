@@ -1,6 +1,7 @@
 package io.tidetable.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.core.config.Tuning;
 import io.tidetable.simulator.job.Extra;
@@ -40,16 +41,28 @@ class KeysAcrossSettingsTest extends SmallEpochs {
 
     @Test
     void aLongerLifetimeDoesNotMakeAForgottenTimedKeyNew() {
+        LateRetriesTest.assertExpired(retryUnderLongerLifetime(Tuning.DEFAULTS.keyLifetime()));
+    }
+
+    /** Shows an open bug: an owner relies on the answers of the last 700 s, which a shorter lifetime has not kept. */
+    @Test
+    void expectedToFailNorOneThatIsYoungerThanTheDefaultLifetime() {
+        Reply retry = retryUnderLongerLifetime(Duration.ZERO);
+
+        assertThatThrownBy(() -> LateRetriesTest.assertExpired(retry)).isInstanceOf(AssertionError.class);
+    }
+
+    private Reply retryUnderLongerLifetime(Duration pause) {
         Request.Update update = LateRetriesTest.update(0, state.committedMillis());
         assertThat(send(update)).isInstanceOf(Reply.Saved.class);
         world.servers.forEach(server -> server.handicaps.mostKeyBytes = 0);
         runFor(LIFETIME.multipliedBy(2));
-        world.timeline.runFor(Tuning.DEFAULTS.keyLifetime().toNanos());
+        world.timeline.runFor(pause.toNanos());
         runFor(Duration.ofSeconds(10));
 
         world.tuning = withKeyLifetime(world.setup, Duration.ofDays(1)).tuning();
         restartAll();
-        LateRetriesTest.assertExpired(send(update));
+        return send(update);
     }
 
     private void assertRecognisedAfter(Request.Update update, Duration age) {

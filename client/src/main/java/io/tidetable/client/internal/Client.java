@@ -82,7 +82,7 @@ public final class Client implements Tidetable {
     private volatile boolean ownsCluster;
 
     private volatile long askedForDeploysNanos = System.nanoTime();
-private final Set<Producer> producers = ConcurrentHashMap.newKeySet();
+    private final Set<Producer> producers = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean closed = new AtomicBoolean();
 
     private Client(ClientOptions options) {
@@ -216,7 +216,7 @@ private final Set<Producer> producers = ConcurrentHashMap.newKeySet();
 
     @Override
     public Schema table(String name) {
-if (mayWaitForMap()) followDeploys();
+        if (mayWaitForMap()) followDeploys();
         if (!hasTable(name) && !dispatcher.loop().inEventLoop())
             return jobOf(name).table(name);
         if (map().withheld().tables().contains(name) && mayWaitForMap()) Futures.await(tryCurrentMap());
@@ -232,14 +232,14 @@ if (mayWaitForMap()) followDeploys();
     }
 
     /** A client that makes no calls hears of no deploy. It asks once an interval at most, since programs look up schemas in loops. */
-private void followDeploys() {
-long intervalNanos = dispatcher.view().topology().intervalNanos();
-if (System.nanoTime() - askedForDeploysNanos < intervalNanos) return;
-Futures.await(tryCurrentMap());
-askedForDeploysNanos = System.nanoTime();
-}
+    private void followDeploys() {
+        long intervalNanos = dispatcher.view().topology().intervalNanos();
+        if (System.nanoTime() - askedForDeploysNanos < intervalNanos) return;
+        Futures.await(tryCurrentMap());
+        askedForDeploysNanos = System.nanoTime();
+    }
 
-/** A client inside a node hears of deploys from that node. */
+    /** A client inside a node hears of deploys from that node. */
     private boolean mayWaitForMap() {
         return dispatcher.options().home() == null && !dispatcher.loop().inEventLoop();
     }
@@ -257,8 +257,8 @@ askedForDeploysNanos = System.nanoTime();
         if (isAnotherJobs(options.source()) && !dispatcher.loop().inEventLoop()) {
             Tidetable reader = Futures.await(jobs.ofSource(options.source()));
             if (!reader.jobId().isMain()) return reader.producer(options);
-}
-if (!jobId().isMain()) jobs.mixEpochs();
+        }
+        if (!jobId().isMain()) jobs.mixEpochs();
         Producer producer = new StreamProducer(dispatcher, options, producers::remove);
         producers.add(producer);
         return producer;
@@ -269,7 +269,7 @@ if (!jobId().isMain()) jobs.mixEpochs();
             String stream, long from, long to, EventBatch batch, StreamState state) {
         try {
             dispatcher.view().topology().requireSource(batch.source());
-if (!jobId().isMain() && batch.count() > 0) jobs.mixEpochs();
+            if (!jobId().isMain() && batch.count() > 0) jobs.mixEpochs();
             return dispatcher.submit(new SendCall(dispatcher, StreamBatch.of(stream, from, to, batch, state, false)));
         } catch (RefusedException e) {
             return CompletableFuture.failedFuture(e);

@@ -147,31 +147,35 @@ class ClientsAcrossJobsTest {
     }
 
     @Test
-void norIsTheEpochOfABatchThatWasSentThroughItsJobsClient() throws IOException {
-try (Tidetable sender = teams.connect()) {
-long epoch;
-int sent = 0;
-do epoch = Futures.await(sender.job("red").send("through", sent++, batch(sender.source("red_in"), "through"))).epoch();
-while (epoch < sender.map().epoch() + 5);
-Session session = sender.session();
-session.advanceTo(epoch);
+    void norIsTheEpochOfABatchThatWasSentThroughItsJobsClient() throws IOException {
+        try (Tidetable sender = teams.connect()) {
+            long epoch;
+            int sent = 0;
+            do
+                epoch = Futures.await(
+                                sender.job("red").send("through", sent++, batch(sender.source("red_in"), "through")))
+                        .epoch();
+            while (epoch < sender.map().epoch() + 5);
+            Session session = sender.session();
+            session.advanceTo(epoch);
 
-assertThat(session.get("red", "through").row()).hasToString("{\"sum\":" + sent + "}");
-assertThat(session.get("home", "through").row()).isNull();
-}
-}
+            assertThat(session.get("red", "through").row()).hasToString("{\"sum\":" + sent + "}");
+            assertThat(session.get("home", "through").row()).isNull();
+        }
+    }
 
-@Test
-void aNamedJobRefusesACursorOfMainEvenIfItKeepsAnEpochOfThatNumber() {
-for (String key : List.of("x", "y")) client.session().update(Update.of("red", key).set("sum", 1));
-Query query = Query.of("red").limit(1);
-long cursorOfMain = (client.session().query(query).epoch() << 38) | 1;
+    @Test
+    void aNamedJobRefusesACursorOfMainEvenIfItKeepsAnEpochOfThatNumber() {
+        for (String key : List.of("x", "y"))
+            client.session().update(Update.of("red", key).set("sum", 1));
+        Query query = Query.of("red").limit(1);
+        long cursorOfMain = (client.session().query(query).epoch() << 38) | 1;
 
-assertRefused(Refusal.EPOCH_GONE, () -> client.session().query(query.after(cursorOfMain)));
-}
+        assertRefused(Refusal.EPOCH_GONE, () -> client.session().query(query.after(cursorOfMain)));
+    }
 
-@Test
-void aCursorAtNowFitsOnlyItsSessionsJob() {
+    @Test
+    void aCursorAtNowFitsOnlyItsSessionsJob() {
         OutputCursor ofMain = OutputCursor.parse(
                 Futures.await(OutputCursor.from("now", client.session())).toString());
         OutputCursor ofRed =
@@ -351,18 +355,35 @@ void aCursorAtNowFitsOnlyItsSessionsJob() {
     @Test
     @Order(Order.DEFAULT + 3)
     void theFirstCallOfEveryOldClientFindsWhatHasMovedFromMainToANewJob() throws Exception {
-assertFoundAfterMove("home", "spare", () -> teams.deploy("home", "--param", "source=home_in").json());
-}
+        assertFoundAfterMove(
+                "home",
+                "spare",
+                () -> teams.deploy("home", "--param", "source=home_in").json());
+    }
 
-@Test
-@Order(Order.DEFAULT + 4)
-void theFirstCallOfEveryOldClientFindsWhatHasMovedFromMainToAnExistingJob() throws Exception {
-assertFoundAfterMove("spare", "last", () -> teams.run("job", "deploy", "--name", "red", "--param", "table=spare", "--param", "source=spare_in", "--drop", "writers:red").json());
-}
+    @Test
+    @Order(Order.DEFAULT + 4)
+    void theFirstCallOfEveryOldClientFindsWhatHasMovedFromMainToAnExistingJob() throws Exception {
+        assertFoundAfterMove(
+                "spare",
+                "last",
+                () -> teams.run(
+                                "job",
+                                "deploy",
+                                "--name",
+                                "red",
+                                "--param",
+                                "table=spare",
+                                "--param",
+                                "source=spare_in",
+                                "--drop",
+                                "writers:red")
+                        .json());
+    }
 
-/** @param successor the table that main keeps instead */
-private static void assertFoundAfterMove(String table, String successor, Runnable deploy) throws Exception {
-String source = table + "_in";
+    /** @param successor the table that main keeps instead */
+    private static void assertFoundAfterMove(String table, String successor, Runnable deploy) throws Exception {
+        String source = table + "_in";
         List<Tidetable> old = new ArrayList<>();
         try (Jedis redis = redis(3);
                 HttpClient http = HttpClient.newBuilder()
@@ -425,8 +446,8 @@ String source = table + "_in";
 
     private static int post(HttpClient http, String source, String stream) throws IOException, InterruptedException {
         var target =
-                URI.create("http://" + teams.cluster().nodes().get(4).address().http()
-                        + "/v1/sources/" + source + "/events?offset=0&stream=" + stream);
+                URI.create("http://" + teams.cluster().nodes().get(4).address().http() + "/v1/sources/" + source
+                        + "/events?offset=0&stream=" + stream);
         var event = HttpRequest.BodyPublishers.ofString("{\"key\": \"moved\", \"amount\": 1}");
         return http.send(HttpRequest.newBuilder(target).POST(event).build(), HttpResponse.BodyHandlers.ofString())
                 .statusCode();
