@@ -5,15 +5,20 @@ import static org.awaitility.Awaitility.await;
 
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
+import io.tidetable.client.RowKey;
 import io.tidetable.client.Tidetable;
 import io.tidetable.system.support.BriefOutputJob;
 import io.tidetable.system.support.LedgerJob;
 import io.tidetable.wire.jobs.Feed;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +42,13 @@ class FeedStartTest {
                 for (String output : List.of("brief", "lasting"))
                     await().atMost(Teams.PATIENCE)
                             .until(() -> Futures.await(client.job("down").position(output, Feed.STREAM)) > 0);
+                teams.run("backup", folder.resolve("backups")).json();
+                assertThat(unfedRecordsIn(folder.resolve("backups"))).contains("before");
+                long erasure =
+                        client.erase(List.of(RowKey.of("heard", "anyone"))).number();
+                assertThat(client.erasure(erasure).waitsFor())
+                        .as("the feeds have yet to bring the earlier records")
+                        .anyMatch(cause -> cause.contains("paused or behind"));
                 Teams.add(client, "during", 1);
                 await().atMost(Teams.PATIENCE)
                         .until(() -> client.readOutput("brief", OutputCursor.oldest(), 1, Duration.ZERO)
@@ -49,6 +61,16 @@ class FeedStartTest {
                 await().atMost(Teams.PATIENCE)
                         .until(() -> Teams.sums(client, "heard"), Map.of("before", 1L, "during", 1L)::equals);
             }
+        }
+    }
+
+    private static String unfedRecordsIn(Path backups) throws IOException {
+        try (Stream<Path> files = Files.walk(backups);
+                var unzipped =
+                        new GZIPInputStream(Files.newInputStream(files.filter(file -> file.endsWith("unfed-lasting.gz"))
+                                .findFirst()
+                                .orElseThrow()))) {
+            return new String(unzipped.readAllBytes(), StandardCharsets.UTF_8);
         }
     }
 }

@@ -7,6 +7,7 @@ import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
+import io.tidetable.node.feeds.FeedStart;
 import io.tidetable.node.feeds.FeedStream;
 import io.tidetable.node.feeds.Repacker;
 import io.tidetable.wire.Catalog;
@@ -53,10 +54,11 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
         boolean whole = true;
         var zipped = new ByteArrayOutputStream();
         try (var out = new DataOutputStream(new BufferedOutputStream(new GZIPOutputStream(zipped)))) {
-            for (OutputCursor cursor = OutputCursor.parse(from.cursor()); whole && cursor.completeEpoch() < epoch; ) {
+            OutputCursor cursor = FeedStart.cursor(upstream, feed, from).orElse(OutputCursor.parse(from.cursor()));
+            while (whole && cursor.completeEpoch() < epoch) {
                 OutputPage page = upstream.readOutput(feed.output(), cursor, OutputPage.MOST_RECORDS, Duration.ZERO);
                 Catalog given = upstream.map().catalog();
-                whole = page.missed().isEmpty()
+                whole = (page.missed().isEmpty() || cursor.equals(OutputCursor.oldest()))
                         && FeedFit.misfit(feed, given, follower.map().catalog()).isEmpty()
                         && OutputFields.lapses(given, feed).stream()
                                 .noneMatch(lapse -> page.records().stream()

@@ -86,8 +86,9 @@ final class FedRows {
 
     private static boolean hasPassed(Feed feed, Tidetable follower, Tidetable upstream, long epoch) {
         return follower.withSnapshot(snapshot -> snapshot.positionOf(feed))
-                .filter(at ->
-                        at.whole() && at.origin().cluster() == upstream.map().cluster())
+                .filter(at -> at.whole()
+                        && !at.unstarted()
+                        && at.origin().cluster() == upstream.map().cluster())
                 .map(at -> upstream.readOutput(feed.output(), OutputCursor.parse(at.cursor()), 1, Duration.ZERO))
                 .filter(page -> page.next().completeEpoch() >= epoch
                         && page.records().stream().allMatch(next -> next.epoch() > epoch))
