@@ -4,29 +4,34 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 
 ## Possible loss or wrong answers, only read
 
-- A backup's place that is copied together with its `data` link shares that data, and `--keep` in one deletes the other's. A backup that is moved into a subfolder counts as deleted.
-- A first cluster that goes on writing after a restored sink has started repeats records in Kafka. Brokers before 3.1 can hide that a topic was made anew.
-- A rename of a source's field is not recognised if the remaining name is the older one.
-- Dropping a `copyOf` needs no flag, and leaves a frozen table that reads as fresh. Of two copies whose changes look each other up, the first sees the second empty. Two rival pumps may make a follower look fresh.
+- Two restores of one backup repeat records in Kafka if both sinks are given a start before either has written. A restored sink without the right to the original transactional id cannot stop the first cluster's sink. Brokers before 3.1 can hide that a topic was made anew.
+- Two rival pumps may make a follower look fresh for an epoch. An erasing delete passes a closed gate, so its change may look up a part of a copy. A feed that is deployed during a pending erasure may bring the key back.
 - A table that had the name of one of `main`'s `SOURCE_time` tables before the upgrade stays hidden.
-- A bare epoch of one job is taken as it is by another job's `advanceTo`. A listing's cursor does not name its job.
-- An old producer's events get the first value of a new choice. Raising the lateness by a deploy can make conforming events late.
-- A leftover batch of `WriterSpill` may write an erased row to disk. A second pass of a Redis pipeline just after a stall may give an old row unmarked.
-- After an upgrade from 0.6.0, `extract` may take a row that only an event timer keeps for expired.
-- Only clients check a capped list. `erase` says "gone" while a key stays in other rows' fields.
+- A named job's session takes a bare epoch of another job for its own. A listing's cursor of another job passes by a chance of 1 in 5,000.
+- Events from a Java producer of 0.7.0 get the first value of a new choice field. Records in backups of 0.7.0, and `Row.values()`, give a dropped output field's default.
+- In the first epoch after a deploy has raised the lateness, a conforming event can be acknowledged and become a dead letter.
+- A ULID that is dated after 2100 counts as having no time.
+- A map, filter or merge that catches a refusal of heap is not failed. A class that needs over a fifth of the heap fails for good if a greedy record first uses it.
+- `export` does not say that a restore is unfinished. `erase` does not search other rows' fields, and says so.
 
 ## Possible stops, only read
 
-- Saved updates whose derived rows fit neither in memory nor on disk stop all commits. So can rewriting many cold rows while the spill disk is full, and a burst of deletes with `epoch-size` far below `pending-update-size`.
-- A loop that emits without end behind a filter that rejects everything never reaches the limit.
+- If even the dead letters of saved updates' changes do not fit, nothing commits until an operator makes room.
+- Live input that outruns checkpoints is not held back, so its lineage has no bound. The balancer knows no disk sizes.
+- In a job without expiring rows, a quiet standby keeps the tombstones of deleted rows.
+- A thread that `main` starts keeps its version's static data, so repeated deploys can fill the heap. The heap's guard does not check methods of over 8,000 bytes.
+- A new named job waits for a node that is up but cannot start the job's process, as when its port is taken. A named job's first jar still goes through the control log in one record.
 - A restore of a job whose Kafka config provider lacks its file is refused until the file is there.
 
 ## Seen once
 
-- After a job's processes were killed, with cold rows on four overloaded cores, reads were still stale 126 s later. No control was run.
-- After a power cut of all on overloaded cores, two nodes of 0.7.0 stayed out until the clients stopped. Peers' handshakes pass through the clients' event loops, and time out after 5 s.
-- `--keep` deleted the target of a `latest` link, and the dangling link then blocked pruning.
-- `import` into a paused job had not returned after 25 s. `client.table()` kept the old order of fields after a table was made anew. A note in `status` listed dropped Kafka fields as both arriving and not arriving.
-- An output that is read with `from=999999` claims to be complete through epoch 999998.
-- [Earlier](admitted-bugs-and-leads.md): some streams lagged throughout one run on many machines, service levels were missed at the end of an hour's run, and one simulated cluster did not settle.
-- In [timetable A](final-check-of-promises.md#timetables), one producer had no commit for 120 s. Epochs [stalled for 8 s](../docs/performance.md#failures) after one repair. With seed 9447 of 0.7.0, two nodes did not end a scrub.
+- A backup that met a pause, a resume and a node's death failed with "a job was being deployed". After a restore was cut short just before the records that were on their way between jobs, `status` advised a `skip`, which would have lost them.
+- `table drop` of a former copy, and then a rollback, doubled the sums that were derived from it.
+- A `job rollback` during a restart of all nodes had not returned after 45 s. After a minute of starved cores, batch time was 98 s behind.
+- When a mended jar replays to another digest, `status` advises `accept-replay`, where the manual says to deploy another jar.
+- [Earlier](admitted-bugs-and-leads.md): some streams lagged throughout one run on many machines, service levels were missed at the end of an hour's run, and seed 555 found an erased key in lineage.
+- In [timetable A](final-check-of-promises.md#timetables) on 0.7.0, one producer had no commit for 120 s. [Two ways to that](bugs/clients-producer-stays-with-busy-node.md) are closed, but neither is proven to be that run's cause. Epochs [stalled for 8 s](../docs/performance.md#failures) after one repair.
+
+## In the tests
+
+- The simulator's hanging job never hangs, since `LedgerJob.hangs` compares arrays by identity.
