@@ -1,6 +1,7 @@
 package io.tidetable.system.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.tidetable.kafka.record.KeptRecord;
 import io.tidetable.tools.cluster.LocalNode;
@@ -13,10 +14,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A Kafka source under load, while nodes and the broker die. */
 class KafkaFaultsTest extends KafkaFixture {
@@ -52,8 +56,21 @@ class KafkaFaultsTest extends KafkaFixture {
             }
             load.get();
         }
-        for (int partition = 0; partition < partitions; partition++)
-            awaitEvents(partition, LongStream.range(0, rounds.get() * 50L));
+        soon().until(() -> broker.admin()
+                        .describeTransactions(List.of(topic))
+                        .description(topic)
+                        .get()
+                        .state()
+                == TransactionState.COMPLETE_COMMIT);
+        // A killed broker can give the transaction that was open the wrong outcome, so a plain consumer says what
+        // counts.
+        var committed = broker.consume(topic, (rounds.get() - 1) * 50L * partitions).stream()
+                .collect(Collectors.partitioningBy(record -> record.value().startsWith("{bad")));
+        for (int partition = 0; partition < partitions; partition++) {
+            long[] numbers = numbersIn(committed.getOrDefault(false, List.of()), partition);
+            assertThat(numbers.length).isCloseTo(rounds.get() * 50, within(50));
+            awaitEvents(partition, LongStream.of(numbers));
+        }
         awaitStale(false);
         assertThat(deadLetters())
                 .allMatch(letter -> letter.getString("cause").contains("malformed JSON"))
@@ -63,9 +80,17 @@ class KafkaFaultsTest extends KafkaFixture {
                                 .value()
                                 .bytes(),
                         StandardCharsets.UTF_8))
-                .containsExactlyInAnyOrderElementsOf(IntStream.range(0, rounds.get())
-                        .mapToObj(round -> "{bad " + round)
+                .containsExactlyInAnyOrderElementsOf(committed.getOrDefault(true, List.of()).stream()
+                        .map(ConsumerRecord::value)
                         .toList());
+    }
+
+    private static long[] numbersIn(List<ConsumerRecord<String, String>> events, int partition) {
+        return events.stream()
+                .filter(event -> event.partition() == partition)
+                .mapToLong(event ->
+                        JsonMapper.shared().readTree(event.value()).get("ts").asLong())
+                .toArray();
     }
 
     /** Waits until the cluster shows rounds that have not been sent yet, so that the next fault hits a running stream. */
