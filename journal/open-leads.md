@@ -21,7 +21,6 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - In a job without expiring rows, a quiet standby keeps the tombstones of deleted rows.
 - A thread that `main` starts keeps its version's static data, so repeated deploys can fill the heap. The heap's guard does not check methods of over 8,000 bytes.
 - A new named job waits for a node that is up but cannot start the job's process, as when its port is taken. A named job's first jar still goes through the control log in one record.
-- A restore of a job whose Kafka config provider lacks its file is refused until the file is there.
 
 ## Seen once
 
