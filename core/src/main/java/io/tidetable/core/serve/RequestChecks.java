@@ -59,6 +59,8 @@ final class RequestChecks {
         if (batch.count() == 0 || !source.name().startsWith(Catalog.IMPORT_PREFIX) || view.beingRestored()) return;
         notACopy(source.name().substring(Catalog.IMPORT_PREFIX.length()), view.catalog());
         BatchKind kind = batch.options().kind();
+        // A sink sends the records that Kafka refuses in that form, and dead letters have no lists.
+        if (kind == BatchKind.KAFKA_RECORDS && source.name().equals(Catalog.LETTER_SOURCE)) return;
         require(kind != BatchKind.KAFKA_RECORDS, "an import takes rows, and no Kafka records");
         FieldChecks.lists(
                 kind == BatchKind.DATED_ROWS ? Deadlines.insert(source.fields(), 1) : source.fields(), batch.events());
