@@ -22,6 +22,7 @@ import io.tidetable.tools.ingest.SkippedLines;
 import io.tidetable.tools.ingest.Start;
 import io.tidetable.tools.ingest.Survey;
 import io.tidetable.tools.ingest.stream.FileState;
+import io.tidetable.tools.input.Extent;
 import io.tidetable.tools.input.Input;
 import io.tidetable.tools.input.Remarks;
 import io.tidetable.tools.input.Spool;
@@ -111,7 +112,7 @@ public final class IngestCommand extends OneJobCommand {
                     .formatted(client.jobId().name(), source));
         Reply.StreamOffset named = stream == null ? null : Futures.await(client.stream(source, stream));
         try (Rereadable copy = Rereadable.of(file, named == null || named.nextOffset() > 0)) {
-            var input = new EventInput(format, file, copy.file(), streamName != null && !finished);
+            var input = new EventInput(format, file, copy.file(), Extent.whole(streamName != null && !finished));
             for (int readings = 1; ; readings++) {
                 try {
                     ingest(client, missing.excusedIn(client.source(source)), input, named);
@@ -139,7 +140,7 @@ public final class IngestCommand extends OneJobCommand {
             streams = new FileStreams(client, source, input, sameAs);
             found = streams.find(sameAs, applyWhole, trust);
         }
-        if (!assumeSame) SkippedLines.refuseUnrecorded(input, source, found.start());
+        if (!assumeSame) SkippedLines.refuseUnrecorded(input, source, found.start(), named != null);
         SkippedLines skipped = SkippedLines.of(input, source, found.start());
         // Whoever goes on without a comparison has been told that edits above that place are not applied.
         boolean settles =

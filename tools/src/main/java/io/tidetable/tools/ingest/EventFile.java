@@ -8,6 +8,7 @@ import io.tidetable.tools.csv.CsvHeader;
 import io.tidetable.tools.csv.CsvOptions;
 import io.tidetable.tools.csv.HeaderSearch;
 import io.tidetable.tools.input.ColumnNames;
+import io.tidetable.tools.input.Extent;
 import io.tidetable.tools.input.Fingerprint;
 import io.tidetable.tools.input.InputOptions;
 import io.tidetable.tools.input.JsonLinesReader;
@@ -57,7 +58,7 @@ public final class EventFile {
         EventJson json = options.json(remarks);
         JsonLinesReader.LineFormat events = (text, from, to, batch) -> json.add(text, from, to, names, batch);
         StringBuilder firstLine = new StringBuilder();
-        Fingerprint fingerprint = options.read(file.name(), file.file(), hashed, file.growing(), input -> {
+        Fingerprint fingerprint = options.read(file.name(), file.file(), hashed, file.extent(), input -> {
             String start = input.peek(SNIFFED_BYTES);
             Optional<CsvHeader> header =
                     startsAsJson(start) ? Optional.empty() : new HeaderSearch(start, names, csv.quotes()).find();
@@ -80,7 +81,7 @@ public final class EventFile {
                 file.name(),
                 file.file(),
                 hashed,
-                false,
+                Extent.FINISHED,
                 input -> input.text().transferTo(OutputStream.nullOutputStream()));
     }
 

@@ -2,6 +2,7 @@ package io.tidetable.tools.ingest;
 
 import io.tidetable.client.Schema;
 import io.tidetable.tools.ingest.stream.FilePath;
+import io.tidetable.tools.input.Extent;
 import io.tidetable.tools.input.Fingerprint;
 import io.tidetable.tools.input.LineListener;
 import io.tidetable.tools.input.Remarks;
@@ -17,9 +18,12 @@ import java.util.TreeSet;
  *
  * @param name what the user calls it
  * @param file where it is read, which is a copy if it is a pipe
- * @param growing whether its last line may still be being written
  */
-public record EventInput(EventFile format, String name, String file, boolean growing) {
+public record EventInput(EventFile format, String name, String file, Extent extent) {
+    EventInput upTo(Extent end) {
+        return new EventInput(format, name, file, end);
+    }
+
     FilePath path() {
         return FilePath.of(name);
     }

@@ -1,6 +1,7 @@
 package io.tidetable.tools.ingest;
 
 import io.tidetable.client.Schema;
+import io.tidetable.tools.input.Extent;
 import io.tidetable.tools.input.LineListener;
 import io.tidetable.tools.input.Spool;
 import java.io.IOException;
@@ -39,18 +40,19 @@ public record SkippedLines(Start start, long readable) {
     /**
      * Release 0.7.0 did not record the lines that it skipped below the last event. Events in the lines that it read there were
      * either skipped or are still to be sent. A run can only have been cut short at the end of a batch.
+     *
+     * @param named whether the user has named the stream, in which case that release held back an unfinished last line
      */
-    public static void refuseUnrecorded(EventInput input, Schema source, Start start) throws IOException {
-        if (start.unrecordedLines() <= start.takenLines()) return;
+    public static void refuseUnrecorded(EventInput input, Schema source, Start start, boolean named)
+            throws IOException {
+        if (start.unrecordedBytes() == 0) return;
         var reading = new LineListener() {
             long lastEvent;
-            long doubtful;
             boolean cutShort;
 
             @Override
             public void event(long line, long hash, long skippedBefore) {
                 lastEvent = line;
-                if (line > start.takenLines() && line <= start.unrecordedLines()) doubtful++;
             }
 
             @Override
@@ -60,16 +62,16 @@ public record SkippedLines(Start start, long readable) {
 
             @Override
             public boolean hasEnough() {
-                return cutShort || lastEvent >= start.unrecordedLines();
+                return cutShort;
             }
         };
         try (Spool spool = new Spool(source)) {
-            input.tryOut(spool, 0, reading);
+            input.upTo(new Extent(start.unrecordedBytes(), named)).tryOut(spool, 0, reading);
         }
-        if (reading.doubtful > 0 && !reading.cutShort)
+        if (reading.lastEvent > start.takenLines() && !reading.cutShort)
             throw new IOException(
                     "an earlier release read the lines " + (start.takenLines() + 1) + " to "
-                            + start.unrecordedLines()
+                            + reading.lastEvent
                             + " and did not send them, so it may have skipped them as bad. Nothing was"
                             + " applied. Take out those that you have sent from another file, or add --assume-same to send them all.");
     }

@@ -16,7 +16,7 @@ import java.util.List;
  * @param fields the numbers of the fields that the stream's events have had
  * @param uncompared how many of the stream's events are taken for the input's without proof
  * @param passages those that the stream remembers of this input
- * @param unrecordedLines how many lines the input had when 0.7.0 last read it, or 0 if a later release has read it since
+ * @param unrecordedBytes how many bytes the input had when 0.7.0 last read it, or 0 if a later release has read it since
  */
 public record Start(
         String stream,
@@ -27,7 +27,7 @@ public record Start(
         long uncompared,
         Skips skips,
         List<Passage> passages,
-        long unrecordedLines) {
+        long unrecordedBytes) {
     Start(String stream, long offset, LinePlace after, long firstEvent, BitSet fields, long uncompared, Skips skips) {
         this(stream, offset, after, firstEvent, fields, uncompared, skips, List.of(), 0);
     }
@@ -36,8 +36,7 @@ public record Start(
         return new Start(stream, 0, LinePlace.START, 0, new BitSet(), 0, Skips.NONE);
     }
 
-    /** @param lines how many the bytes have that the stream remembers */
-    static Start of(String stream, FileState state, LinePlace last, long lines) {
+    static Start of(String stream, FileState state, LinePlace last) {
         return new Start(
                 stream,
                 state.offset(),
@@ -47,7 +46,7 @@ public record Start(
                 0,
                 state.skips(),
                 state.passages(),
-                state.taken().areKnown() ? 0 : lines);
+                state.taken().areKnown() ? 0 : state.bytes());
     }
 
     /** For an edited copy of the stream's file, which has the last event in that place. */
@@ -58,7 +57,7 @@ public record Start(
     }
 
     Start with(Skips other) {
-        return new Start(stream, offset, after, firstEvent, fields, uncompared, other, passages, unrecordedLines);
+        return new Start(stream, offset, after, firstEvent, fields, uncompared, other, passages, unrecordedBytes);
     }
 
     /** How many of the input's first lines earlier runs have sent or left out. */

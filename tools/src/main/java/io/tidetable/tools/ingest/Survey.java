@@ -20,7 +20,6 @@ public final class Survey {
     private boolean sameBytes;
     private boolean longer;
     private boolean lastLineGrew;
-    private long lines;
     private long linesWithLastEvent;
 
     /** The record that ends a start of the file which has just the stream's records. */
@@ -54,7 +53,6 @@ public final class Survey {
         });
         for (Survey survey : surveys) {
             survey.sameBytes = survey.state.sha256().equals(print.starts().get(survey.state.bytes()));
-            survey.lines = print.lines().getOrDefault(survey.state.bytes(), 0L);
             survey.longer = print.bytes() > survey.state.bytes();
             survey.lastLineGrew = survey.sameBytes && print.withinLines().contains(survey.state.bytes());
         }
@@ -76,7 +74,7 @@ public final class Survey {
 
     /** Where the stream goes on in its own file. A line that was skipped while it was half written is read again. */
     public Start start() {
-        Start start = Start.of(stream, state, Objects.requireNonNull(inLastLine), lastLineGrew ? lines - 1 : lines);
+        Start start = Start.of(stream, state, Objects.requireNonNull(inLastLine));
         return lastLineGrew && state.skips().endedInput()
                 ? start.with(state.skips().withoutLast())
                 : start;

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -20,10 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param starts by their length in bytes
  * @param withinLines the lengths of those starts that end in the middle of a line
- * @param lines how many each of those starts has, an unended one included
  */
-public record Fingerprint(
-        long bytes, String whole, NavigableMap<Long, String> starts, Set<Long> withinLines, Map<Long, Long> lines) {
+public record Fingerprint(long bytes, String whole, NavigableMap<Long, String> starts, Set<Long> withinLines) {
     /** Hashes what is read through it. */
     static final class Taker extends InputStream {
         private final InputStream content;
@@ -35,8 +32,6 @@ public record Fingerprint(
         /** The starts that end in a line's text, and after which nothing has been read. */
         private final List<Long> unended = new ArrayList<>();
 
-        private final Map<Long, Long> lines = new TreeMap<>();
-        private long lineFeeds;
         private boolean inLine;
         private long bytes;
 
@@ -67,7 +62,6 @@ public record Fingerprint(
                 take(into, offset + hashed, offset + end);
                 if (inLine) unended.add(length);
                 starts.put(length, hashSoFar());
-                lines.put(length, inLine ? lineFeeds + 1 : lineFeeds);
                 hashed = end;
             }
             take(into, offset + hashed, offset + count);
@@ -78,7 +72,6 @@ public record Fingerprint(
         /** A zero byte is taken for the other half of a character in UTF-16. */
         private void take(byte[] read, int from, int to) {
             digest.update(read, from, to - from);
-            for (int i = from; i < to; i++) if (read[i] == '\n') lineFeeds++;
             int first = from;
             while (first < to && read[first] == 0) first++;
             if (first == to) return;
@@ -95,7 +88,7 @@ public record Fingerprint(
 
         /** Of all that has been read. */
         Fingerprint result() {
-            return new Fingerprint(bytes, hashSoFar(), starts, withinLines, lines);
+            return new Fingerprint(bytes, hashSoFar(), starts, withinLines);
         }
 
         private String hashSoFar() {

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.NavigableSet;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
 import org.jspecify.annotations.Nullable;
@@ -35,16 +36,18 @@ public final class Input implements AutoCloseable {
     /**
      * @param encoding that of a file without a byte-order mark
      * @param hashed the lengths of the starts that {@link #fingerprint} is to have, or null if no fingerprint is wanted
-     * @param growing whether its last line may still be being written
      */
-    Input(String file, Charset encoding, @Nullable NavigableSet<Long> hashed, boolean growing) throws IOException {
-        this.growing = growing;
+    Input(String file, Charset encoding, @Nullable NavigableSet<Long> hashed, Extent extent) throws IOException {
+        growing = extent.growing();
         Path path = Path.of(file);
         if (Files.isDirectory(path)) throw new IOException(file + " is a folder, not a file");
         InputStream raw = file.equals(STANDARD) ? System.in : Files.newInputStream(path);
         progress = Progress.ofBytes("Checking", Files.isRegularFile(path) ? Files.size(path) : Progress.UNKNOWN);
-        content = new Fingerprint.Taker(
-                Unzipped.ifZipped(new BufferedInputStream(new Counted(raw, progress), BUFFER_BYTES)), hashed);
+        InputStream unzipped = BoundedInputStream.builder()
+                .setInputStream(Unzipped.ifZipped(new BufferedInputStream(new Counted(raw, progress), BUFFER_BYTES)))
+                .setMaxCount(extent.bytes())
+                .get();
+        content = new Fingerprint.Taker(unzipped, hashed);
         BOMInputStream marked = BOMInputStream.builder()
                 .setInputStream(content)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)

@@ -44,7 +44,7 @@ public final class InputOptions {
 
     /** A failure names the file. */
     public void read(String file, Reading reading) throws IOException {
-        read(file, file, null, false, reading);
+        read(file, file, null, Extent.FINISHED, reading);
     }
 
     /**
@@ -52,9 +52,9 @@ public final class InputOptions {
      * @param hashed as in {@link Input}
      */
     public Fingerprint read(
-            String name, String file, @Nullable NavigableSet<Long> hashed, boolean growing, Reading reading)
+            String name, String file, @Nullable NavigableSet<Long> hashed, Extent extent, Reading reading)
             throws IOException {
-        try (Input input = new Input(file, encoding, hashed, growing)) {
+        try (Input input = new Input(file, encoding, hashed, extent)) {
             reading.read(input);
             return input.fingerprint();
         } catch (RefusedException e) {

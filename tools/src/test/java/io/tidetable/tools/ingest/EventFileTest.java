@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.client.Row;
 import io.tidetable.client.Schema;
+import io.tidetable.tools.input.Extent;
 import io.tidetable.tools.input.Input;
 import io.tidetable.tools.input.LineListener;
 import io.tidetable.tools.input.Spool;
@@ -303,7 +304,8 @@ class EventFileTest {
         List<String> events = new ArrayList<>();
         try (Spool spool = new Spool(source)) {
             String path = Files.write(folder.resolve("input"), content).toString();
-            new EventInput(file, "input", path, growing).read(spool, file.remarks(said::add), LineListener.NONE);
+            new EventInput(file, "input", path, Extent.whole(growing))
+                    .read(spool, file.remarks(said::add), LineListener.NONE);
             spool.forEach(
                     spool.records(),
                     (bytes, from, length) -> events.add(new Row(source, Arrays.copyOfRange(bytes, from, from + length))

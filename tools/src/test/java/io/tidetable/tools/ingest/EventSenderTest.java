@@ -10,6 +10,7 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
 import io.tidetable.tools.ingest.stream.LinePlace;
+import io.tidetable.tools.input.Extent;
 import io.tidetable.tools.input.Fingerprint;
 import io.tidetable.tools.input.Remarks;
 import io.tidetable.tools.input.Spool;
@@ -77,8 +78,8 @@ class EventSenderTest {
             var ends = LongStream.rangeClosed(1, RECORDS)
                     .mapToObj(n -> new LinePlace(n, n, n - 1, n, 0))
                     .toList();
-            var input = new EventInput(new EventFile(), "file", "file", false);
-            var print = new Fingerprint(0, "", new TreeMap<>(), Set.of(), Map.of());
+            var input = new EventInput(new EventFile(), "file", "file", Extent.FINISHED);
+            var print = new Fingerprint(0, "", new TreeMap<>(), Set.of());
             new EventSender(
                             client,
                             new NewEvents(

@@ -8,11 +8,14 @@ import io.tidetable.tools.ingest.stream.FileState;
 import io.tidetable.tools.ingest.stream.LinePlace;
 import io.tidetable.tools.ingest.stream.Skips;
 import io.tidetable.tools.ingest.stream.TakenRecords;
+import io.tidetable.tools.input.Extent;
 import io.tidetable.tools.input.Fingerprint;
 import io.tidetable.tools.input.LineListener;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,6 +31,9 @@ class SkippedLinesTest {
 
     @TempDir
     Path folder;
+
+    private Charset encoding = StandardCharsets.UTF_8;
+    private boolean named;
 
     @Test
     void aSkippedLineThatCanBeReadNowIsRefused() {
@@ -52,9 +58,31 @@ class SkippedLinesTest {
         assertThatNoException().isThrownBy(() -> goOn(fifthOfABatch.repeat(7), 5, ""));
     }
 
+    @Test
+    void aCharacterThatHoldsTheByteOfALineFeedIsNoSkippedLine() {
+        encoding = StandardCharsets.UTF_16;
+        assertThatNoException().isThrownBy(() -> goOn("note,city\na,\u4e0a\u6d77\n", 2, "b,c\n"));
+        assertThatIOException().isThrownBy(() -> goOn("note,city\na,\u4e0a\u6d77\nb,c\n", 2, "c,d\n"));
+    }
+
+    @Test
+    void aSkippedLineIsFoundWhateverEndsIt() {
+        for (String end : List.of("\r", "\r\n", ""))
+            assertThatIOException().isThrownBy(() -> goOn("note,city\ra,b\rb,c" + end, 2, "\rc,d\r"));
+    }
+
+    @Test
+    void aRowThatWasHeldBackWasNotSkipped() {
+        named = true;
+        for (String added : List.of("", "\n", "c\nc,d\n"))
+            assertThatNoException().isThrownBy(() -> goOn("note,city\na,b\nb,c", 2, added));
+        assertThatNoException().isThrownBy(() -> goOn("note,city\na,b\nb,\"c\nd\n", 2, "e\"\n"));
+        assertThatIOException().isThrownBy(() -> goOn("note,city\na,b\nb,c\nc,d", 2, "\n"));
+    }
+
     private void goOn(String read, int sentLines, String added) throws IOException {
-        Path file = Files.writeString(folder.resolve("log"), read);
-        var input = new EventInput(new EventFile(), "log", file.toString(), false);
+        Path file = Files.writeString(folder.resolve("log"), read, encoding);
+        var input = new EventInput(new EventFile(), "log", file.toString(), Extent.FINISHED);
         var last = new LineListener() {
             LinePlace place = LinePlace.START;
 
@@ -77,8 +105,8 @@ class SkippedLinesTest {
                         TakenRecords.UNKNOWN,
                         Skips.NONE,
                         List.of()));
-        Files.writeString(file, read + added);
+        Files.writeString(file, read + added, encoding);
         Survey.take(List.of(survey), input, NOTES);
-        SkippedLines.refuseUnrecorded(input, NOTES, survey.start());
+        SkippedLines.refuseUnrecorded(input, NOTES, survey.start(), named);
     }
 }
