@@ -78,6 +78,26 @@ class RenamedFieldTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = ".*THROWS")
+    void soDoesOneThatWasMadeWhileTheJobReadBothNames(Kind broken) {
+        try (Rig rig = new Rig(spending(Kind.SOUND, "amount"), 2, 1)) {
+            rig.deploy(spending(broken, "amount", "cents"));
+            rig.send(
+                            "orders",
+                            Packing.pack("old", 1L, 250L, 0L),
+                            Packing.pack("new", 1L, 0L, 250L),
+                            Packing.pack("both", 1L, 250L, 250L))
+                    .commit();
+            rig.deploy(spending(Kind.SOUND, "cents"));
+            assertThat(rig.scan("customers", resend(rig).commit())).containsOnlyKeys("new", "both");
+
+            rig.deploy(spending(Kind.SOUND, "cents", "amount"));
+            assertThat(rig.scan(Catalog.DEAD_LETTERS, resend(rig).commit())).isEmpty();
+            assertThat(rig.read("customers", "old")).containsExactly(250L);
+        }
+    }
+
     @Test
     void soDoesOneAfterTheRenameIsRolledBack() {
         try (Rig rig = new Rig(spending(Kind.SOUND, "amount"), 2, 1)) {

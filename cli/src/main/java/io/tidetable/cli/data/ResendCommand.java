@@ -241,7 +241,8 @@ public final class ResendCommand extends OneJobCommand {
         if (letter.undecoded() && decoder(client, letter).isEmpty())
             return "source '" + letter.taker() + "' reads no Kafka topic now, so they cannot be decoded";
         return "the running job has no source '" + letter.taker()
-                + "' to take them, and no stage of that name whose input can hold their records";
+                + "' to take them, and no stage of that name whose input can hold their records."
+                + " If they have a value in a field that the job has dropped, deploy a job that declares that field too";
     }
 
     private static Collection<List<DeadLetter>> byOrigin(List<DeadLetter> letters) {

@@ -118,7 +118,7 @@ class DeclaredSchema implements Schema {
 
         List<String> names = placed.stream().map(Catalog.Field::name).toList();
         var ids = new FieldIds(firstId, handles, handle -> names.indexOf(handle.name()));
-        return new Shape(name, placed, ids, SourceFields.everDropped(this, catalog));
+        return new Shape(name, placed, ids, SourceFields.successors(this, catalog));
     }
 
     <F extends Field> F add(Catalog.Field field, F handle) {

@@ -2,8 +2,10 @@ package io.tidetable.engine.plan;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.catalog.DroppedFields;
+import io.tidetable.wire.catalog.Rename;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -21,7 +23,7 @@ final class SourceFields {
         Catalog catalog = extended;
         for (DeclaredSource source : job.all(DeclaredSource.class)) {
             Set<String> dropped = without(names(catalog, source.name), names(source.fields));
-            dropped.addAll(everDropped(source, catalog));
+            dropped.addAll(catalog.declarations().everDropped().getOrDefault(source.name, List.of()));
             if (!dropped.isEmpty())
                 catalog = catalog.declaring(draft -> draft.everDropped.put(source.name, List.copyOf(dropped)));
             catalog = DroppedFields.noted(catalog, source.name, names(source.fields));
@@ -35,11 +37,16 @@ final class SourceFields {
         return catalog;
     }
 
-    /** The fields that a job has dropped, whether or not a later one has brought them back. */
-    static Set<String> everDropped(DeclaredSchema schema, Catalog catalog) {
-        return schema instanceof DeclaredSource
-                ? Set.copyOf(catalog.declarations().everDropped().getOrDefault(schema.name, List.of()))
-                : Set.of();
+    /** A source's possible {@linkplain Rename renames}: for each dropped field's name, the names of its successors. */
+    static Map<String, Set<String>> successors(DeclaredSchema schema, Catalog catalog) {
+        if (!(schema instanceof DeclaredSource)) return Map.of();
+        Catalog.Source source = catalog.sources().get(catalog.sourceIndex(schema.name));
+        List<Catalog.Field> fields = source.fields();
+        return Rename.allIn(catalog, source, without(names(fields), names(schema.fields))).stream()
+                .collect(Collectors.groupingBy(
+                        rename -> fields.get(rename.dropped()).name(),
+                        Collectors.mapping(
+                                rename -> fields.get(rename.successor()).name(), Collectors.toSet())));
     }
 
     private static void refuseRename(DeclaredSequence stage, Catalog previous) {

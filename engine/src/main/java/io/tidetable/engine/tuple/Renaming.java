@@ -3,6 +3,8 @@ package io.tidetable.engine.tuple;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.catalog.Rename;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -12,13 +14,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the records of a source that a rename may have robbed of a value. A source keeps the fields that its job has dropped,
  * so the schemas alone do not show it. Such a record has a value that the job does not read, and none for a field that the job
- * has gained since or has brought back.
+ * has gained after that one, or has brought back.
  */
 final class Renaming {
-    /** The positions of the old fields that the job does not declare, and of those that it has brought back. */
+    /** The positions of the old fields that the job does not declare. */
     private final int[] unread;
 
-    private final int[] returned;
+    /** By the positions of the old fields. */
+    private final List<Rename> renames = new ArrayList<>();
 
     /** The old fields before the last that the job declares. Null if it declares one that no old record has. */
     private final @Nullable Slots beforeLast;
@@ -38,9 +41,10 @@ final class Renaming {
         unread = IntStream.range(0, declared.isEmpty() ? 0 : old.size())
                 .filter(i -> !declared.contains(old.get(i).name()))
                 .toArray();
-        returned = IntStream.of(read)
-                .filter(i -> to.everDropped().contains(old.get(i).name()))
-                .toArray();
+        for (int dropped : unread)
+            for (int other : read)
+                if (to.successorsOf(old.get(dropped).name())
+                        .contains(old.get(other).name())) renames.add(new Rename(dropped, other));
         beforeLast = read.length < declared.size() || read.length == 0
                 ? null
                 : new Slots(new Shape(from.name(), old.subList(0, Math.max(1, read[read.length - 1]))));
@@ -51,7 +55,9 @@ final class Renaming {
         if (IntStream.of(unread).allMatch(position -> isDefault(record, position))) return false;
         return beforeLast == null
                 || beforeLast.decodeChecked(from, end) >= end
-                || IntStream.of(returned).anyMatch(position -> isDefault(record, position));
+                || renames.stream()
+                        .anyMatch(rename ->
+                                !isDefault(record, rename.dropped()) && isDefault(record, rename.successor()));
     }
 
     private static boolean isDefault(Slots record, int position) {

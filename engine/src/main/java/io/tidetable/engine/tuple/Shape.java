@@ -6,6 +6,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -20,7 +21,7 @@ public final class Shape {
     private final FieldIds ids;
     final int[] slotOfIndex;
     private final int[] sizeOfIndex;
-    private final Set<String> everDropped;
+    private final Map<String, Set<String>> successors;
     private final int mostPackedBytes;
 
     // Made on first use, since most shapes need few of them. A race only makes one twice.
@@ -30,10 +31,10 @@ public final class Shape {
     private @Nullable FieldLoop copying;
 
     /**
-     * @param everDropped the fields of a source that this job or an earlier one has left out
+     * @param successors for each field that a source has dropped, those that may have taken its place
      */
-    public Shape(String name, List<Catalog.Field> fields, FieldIds ids, Set<String> everDropped) {
-        this.everDropped = everDropped;
+    public Shape(String name, List<Catalog.Field> fields, FieldIds ids, Map<String, Set<String>> successors) {
+        this.successors = successors;
         this.name = name;
         this.fields = fields.toArray(Catalog.Field[]::new);
         this.ids = ids;
@@ -48,7 +49,7 @@ public final class Shape {
 
     /** A shape that no user code sees. */
     public Shape(String name, List<Catalog.Field> fields) {
-        this(name, fields, FieldIds.NONE, Set.of());
+        this(name, fields, FieldIds.NONE, Map.of());
     }
 
     /** The same fields, for records that are past the rules for events: that a key is given, and an integer's lowest value. */
@@ -60,11 +61,11 @@ public final class Shape {
                                 field.name(), field.type(), field.size(), field.choices(), Long.MIN_VALUE, false))
                         .toList(),
                 ids,
-                everDropped);
+                successors);
     }
 
-    Set<String> everDropped() {
-        return everDropped;
+    Set<String> successorsOf(String dropped) {
+        return successors.getOrDefault(dropped, Set.of());
     }
 
     public String name() {

@@ -15,7 +15,11 @@ public record Rename(int dropped, int successor) {
      * may always have left out.
      */
     public static List<Rename> allIn(Catalog catalog, Catalog.Source source) {
-        Set<String> dropped = DroppedFields.of(catalog, source.name());
+        return allIn(catalog, source, DroppedFields.of(catalog, source.name()));
+    }
+
+    /** @param dropped the names of the source's fields that the job does not declare */
+    public static List<Rename> allIn(Catalog catalog, Catalog.Source source, Set<String> dropped) {
         if (dropped.isEmpty() || Catalog.isBuiltIn(source.name())) return List.of();
         List<String> names = source.fields().stream().map(Catalog.Field::name).toList();
         List<String> everDropped = catalog.declarations().everDropped().getOrDefault(source.name(), List.of());
