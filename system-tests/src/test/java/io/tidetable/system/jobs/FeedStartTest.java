@@ -1,5 +1,6 @@
 package io.tidetable.system.jobs;
 
+import io.tidetable.client.Update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -32,6 +33,7 @@ class FeedStartTest {
             teams.run("job", "deploy", jar).json();
             teams.run("job", "deploy", jar, "--name", "down", "--partitions", 8, "--param", "follows=nothing")
                     .json();
+            anErasureWaitsForACopyThatHasMissedItsDelete(teams);
             teams.run("job", "pause", "down").json();
             try (Tidetable client = teams.connect()) {
                 Teams.add(client, "before", 1);
@@ -61,6 +63,23 @@ class FeedStartTest {
                 await().atMost(Teams.PATIENCE)
                         .until(() -> Teams.sums(client, "heard"), Map.of("before", 1L, "during", 1L)::equals);
             }
+        }
+    }
+
+    private static void anErasureWaitsForACopyThatHasMissedItsDelete(Teams teams) throws IOException {
+        try (Tidetable client = teams.connect()) {
+            RowKey note = RowKey.of("notes", "ann");
+            client.session().update(Update.of(note).set("sum", 1));
+            await().atMost(Teams.PATIENCE).until(() -> Teams.sums(client, "their_notes"), Map.of("ann", 1L)::equals);
+            teams.run("job", "pause", "down").json();
+
+            long erasure = client.erase(List.of(note)).number();
+            assertThat(client.erasure(erasure).waitsFor()).anyMatch(cause -> cause.contains("paused or behind"));
+
+            teams.run("job", "resume", "down").json();
+            await().atMost(Teams.PATIENCE)
+                    .until(() -> client.erasure(erasure).waitsFor().stream().noneMatch(cause -> cause.contains("paused")));
+            assertThat(Teams.sums(client, "their_notes")).isEmpty();
         }
     }
 

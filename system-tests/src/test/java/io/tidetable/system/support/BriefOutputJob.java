@@ -7,7 +7,8 @@ import java.util.List;
 
 /**
  * Sends each event to the output {@code brief}, which keeps it for seconds, and to {@code lasting}. With the parameter
- * {@code follows} it is a follower instead, which counts the records of the outputs that are named there.
+ * {@code follows} it is a follower instead, which counts the records of the outputs that are named there. It also copies
+ * {@code notes}, whose changes are kept for seconds.
  */
 public final class BriefOutputJob implements Job {
     @Override
@@ -25,9 +26,12 @@ public final class BriefOutputJob implements Job {
         events.sendTo(brief, (event, record) -> record.set(brief.key(), event, key));
         var lasting = job.output("lasting", Duration.ofHours(1));
         events.sendTo(lasting, (event, record) -> record.set(lasting.key(), event, key));
+        var notes = job.table("notes");
+        notes.publish(Duration.ofSeconds(5), notes.integer("sum"));
     }
 
     private static void follow(JobBuilder job, String outputs) {
+        job.copyOf("notes", "their_notes").integer("sum");
         var heard = job.table("heard");
         var sum = heard.integer("sum");
         for (String output : List.of("brief", "lasting")) {

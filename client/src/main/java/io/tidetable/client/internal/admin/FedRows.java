@@ -90,6 +90,8 @@ final class FedRows {
                         && !at.unstarted()
                         && at.origin().cluster() == upstream.map().cluster())
                 .map(at -> upstream.readOutput(feed.output(), OutputCursor.parse(at.cursor()), 1, Duration.ZERO))
+                // A copy that has missed changes keeps its old rows until it is loaded anew.
+                .filter(page -> page.missed().isEmpty() || !feed.fillsCopy())
                 .filter(page -> page.next().completeEpoch() >= epoch
                         && page.records().stream().allMatch(next -> next.epoch() > epoch))
                 .isPresent();

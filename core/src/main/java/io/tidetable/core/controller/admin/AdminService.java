@@ -89,7 +89,8 @@ public final class AdminService {
         }
         Call call = current;
         Decision decision = call == null ? null : call.unsent;
-        if (deploys.awaitsUpdates(decision)
+        boolean isStaged = call != null && decision != null && !call.resting && call.jar.isDone(decision);
+        if (deploys.awaitsUpdates(isStaged ? decision : null)
                 || call == null
                 || decision == null
                 || deploys.isHeld(decision)

@@ -24,11 +24,16 @@ final class JarStaging {
 
     /** What must be proposed before the decision can be, if anything. */
     Optional<Decision> nextPart(Decision decision) {
+        if (isDone(decision)) return Optional.empty();
         byte[] jar = jarOf(decision);
-        if (jar.length <= PART_BYTES || origin(jar).isPresent()) return Optional.empty();
         int from = stagedBytes;
         stagedBytes = Math.min(jar.length, from + PART_BYTES);
         return Optional.of(new Decision.StageJar(from, Arrays.copyOfRange(jar, from, stagedBytes)));
+    }
+
+    boolean isDone(Decision decision) {
+        byte[] jar = jarOf(decision);
+        return jar.length <= PART_BYTES || origin(jar).isPresent();
     }
 
     /** The proposal that takes the decision's place, once no part is left. */
