@@ -1,5 +1,22 @@
 # What the fixes of 0.8.0 cost
 
+## With the heap's guard, at 1x
+
+    taskset -c 16-31 bin/tidetable scenario viral --server-cores 0-15 --scale 1 --warmup 45 --seconds 25
+
+This has 11 million rows. The two builds ran in turn, on 32 virtual cores that ran nothing else. All six runs held the service levels, with no wrong answer.
+
+| | 1a965caa (0.7.0) | 78878974 |
+| --- | --- | --- |
+| read p99, ms | 2.96, 2.75, 2.72 | 2.80, 2.64, 2.78 |
+| update p99, ms | 9.6, 8.6, 8.7 | 8.8, 8.5, 8.6 |
+| freshness p99, ms | 643, 639, 631 | 639, 635, 635 |
+| CPU seconds of nodes and generator | 1,567, 1,465, 1,452 | 1,481, 1,439, 1,495 |
+
+The median processor time is 1% higher, which is within the old build's range.
+
+## The first fixes, at 0.5x
+
     taskset -c 16-27 bin/tidetable scenario viral --server-cores 0-11 --scale 0.5 --viewers 2000000 --videos 200000 --warmup 40 --seconds 25
 
 The two builds ran in turn, on 32 virtual AMD EPYC cores that ran nothing else. All six runs held the service levels, with no wrong answer.

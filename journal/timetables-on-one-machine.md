@@ -24,3 +24,12 @@ The whole run is in PID, mount and network namespaces of its own, so nothing out
 | C | cf9eae00 | 78 s | passed |
 | A | 653e29c9 | 21 s | passed |
 | B | 0a0bcaca | from the third minute on | **Failed.** The cluster waited for `accept-replay`, as it should, and [the check never gave it](bugs/outside-late-replay-not-accepted.md). |
+
+**Runs of 0.8.0,** each on the cores that it asks for, with nothing else on them. Other work shared the disk.
+
+| timetable | commit | result |
+| --- | --- | --- |
+| A | de9224c7 | passed |
+| C | de9224c7 | **Failed** `fresh again`. Reads were marked stale for 32 s, where 30 are allowed, while the load generator's backlog of 85 s drained. |
+| B | 78878974 | passed |
+| D | 78878974 | passed, in 11 minutes and 55 GB of disk. The longest time without a commit was 31 s. |

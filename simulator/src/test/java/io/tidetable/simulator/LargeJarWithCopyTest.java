@@ -1,40 +1,20 @@
 package io.tidetable.simulator;
 
-import org.junit.jupiter.api.Test;
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.api.Flow;
 import io.tidetable.api.JobBuilder;
-import io.tidetable.api.StringField;
-import io.tidetable.core.message.Message;
-import io.tidetable.core.message.ToMember;
-import io.tidetable.core.metadata.ClusterState;
-import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.LedgerJob;
-import io.tidetable.simulator.time.Timeline;
-import io.tidetable.simulator.world.Server;
-import io.tidetable.simulator.world.Watcher;
 import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.Packed;
-import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
-import io.tidetable.wire.batch.StreamState;
-import io.tidetable.wire.jobs.Feed;
-import io.tidetable.wire.jobs.FeedPosition;
-import java.io.ByteArrayOutputStream;
-import java.nio.charset.StandardCharsets;
-import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Random;
-import java.util.function.BiConsumer;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 
 class LargeJarWithCopyTest extends Script {
     private static final int WITH_COPY = 5;
@@ -51,7 +31,8 @@ class LargeJarWithCopyTest extends Script {
         notes.changes().keyBy(notes.changes().key()).fold("count", changed, (_, row, _) -> row.add(times, 1));
         var events = job.source("events");
         events.keyBy(events.key("key")).fold("hear", changed, (_, row, _) -> row.add(times, 1));
-        if (job.intParameter("version", 1) == WITH_COPY) job.copyOf("their_staff", "staff").integer("level");
+        if (job.intParameter("version", 1) == WITH_COPY)
+            job.copyOf("their_staff", "staff").integer("level");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.tidetable.system.jobs;
 
-import io.tidetable.client.Update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -8,6 +7,7 @@ import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.Update;
 import io.tidetable.system.support.BriefOutputJob;
 import io.tidetable.system.support.LedgerJob;
 import io.tidetable.wire.jobs.Feed;
@@ -78,7 +78,8 @@ class FeedStartTest {
 
             teams.run("job", "resume", "down").json();
             await().atMost(Teams.PATIENCE)
-                    .until(() -> client.erasure(erasure).waitsFor().stream().noneMatch(cause -> cause.contains("paused")));
+                    .until(() ->
+                            client.erasure(erasure).waitsFor().stream().noneMatch(cause -> cause.contains("paused")));
             assertThat(Teams.sums(client, "their_notes")).isEmpty();
         }
     }
