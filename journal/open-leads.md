@@ -11,7 +11,7 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - Events from a Java producer of 0.7.0 get the first value of a new choice field. Records in backups of 0.7.0, and `Row.values()`, give a dropped output field's default.
 - In the first epoch after a deploy has raised the lateness, a conforming event can be acknowledged and become a dead letter.
 - A ULID that is dated after 2100 counts as having no time.
-- A map, filter or merge that catches a refusal of heap is not failed. A class that needs over a fifth of the heap fails for good if a greedy record first uses it.
+- A class that needs over a fifth of the heap fails for good if a greedy record first uses it.
 - `export` does not say that a restore is unfinished. `erase` does not search other rows' fields, and says so.
 
 ## Possible stops, only read
@@ -20,6 +20,7 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - Live input that outruns checkpoints is not held back, so its lineage has no bound. The balancer knows no disk sizes.
 - In a job without expiring rows, a quiet standby keeps the tombstones of deleted rows.
 - A thread that `main` starts keeps its version's static data, so repeated deploys can fill the heap. The heap's guard does not check methods of over 8,000 bytes.
+- Before the guard refuses a record, it clears soft references by an allocation that must fail. If the heap fills up just then, the collector may refuse a thread of the node too, which ends the node. A record may still wait 30 s for heap if it blocks the heap's holder through a semaphore or a chain of locks.
 - A new named job waits for a node that is up but cannot start the job's process, as when its port is taken. A named job's first jar still goes through the control log in one record.
 
 ## Seen once

@@ -146,9 +146,10 @@ class FatalCodeTest {
         assertThat(soleLetter(place, way)).containsPattern(CAUSES.get(way) + "|VM limit");
     }
 
-    @Test
-    void aFoldThatCatchesTheLackOfHeapFailsAllTheSame() throws IOException {
-        assertThat(soleLetter("fold", "caught")).contains("caught the error");
+    @ParameterizedTest
+    @ValueSource(strings = {"filter", "map", "fold", "combine", "timer", "changes"})
+    void codeThatCatchesTheLackOfHeapFailsAllTheSame(String place) throws IOException {
+        assertThat(soleLetter(place, "caught")).contains("caught the error");
     }
 
     @Test

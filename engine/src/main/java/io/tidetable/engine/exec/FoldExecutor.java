@@ -15,7 +15,6 @@ import io.tidetable.engine.guard.Watchdog;
 import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.engine.heap.HeapTurns;
 import io.tidetable.engine.heap.JobFrames;
-import io.tidetable.engine.heap.JobHeapError;
 import io.tidetable.engine.input.Gatherer;
 import io.tidetable.engine.input.RecordBatch;
 import io.tidetable.engine.input.RecordedInput;
@@ -294,8 +293,7 @@ final class FoldExecutor {
             Throwable failure = context.attempt(record, row, probe, seed);
             if (failure != null && task.replaying)
                 failure = attemptWithMoreRoom(failure, context, record, row, probe, seed);
-            else if (failure instanceof JobHeapError lack && lack.isCrowdedOut())
-                failure = attemptInTurn(context, record, row, probe, seed);
+            else if (failure != null) failure = attemptInTurn(failure, context, record, row, probe, seed);
             if (failure == null) {
                 if (feed != null) feed.written(row, Changes.Cause.FOLD);
                 row.commit();
@@ -376,9 +374,11 @@ final class FoldExecutor {
     }
 
     private @Nullable Throwable attemptInTurn(
-            StageContext context, Slots record, RowEditor row, long probe, long seed) {
-        undo(row);
-        return HeapTurns.attemptOnce(() -> context.attempt(record, row, probe, seed));
+            Throwable first, StageContext context, Slots record, RowEditor row, long probe, long seed) {
+        return HeapTurns.whileCrowdedOut(first, () -> {
+            undo(row);
+            return context.attempt(record, row, probe, seed);
+        });
     }
 
     private void record(TaskState task, int run, int from, int end) {

@@ -1,5 +1,6 @@
 package io.tidetable.engine.flow;
 
+import org.jspecify.annotations.Nullable;
 import io.tidetable.api.Flow;
 import io.tidetable.core.spi.engine.Origins;
 import io.tidetable.core.spi.engine.Routing;
@@ -147,6 +148,23 @@ public final class Shuffle {
     public void sendFrom(int partition, int nextRound) {
         order.startFolding(partition);
         this.nextRound = nextRound;
+    }
+
+    /** Takes a record through steps that no fold calls, after a {@link #mark}. The caller rolls back if this returns a failure. */
+    public @Nullable Throwable attempt(Pipe.Branch steps, Slots record) {
+        int times = progress.count();
+        try {
+            steps.accept(record);
+            activity.heap.failIfRefused();
+            return null;
+        } catch (Throwable e) {
+            return activity.heap.failureAfterTurn(e, () -> {
+                rollBack();
+                mark();
+                progress.keepFirst(times);
+                steps.accept(record);
+            });
+        }
     }
 
     /** For what the job's functions make. Their callers turn an exception into a dead letter. */

@@ -66,6 +66,14 @@ public final class StreamProgress {
         times.add(Math.max(0, time));
     }
 
+    int count() {
+        return times.size();
+    }
+
+    void keepFirst(int count) {
+        times.truncate(count);
+    }
+
     /** The times that have been seen since the last batch ended. */
     public long[] endBatch() {
         long[] batch = new long[times.size() - ended];

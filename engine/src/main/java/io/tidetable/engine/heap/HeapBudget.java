@@ -43,9 +43,15 @@ public final class HeapBudget {
     /** What the thread had allocated at this record's first check. Most records have none, and so pay nothing. */
     private long startBytes = UNKNOWN;
 
+    /** What the {@link RecordScratch} has been told of this record. */
+    private long scratchBytes;
+
     private long checkedBytes;
     private int refusals;
     private boolean queued;
+
+    /** Whether the record's first refusal was for lack of heap that other records held. */
+    private boolean crowdedOut;
 
     public static HeapBudget ofThisThread() {
         return CURRENT.get();
@@ -71,12 +77,19 @@ public final class HeapBudget {
     public void nextRecord() {
         startBytes = UNKNOWN;
         refusals = 0;
+        crowdedOut = false;
         if (queued) leaveQueue();
     }
 
     private void leaveQueue() {
         queued = false;
+        noteScratch(0);
         HeapQueue.end(this);
+    }
+
+    private void noteScratch(long bytes) {
+        RecordScratch.add(bytes - scratchBytes);
+        scratchBytes = bytes;
     }
 
     /** An allocation has been refused. The record fails even if its code catches the error, since a replay may have room. */
@@ -87,10 +100,35 @@ public final class HeapBudget {
     /** The record's failure, given what its code threw. */
     public @Nullable Throwable takeFailure(@Nullable Throwable thrown) {
         if (refusals == 0) return thrown;
+        boolean mayFit = crowdedOut;
         nextRecord();
-        return thrown instanceof OutOfMemoryError
-                ? thrown
-                : new JobHeapError("the job's code ran out of heap, and caught the error", false);
+        if (mayFit) return new JobHeapError("other records held the heap", true);
+        return thrown instanceof OutOfMemoryError ? thrown : caughtRefusal();
+    }
+
+    /** Call when the job's code has returned. */
+    public void failIfRefused() {
+        if (refusals > 0) throw caughtRefusal();
+    }
+
+    private static JobHeapError caughtRefusal() {
+        return new JobHeapError("the job's code ran out of heap, and caught the error", false);
+    }
+
+    /**
+     * As {@link #takeFailure}, but a record that was crowded out first gets its turn, and has no failure if it then fits.
+     *
+     * @param again undoes what the record has made, and runs it once more
+     */
+    public @Nullable Throwable failureAfterTurn(Throwable thrown, Runnable again) {
+        return HeapTurns.whileCrowdedOut(takeFailure(thrown), () -> {
+            try {
+                again.run();
+                return takeFailure(null);
+            } catch (Throwable e) {
+                return takeFailure(e);
+            }
+        });
     }
 
     /** @throws JobHeapError if the job's code may not go on to allocate that much more */
@@ -105,15 +143,16 @@ public final class HeapBudget {
         long toLeave = Math.clamp(taken, Reserve.SMALL.bytes, reserve.bytes);
         if (refusals > 0 || (freeBytes() < comingBytes + toLeave && JobFrames.isInitialisingAClass()))
             toLeave = LAST_RESERVE_BYTES;
-        if (taken >= BYTES_BETWEEN_CHECKS || freeBytes() < comingBytes + toLeave) require(comingBytes, toLeave);
+        if (taken >= BYTES_BETWEEN_CHECKS || freeBytes() < comingBytes + toLeave) require(taken, comingBytes, toLeave);
         checkedBytes = allocated;
     }
 
-    private void require(long comingBytes, long toLeave) {
+    private void require(long takenBytes, long comingBytes, long toLeave) {
         long bytes = comingBytes + toLeave;
         var verdict = HeapQueue.Verdict.TOO_LARGE;
         if (countsRecords && bytes <= HEAP_BYTES) {
             queued = true;
+            noteScratch(Math.clamp(takenBytes, 0, HEAP_BYTES));
             verdict = HeapQueue.await(this, comingBytes, others -> canFree(bytes + others));
         } else if (canFree(bytes)) return;
         if (verdict == HeapQueue.Verdict.FITS) return;
@@ -121,10 +160,11 @@ public final class HeapBudget {
             clearSoftReferences();
             if (freeBytes() >= bytes) return;
         }
+        if (refusals == 0) crowdedOut = verdict == HeapQueue.Verdict.CROWDED_OUT;
         noteRefusal();
         throw new JobHeapError(
                 "the job's code needs more of the heap of %d MiB than can be spared".formatted(HEAP_BYTES >> 20),
-                verdict == HeapQueue.Verdict.CROWDED_OUT);
+                crowdedOut);
     }
 
     private static boolean canFree(long bytes) {

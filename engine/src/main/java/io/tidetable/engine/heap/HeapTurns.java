@@ -17,9 +17,16 @@ public final class HeapTurns {
 
     private HeapTurns() {}
 
-    /** For a first run that was crowded out. Other records give way to it now. */
-    public static synchronized @Nullable Throwable attemptOnce(Supplier<@Nullable Throwable> fold) {
-        return fold.get();
+    /** For a first run that has failed. Returns the first failure for which no other record is to blame, if there is one. */
+    public static @Nullable Throwable whileCrowdedOut(@Nullable Throwable first, Supplier<@Nullable Throwable> again) {
+        Throwable failure = first;
+        while (failure instanceof JobHeapError lack && lack.isCrowdedOut()) failure = inTurn(again);
+        return failure;
+    }
+
+    /** Other records give way to this one, unless they wait for a lock that it holds. */
+    private static synchronized @Nullable Throwable inTurn(Supplier<@Nullable Throwable> again) {
+        return again.get();
     }
 
     static boolean isTurnOfThisThread() {

@@ -12,7 +12,7 @@ public final class JobHeapError extends OutOfMemoryError {
     }
 
     /** Whether other records held much of the heap, so that this one may fit when it has its turn. */
-    public boolean isCrowdedOut() {
+    boolean isCrowdedOut() {
         return crowdedOut;
     }
 }

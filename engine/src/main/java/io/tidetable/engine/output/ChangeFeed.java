@@ -226,7 +226,8 @@ public final class ChangeFeed {
             if ((flags & OF_UPDATE) != 0 && watch.looksUpCopy() && task.copies.updatesAreEarly())
                 throw new IllegalStateException(
                         "the update was saved before the deploy, and the job's copies had not loaded yet");
-            next.accept(change);
+            Throwable failure = shuffle.attempt(next, change);
+            if (failure != null) throw failure;
         } catch (Throwable e) {
             shuffle.rollBack();
             counter.failed();

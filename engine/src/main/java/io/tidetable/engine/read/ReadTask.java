@@ -248,7 +248,8 @@ public final class ReadTask {
                     eventFrom += KafkaEntry.HEADER_BYTES;
                 }
                 event.decodeChecked(start + eventFrom, start + end);
-                steps.accept(event);
+                Throwable failure = shuffle.attempt(steps, event);
+                if (failure != null) throw failure;
             } catch (Throwable e) {
                 shuffle.rollBack();
                 in.skip(end - in.position());
@@ -327,14 +328,12 @@ public final class ReadTask {
     }
 
     private void routeRecord(Program.Input input, long offset, Slots record) {
-        try {
-            pipes[input.source()].next.accept(record);
-        } catch (Throwable e) {
-            shuffle.rollBack();
-            packed.truncate(0);
-            record.encode(packed);
-            reject(input, offset, packed.toArray(), 0, packed.size(), DeadLetters.describe(e));
-        }
+        Throwable failure = shuffle.attempt(pipes[input.source()].next, record);
+        if (failure == null) return;
+        shuffle.rollBack();
+        packed.truncate(0);
+        record.encode(packed);
+        reject(input, offset, packed.toArray(), 0, packed.size(), DeadLetters.describe(failure));
     }
 
     private String sourceName(int source) {

@@ -55,7 +55,7 @@ public final class Combiner {
         mergers = new Merger[plan.stages().size()];
         for (Plan.Stage stage : plan.stages())
             if (stage.merge() != null)
-                mergers[stage.id()] = new Merger(merged, stage.input(), stage.key(), stage.merge());
+                mergers[stage.id()] = new Merger(merged, stage.input(), stage.key(), stage.merge(), activity.heap);
     }
 
     /** Valid until the next call. */
@@ -157,7 +157,8 @@ public final class Combiner {
         try {
             merger.mergeInto(sum, weight);
         } catch (Throwable e) {
-            rejects.reject(plan.stages().get(stage), merger.from, e);
+            Throwable failure = activity.heap.failureAfterTurn(e, () -> merger.mergeInto(sum, weight));
+            if (failure != null) rejects.reject(plan.stages().get(stage), merger.from, failure);
         }
     }
 

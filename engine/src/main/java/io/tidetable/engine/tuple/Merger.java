@@ -1,5 +1,6 @@
 package io.tidetable.engine.tuple;
 
+import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.memory.Memory;
 import java.lang.foreign.MemorySegment;
@@ -15,11 +16,13 @@ public final class Merger {
     private final Slots into;
     private final RecordStore store;
     private final KeyedFlow.Merge merge;
+    private final HeapBudget heap;
     private final int slotBytes;
     private final MemorySegment backup;
     private final long backupAddress;
 
-    public Merger(RecordStore store, Shape shape, int key, KeyedFlow.Merge merge) {
+    public Merger(RecordStore store, Shape shape, int key, KeyedFlow.Merge merge, HeapBudget heap) {
+        this.heap = heap;
         this.store = store;
         this.key = key;
         this.merge = merge;
@@ -37,6 +40,7 @@ public final class Merger {
         Memory.appendWords(slots, backupAddress, slotBytes);
         try {
             merge.merge(sum, from);
+            heap.failIfRefused();
             if (sum.ownsRuns() && !Slots.haveSameRun(from.slots() + key, slots + key))
                 throw new IllegalStateException("a merge must not change the key");
         } catch (Throwable e) {

@@ -5,11 +5,8 @@ import com.sun.management.VMOption;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.MemoryType;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.List;
 import javax.management.JMException;
 import javax.management.ObjectName;
 
@@ -32,10 +29,6 @@ final class JvmMemory {
     /** ZGC maps its heap as shared memory, which the system counts apart. Another collector's free heap counts twice. */
     private final boolean heapIsApart =
             Boolean.parseBoolean(options.getVMOption("UseZGC").getValue());
-
-    private final List<MemoryPoolMXBean> heapPools = ManagementFactory.getMemoryPoolMXBeans().stream()
-            .filter(pool -> pool.getType() == MemoryType.HEAP)
-            .toList();
 
     /** Has the collector keep the heap below that size whenever it can. */
     void aimHeapAt(long bytes) {
@@ -60,13 +53,9 @@ final class JvmMemory {
     }
 
     MemoryLimits.Use use(long rowBytes, long spareRowBytes) {
-        long live = 0;
-        for (MemoryPoolMXBean pool : heapPools)
-            live += Math.min(
-                    pool.getUsage().getUsed(), pool.getCollectionUsage().getUsed());
         long heap = runtime.totalMemory() - runtime.freeMemory();
         long offHeap = anonymousBytes() - (heapIsApart ? 0 : heap) - spareRowBytes;
-        return new MemoryLimits.Use(rowBytes, Math.max(0, offHeap), heap, live, runtime.maxMemory());
+        return new MemoryLimits.Use(rowBytes, Math.max(0, offHeap), heap, LiveHeap.bytes(), runtime.maxMemory());
     }
 
     /** Measured and not added up, so that it misses no buffer, stack or library. 0 on a system that does not tell. */

@@ -1,5 +1,6 @@
 package io.tidetable.system.jobs;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.client.Tidetable;
@@ -50,7 +51,7 @@ class GreedyJobTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"array", "cube", "presized", "blocks", "entries", "stream", "exit"})
+    @ValueSource(strings = {"array", "cube", "presized", "blocks", "blocks in a filter", "entries", "stream", "exit"})
     void theEventBecomesADeadLetter(String way) throws IOException {
         try (Tidetable client =
                 Tidetable.connect(teams.cluster().clientOptions().withTimeout(Teams.PATIENCE))) {
@@ -66,7 +67,7 @@ class GreedyJobTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"scratch", "scratch in parts"})
+    @ValueSource(strings = {"scratch", "scratch in parts", "locked"})
     void recordsThatFitOnlyOneAtATimeAreAllFolded(String way) throws IOException {
         List<String> keys = IntStream.range(0, 24).mapToObj(n -> way + n).toList();
         try (Tidetable client =
@@ -74,6 +75,21 @@ class GreedyJobTest {
             Teams.add(client, way, 0, keys, 1).join();
 
             assertThat(Teams.sums(client, "sums").keySet()).containsAll(keys);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"filter", "merge", "changes"})
+    void soAreThoseThatNeedTheHeapOutsideAFold(String place) throws IOException {
+        List<String> keys = IntStream.range(0, 12).mapToObj(n -> place + n).toList();
+        try (Tidetable client =
+                Tidetable.connect(teams.cluster().clientOptions().withTimeout(Teams.PATIENCE))) {
+            keys.stream()
+                    .map(key -> Teams.add(client, key, 0, List.of(key, key), 1))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            assertThat(keys).map(Teams.sums(client, "passed")::get).containsOnly(2L);
+            assertThat(keys).map(Teams.sums(client, "changed")::get).containsOnly(1L);
         }
     }
 

@@ -30,6 +30,39 @@ public final class GreedyJob implements Job {
         var table = job.table(job.parameter("table", "sums"));
         var sum = table.integer("sum");
         events.keyBy(key).fold("add", table, (event, row, _) -> row.add(sum, event.get(amount) * size(event.get(key))));
+
+        var passed = job.table("passed");
+        var count = passed.integer("sum");
+        events.filter(event -> passes("filter", event.get(key)))
+                .keyBy(key)
+                .combine((into, from) -> {
+                    into.add(amount, from.get(amount));
+                    var _ = passes("merge", into.get(key));
+                })
+                .fold("pass", passed, (event, row, _) -> row.add(count, event.get(amount)));
+        var changed = job.table("changed");
+        var times = changed.integer("sum");
+        var changes = passed.changes();
+        var copy = job.schema("copy");
+        var name = copy.string("name");
+        changes.flatMap(copy, (change, out) -> {
+                    var made = out.blank();
+                    made.set(name, change.get(changes.key()));
+                    out.emit(made);
+                    var _ = passes("changes", change.get(changes.key()));
+                })
+                .keyBy(name)
+                .fold("note", changed, (_, row, _) -> row.add(times, 1));
+    }
+
+    /** Uses scratch if the key names this place, and hides a refusal as a library might. */
+    private static boolean passes(String place, String key) {
+        if (key.equals("blocks in a " + place)) return size("blocks") > 0;
+        try {
+            return !key.startsWith(place) || useScratch(2000) > 0;
+        } catch (OutOfMemoryError e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     private static int size(String way) {
@@ -37,6 +70,7 @@ public final class GreedyJob implements Job {
         List<byte[]> blocks = new ArrayList<>(way.equals("presized") ? HUGE : 0);
         if (way.startsWith("model")) return 1 + Model.WEIGHTS[0];
         if (way.startsWith("scratch")) return useScratch(way.startsWith("scratch in parts") ? 2000 : 1);
+        if (way.startsWith("locked")) return useScratchAroundALock();
         switch (way) {
             case "array" -> blocks.add(new byte[HUGE]);
             case "cube" -> {
@@ -75,6 +109,18 @@ public final class GreedyJob implements Job {
         while (scratch.size() < parts)
             scratch.add(new byte[(int) (Runtime.getRuntime().maxMemory() / 5 * 2 / parts)]);
         sleep(Duration.ofMillis(200));
+        return 1 + scratch.getFirst()[0];
+    }
+
+    /** The record that has the lock lacks the heap that those which wait for the lock are holding. */
+    private static int useScratchAroundALock() {
+        List<byte[]> scratch = new ArrayList<>();
+        long blocks = Runtime.getRuntime().maxMemory() / 7 / BLOCK_BYTES;
+        while (scratch.size() < blocks) scratch.add(new byte[BLOCK_BYTES]);
+        synchronized (GreedyJob.class) {
+            sleep(Duration.ofMillis(200));
+            while (scratch.size() < 3 * blocks) scratch.add(new byte[BLOCK_BYTES]);
+        }
         return 1 + scratch.getFirst()[0];
     }
 
