@@ -9,7 +9,6 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - A table that had the name of one of `main`'s `SOURCE_time` tables before the upgrade stays hidden.
 - A named job's session takes a bare epoch of another job for its own. A listing's cursor of another job passes by a chance of 1 in 5,000.
 - Events from a Java producer of 0.7.0 get the first value of a new choice field. Records in backups of 0.7.0, and `Row.values()`, give a dropped output field's default.
-- In the first epoch after a deploy has raised the lateness, a conforming event can be acknowledged and become a dead letter.
 - A ULID that is dated after 2100 counts as having no time.
 - A class that needs over a fifth of the heap fails for good if a greedy record first uses it.
 - `export` does not say that a restore is unfinished. `erase` does not search other rows' fields, and says so.

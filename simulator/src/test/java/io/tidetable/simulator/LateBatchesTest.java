@@ -1,5 +1,7 @@
 package io.tidetable.simulator;
 
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.AdminRequest;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -85,6 +87,23 @@ class LateBatchesTest extends Script {
         leaveBehind("slow");
         assertThat(send("fast", STRICT, 9100, 2000, 9200)).isInstanceOf(Reply.Committed.class);
         assertThat(deadLetters).isEqualTo(1);
+    }
+
+    @Test
+    void anEventThatOnlyANewLatenessAllowsIsRefusedRightAfterTheDeploy() {
+        leaveBehind("slow");
+        var longer = new JobSpec(new byte[0], List.of(new JobSpec.Parameter("lateness", "5000")));
+        long epoch = state.committed();
+        within(5, () -> state.committed() > epoch);
+
+        List<Reply> late = ask(follower(), batch("fast", 1, STRICT, 6000));
+        assertThat(answer(leader(), new AdminRequest.Deploy(0, longer))).isInstanceOf(Reply.Done.class);
+        assertThat(late).isEmpty();
+        within(5, () -> !late.isEmpty());
+
+        assertRefused(late.getFirst(), Refusal.LATE);
+        assertThat(deadLetters).isZero();
+        assertThat(send("fast", STRICT, 8900)).isInstanceOf(Reply.Committed.class);
     }
 
     @Test

@@ -17,7 +17,7 @@ import java.util.Optional;
  *
  * <pre>
  * routed -> offered,  if the watermark has no objection, or the sender does not want the batch refused
- * routed -> withheld, if it has, or the tick lacks the source's clock
+ * routed -> withheld, if it has, or the tick lacks the source's clock or the lateness that decides
  * withheld -> refused, if it has the objection at a second tick
  * </pre>
  *
@@ -48,6 +48,7 @@ final class TimeCheck {
                 if (times.events() == 0) continue;
                 Submission batch = attempt.batch(i);
                 if (clock.isEmpty() && !batch.timeRules().equals(TimeRules.UNREFUSABLE)) return List.of();
+                if (clock.isPresent() && dependsOnNewLateness(times, clock.get())) return List.of();
                 Optional<Reply.Refused> refusal =
                         clock.isEmpty() ? Optional.empty() : refusal(batch, times, time, clock.get());
                 if (refusal.isPresent()) {
@@ -67,6 +68,11 @@ final class TimeCheck {
             attempt.time = time;
         }
         return List.of();
+    }
+
+    /** Until a deployed job has committed an epoch, the tick has the lateness of the job before it. */
+    private boolean dependsOnNewLateness(BatchTimes times, WatermarkPosition clock) {
+        return times.oldest() < clock.millis() && state.committed() < state.job().firstEpoch();
     }
 
     /** While the clock has not passed a stream, only an event that breaks the stream's own order can be late. */

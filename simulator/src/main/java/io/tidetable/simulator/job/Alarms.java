@@ -55,7 +55,8 @@ public final class Alarms {
     }
 
     static void keepDiaries(JobBuilder job, Source moves, StringField account, IntegerField sentAt) {
-        EventTime clock = moves.eventTime(sentAt, Duration.ofMillis(200)).waitForStreams(Duration.ofMillis(1500));
+        Duration lateness = Duration.ofMillis(job.intParameter("lateness", 200));
+        EventTime clock = moves.eventTime(sentAt, lateness).waitForStreams(Duration.ofMillis(1500));
         Schema notes = job.schema("notes");
         StringField owner = notes.string("account");
         IntegerField at = notes.integer("at");
