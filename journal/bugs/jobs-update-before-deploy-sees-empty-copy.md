@@ -12,3 +12,14 @@ Holding the updates until the load ends was rejected, since the next batch must 
 **Cost.** A deploy that adds or changes a copy takes up to two intervals longer, and updates of watched tables wait for one of those.
 
 **Test.** `FeedGateTest.noUpdateAroundADeployLooksUpTheNewCopy`, and `PublishedTableTest` for the dead letter.
+
+## Still open: those dead letters
+
+`FeedGateTest.expectedToFailNorDoesItsChangeBecomeADeadLetterIfTheRunningJobHangs` shows it. A model worked these fixes through against the code, and built none of them.
+
+| fix | objection |
+| --- | --- |
+| The deploy waits without limit, or is refused. | A deploy or rollback is the way out of a job that hangs, crawls, crashes or does not load. |
+| The running job applies the updates in an epoch without input. | Only a restart ends a hung epoch. If the controller's node restarts, the deploy is forgotten, and the same event hangs again. |
+| The cluster resends the letters itself once the copy has loaded. | An operator's `resend` or `import` of the same letters would then apply them twice. |
+| The changes wait in a hidden table, as records in event time do. | This is the fix to build. It changes the catalog, and erasure, backups and later deploys must all know that table. |

@@ -1,6 +1,7 @@
 package io.tidetable.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.api.Flow;
 import io.tidetable.api.JobBuilder;
@@ -190,6 +191,25 @@ class FeedGateTest extends Script {
         feed("feed:staff", true, "ann", 1);
         world.timeline.runFor(Timeline.SECOND);
         assertThat(update("notes", "ann")).isInstanceOf(Reply.Saved.class);
+    }
+
+    /** Shows an open bug: only the new job can apply the update, and nothing keeps its change until the copy has loaded. */
+    @Test
+    void expectedToFailNorDoesItsChangeBecomeADeadLetterIfTheRunningJobHangs() {
+        load();
+        answer(leader(), deploy(LedgerJob.HANGING_VERSION));
+        world.timeline.runFor(Timeline.SECOND);
+        assertThat(update("notes", "ann")).isInstanceOf(Reply.Saved.class);
+        long epoch = state.committed();
+
+        ask(leader(), deploy(WITH_STAFF));
+        within(60, () -> state.committed() > epoch);
+        feed("feed:staff", true, "bob", 1);
+        world.timeline.runFor(2 * Timeline.SECOND);
+
+        assertThat(has("notes", "ann")).isTrue();
+        boolean lookedUp = has("missed", "ann");
+        assertThatThrownBy(() -> assertThat(lookedUp).isTrue()).isInstanceOf(AssertionError.class);
     }
 
     @Test

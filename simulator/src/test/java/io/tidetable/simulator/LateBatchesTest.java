@@ -1,7 +1,5 @@
 package io.tidetable.simulator;
 
-import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.AdminRequest;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +12,8 @@ import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.AdminRequest;
+import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Refusal;

@@ -72,7 +72,8 @@ final class TimeCheck {
 
     /** Until a deployed job has committed an epoch, the tick has the lateness of the job before it. */
     private boolean dependsOnNewLateness(BatchTimes times, WatermarkPosition clock) {
-        return times.oldest() < clock.millis() && state.committed() < state.job().firstEpoch();
+        return times.oldest() < clock.millis()
+                && state.committed() < state.job().firstEpoch();
     }
 
     /** While the clock has not passed a stream, only an event that breaks the stream's own order can be late. */

@@ -1,6 +1,5 @@
 package io.tidetable.engine.flow;
 
-import org.jspecify.annotations.Nullable;
 import io.tidetable.api.Flow;
 import io.tidetable.core.spi.engine.Origins;
 import io.tidetable.core.spi.engine.Routing;
@@ -26,6 +25,7 @@ import io.tidetable.wire.Partitioning;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The sending side of one thread: takes records for stages, undoes those of a failed record, and combines what it can. */
 public final class Shuffle {

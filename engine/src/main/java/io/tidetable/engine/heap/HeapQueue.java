@@ -1,7 +1,7 @@
 package io.tidetable.engine.heap;
 
-import java.lang.management.ThreadInfo;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

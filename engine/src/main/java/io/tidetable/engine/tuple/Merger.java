@@ -1,7 +1,7 @@
 package io.tidetable.engine.tuple;
 
-import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.api.KeyedFlow;
+import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.engine.memory.Memory;
 import java.lang.foreign.MemorySegment;
 

@@ -29,7 +29,7 @@ public final class LedgerJob implements Job {
     /** Keeps chains far from the limit at which an update's addition fails. */
     static final long CHAIN_MASK = (1L << 40) - 1;
 
-    private static final int HANGING_VERSION = 3;
+    public static final int HANGING_VERSION = 3;
 
     private final LongSupplier noise;
     private final Extra feature;
@@ -52,7 +52,7 @@ public final class LedgerJob implements Job {
 
     /** The simulator never lets an epoch of such a version finish, as if its code were in an endless loop. */
     public static boolean hangs(JobSpec spec) {
-        return spec.equals(version(HANGING_VERSION));
+        return spec.isLike(version(HANGING_VERSION));
     }
 
     @Override
