@@ -12,6 +12,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.view.Problem;
 import java.util.List;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -132,6 +133,7 @@ class LimitsOfThePromisesTest {
             Server survivor =
                     world.servers.stream().filter(Server::running).findFirst().orElseThrow();
             var waiting = ((Reply.StatusReport) answer(survivor, new Request.GetStatus(0))).status();
+            assertThat(waiting.problemCodes()).contains(Problem.Code.AWAITED_NODES);
             for (Server lost : replicaSet) {
                 assertThat(waiting.problems())
                         .anyMatch(problem -> problem.contains("wait") && problem.contains(lost.name));
@@ -140,6 +142,7 @@ class LimitsOfThePromisesTest {
             }
 
             awaitProblem(".*partition " + partition + " cannot be .*");
+            assertThat(status().problemCodes()).contains(Problem.Code.UPDATE_LOG);
             assertRefused(read(ACCOUNT, written), Refusal.UNAVAILABLE);
             assertThat(state.committed()).isEqualTo(written);
         }
