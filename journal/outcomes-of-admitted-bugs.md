@@ -64,7 +64,7 @@ A model collected every caveat, unexplained failure and untried lead from the ma
 | C7 | A frozen broker stalls readers | Not tried. | |
 | C8 | `resend` holds all letters in memory | Real, and fixed but for a sink's letters. Backups still fail openly after five lost snapshots (read). | |
 | C9 | Repeated deploys fill the heap | Real for thread locals, and fixed. Threads are a lead. | `StaticFieldsTest` |
-| C10 | Unchecked loads | The prefetches stay in bounds (read). Other loads were not audited. | |
+| C10 | Unchecked loads | No read out of bounds found (read). Events, imports, updates and conditions are held to their declarations first, and keys and rows have size limits. Whole-word accesses pass a value's end by at most 64 bytes, and each allocation has a tail of 512 or more. Not audited: spilling, the shuffle's sorts, `KeyIndex`, `TimeHeap`, and races with freed memory. `Columns` trusts the lineage that it reads. | `Decoding`, `FieldChecks`, `Memory` |
 | C11 | One expiry makes too much | Not tried. | |
 | C12 | A timer starves other due work | Not tried. | |
 | C13 | Over 30,000 streams hold the watermark | A delay that the manual states (read). | |

@@ -57,3 +57,35 @@ The dice now go to a table of their own, which the job declares last. A differin
 
 **`memory`** stays as it is. Outside the timetables it ends once 256 MiB are cold, because a node that can move rows to disk must not push back.
 To demand a push-back there would demand a bug, and filling the disk is no option where the nodes use the host's own. The timetables have small disks, and keep the conditions of 0.6.0.
+
+## Second review
+
+Another model that wrote none of the changes read those from `de9224c7` to `78878974`.
+
+| change | verdict |
+| --- | --- |
+| `BackupsByNodesTest` allows one file outside the newest backup | As strict. The file is new, and the test demands its exact content. |
+| `SeveralJobsTest` drops one more writer, and checks the metrics | Stricter. It demands the same refusal. |
+| `FeedsTest` and `PublishedTableTest` | Right. The import is no longer refused, so it must reach the copy. |
+| `FeedGateTest` | Stricter. It resends the same batch, and an expected failure is now a plain test. |
+| `UnloadableJobTest` | Stricter, but for the two seconds named above. One expected failure asked a rollback to replay another version's work. Its successors demand that a mended jar does so, and that a jar with other results serves no rows. |
+| `KeysFromFastClocksTest` | The old refusal is outdated, since such a key is now taken, and must be applied once. The remaining refusal no longer checks that the row is unchanged. |
+| `dice` | Stricter. A differing replay of `accounts` now fails, and `luck` is still compared. |
+| `KafkaFaultsTest` goes by a plain consumer | Still exact. [That the broker caused the one failure is inferred](killed-broker-misjudges-transactions.md). |
+| `OtherSeedsTest`, `PipelinedReadsTest`, `ClientsAcrossJobsTest`, `GreedyJobTest`, the checker `Epochs` | Stricter. |
+| `Script`, `HeldUpProducerTest`, `RandomRecordsTest` | Only code has moved. The limits are the same. |
+| `FieldWatchTest` | Milder, as follows. |
+
+`FieldWatchTest` assumes that a partition that 0.7.0 read has no history of fields. `ReleasedStateTest` now shows that with bytes that 0.7.0 wrote.
+Two old assertions cannot return as they were, because the product now fails them:
+
+- A partition that 0.7.0 read raised no alarm for an optional field. Now `status` is unhealthy until the field arrives, if the records have a name that the job does not read.
+- An optional field that was absent beside a new name raised no alarm. Now it does, as the manual says.
+
+Two more are no longer tested: that a later rename is reported in a partition that 0.7.0 read, and that a rename which producers make one by one is reported. Run by hand, the second came after 1,000 records. The old test demanded 100.
+
+## Problem codes
+
+No test demanded `no_controller`, `too_few_nodes`, `short_of_copies`, `recovering`, `stalled_link` or `overdue_epoch`, by code or by text. `ProblemCodesTest` now does.
+`LimitsOfThePromisesTest` matched only loose texts, and now demands `awaited_nodes` and `update_log`.
+`full_port` is tested only as far as the gateway's list of full ports. Most other codes are tested by their texts alone.
