@@ -5,7 +5,7 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 ## Possible loss or wrong answers, only read
 
 - Two restores of one backup repeat records in Kafka if both sinks are given a start before either has written. A restored sink without the right to the original transactional id cannot stop the first cluster's sink. Brokers before 3.1 can hide that a topic was made anew.
-- Two rival pumps may make a follower look fresh for an epoch. An erasing delete passes a closed gate, so its change may look up a part of a copy. A feed that is deployed during a pending erasure may bring the key back.
+- Two rival pumps may make a follower look fresh for an epoch. A feed that is deployed during a pending erasure may bring the key back.
 - A table that had the name of one of `main`'s `SOURCE_time` tables before the upgrade stays hidden.
 - A named job's session takes a bare epoch of another job for its own. A listing's cursor of another job passes by a chance of 1 in 5,000.
 - Events from a Java producer of 0.7.0 get the first value of a new choice field. Records in backups of 0.7.0, and `Row.values()`, give a dropped output field's default.
@@ -24,8 +24,7 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 
 ## Seen once
 
-- A backup that met a pause, a resume and a node's death failed with "a job was being deployed". After a restore was cut short just before the records that were on their way between jobs, `status` advised a `skip`, which would have lost them.
-- `table drop` of a former copy, and then a rollback, doubled the sums that were derived from it.
+- A backup that met a pause, a resume and a node's death failed with "a job was being deployed".
 - A `job rollback` during a restart of all nodes had not returned after 45 s. After a minute of starved cores, batch time was 98 s behind.
 - When a mended jar replays to another digest, `status` advises `accept-replay`, where the manual says to deploy another jar.
 - [Earlier](admitted-bugs-and-leads.md): some streams lagged throughout one run on many machines, service levels were missed at the end of an hour's run, and seed 555 found an erased key in lineage.

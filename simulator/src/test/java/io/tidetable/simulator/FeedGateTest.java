@@ -12,6 +12,8 @@ import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.time.Timeline;
 import io.tidetable.wire.AdminRequest;
+import io.tidetable.wire.Deployment;
+import io.tidetable.wire.Duty;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -23,8 +25,10 @@ import io.tidetable.wire.jobs.FeedPosition;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +41,7 @@ class FeedGateTest extends Script {
 
     private static final int WITH_STAFF = 5;
     private static final int WITH_DAYS = 9;
+    private static final int EMPTY = 11;
 
     private int updates;
 
@@ -46,6 +51,7 @@ class FeedGateTest extends Script {
 
     /** Plays, timers, and the changes of a table and of another copy all look members up, and note those that they miss. */
     private static void follower(JobBuilder job) {
+        if (job.intParameter("version", 1) == EMPTY) return;
         var bans = job.copyOf("their_bans", "bans");
         bans.integer("level");
         var members = job.copyOf("their_members", "members");
@@ -153,6 +159,21 @@ class FeedGateTest extends Script {
     }
 
     @Test
+    void anErasingDeleteWaitsForTheCopyToo() {
+        assertThat(erase("notes", "ann"))
+                .isInstanceOfSatisfying(
+                        Reply.Refused.class,
+                        refused -> assertThat(refused.reason()).isEqualTo(Refusal.BUSY));
+        assertThat(erase("scores", "ann")).isInstanceOf(Reply.Saved.class);
+        assertThat(erase("members", "bob")).isInstanceOf(Reply.Saved.class);
+
+        load();
+        assertThat(erase("notes", "ann")).isInstanceOf(Reply.Saved.class);
+        world.timeline.runFor(2 * Timeline.SECOND);
+        assertThat(has("missed", "ann")).isFalse();
+    }
+
+    @Test
     void aBatchThatWasPackedForFewerFieldsIsRefusedAfterTheDeploy() {
         load();
         long epoch = state.committed();
@@ -227,6 +248,33 @@ class FeedGateTest extends Script {
         assertThat(has("extended", "ann")).isTrue();
     }
 
+    @Test
+    void aDroppedCopyReportsItsRowsAgainOnlyIfThatIsAccepted() {
+        load();
+        List<Duty> all = new ArrayList<>(state.job().catalog().duties());
+        all.removeAll(Stream.of("accounts", "receipts", "targets")
+                .map(own -> Duty.parse("writers:" + own))
+                .toList());
+        all.addAll(List.of(Duty.parse("writers:bans"), Duty.parse("writers:members")));
+        var empty = Deployment.of(LedgerJob.version(EMPTY)).dropping(all);
+        assertThat(answer(leader(), new AdminRequest.Deploy(0, empty))).isInstanceOf(Reply.Done.class);
+        for (String copy : List.of("bans", "members"))
+            assertThat(answer(leader(), new AdminRequest.DropTable(0, copy, false)))
+                    .isInstanceOf(Reply.Done.class);
+
+        assertThat(rollBack())
+                .isInstanceOfSatisfying(
+                        Reply.Refused.class,
+                        refused -> assertThat(refused.message()).endsWith("roll back with --drop copy:bans"));
+        assertThat(answer(leader(), deploy(WITH_DAYS))).isInstanceOf(Reply.Refused.class);
+        assertThat(rollBack(Duty.parse("copy:bans"))).isInstanceOf(Reply.Done.class);
+        assertThat(answer(leader(), deploy(WITH_DAYS))).isInstanceOf(Reply.Done.class);
+    }
+
+    private Reply rollBack(Duty... dropped) {
+        return answer(leader(), new AdminRequest.RollBack(0, state.job().number(), List.of(dropped)));
+    }
+
     private void ban(int days) {
         byte[] event = Packed.sized(new byte[] {3, 'a', 'n', 'n', 1, 0, (byte) (2 * days)});
         assertThat(answer(follower(), batch(BANS, true, event))).isInstanceOf(Reply.Committed.class);
@@ -293,10 +341,19 @@ class FeedGateTest extends Script {
 
     private Reply update(String table, String name, boolean deletes) {
         Ledger.Key key = key(table, name);
+        return answer(owner(partition(key)), request(key, deletes));
+    }
+
+    private Reply erase(String table, String name) {
+        Ledger.Key key = key(table, name);
+        return answer(owner(partition(key)), request(key, true).erasing());
+    }
+
+    private Request.Update request(Ledger.Key key, boolean deletes) {
         var edit = new RowUpdate.Edit(0, false, Ledger.varint(2));
         byte[] body = RowUpdate.CODEC.encode(
                 new RowUpdate(key.table(), key.bytes(), deletes, deletes ? List.of() : List.of(edit)));
-        return answer(owner(partition(key)), new Request.Update(0, 0, 7, ++updates, Request.Update.CALLER_KEY, body));
+        return new Request.Update(0, 0, 7, ++updates, Request.Update.CALLER_KEY, body);
     }
 
     private boolean has(String table, String name) {

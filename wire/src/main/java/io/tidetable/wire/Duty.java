@@ -22,7 +22,11 @@ public record Duty(Kind kind, String name) {
         /** What another job's feed takes, named as the output that the feed reads. No catalog lists it. */
         FEED(false, "other jobs' feeds of '%s' would stop"),
         /** A table's own rows, which go when the table becomes a copy. No catalog lists it. */
-        ROWS(false, "table '%s' would become a copy, which deletes all rows that it has");
+        ROWS(false, "table '%s' would become a copy, which deletes all rows that it has"),
+        /** What a dropped copy has reported as changes, which a new copy of its name cannot know. No catalog lists it. */
+        COPY(
+                false,
+                "the dropped copy '%s' would report all rows as new, so tables that the job has derived from its changes would count them twice");
 
         private final boolean onlyWithBacklog;
         private final String loss;

@@ -129,6 +129,7 @@ public final class RestoreCommand extends DataCommand {
                         backups.get(i),
                         data.get(i)));
             }
+            dueFeeds(cluster, backups).forEach(UnfedRecords::announce);
             runAll(finishes);
         } finally {
             for (BackupData each : data) each.close();

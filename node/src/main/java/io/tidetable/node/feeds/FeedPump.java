@@ -37,6 +37,9 @@ final class FeedPump implements AutoCloseable {
     private static final String MAY_REPEAT =
             ", since its job was restored or made anew. If that job reads some of its input a second time,"
                     + " the feed will also repeat the records of that input, unless you restore both jobs from one backup";
+    private static final String AWAITS_RESTORE =
+            "a restore has yet to give it the records that were on their way. If that restore was cut short, run it again."
+                    + " The records are lost only if the backup is";
 
     /**
      * @param catalog the follower's
@@ -137,9 +140,10 @@ final class FeedPump implements AutoCloseable {
         boolean isOtherUpstream = stream.start()
                 .filter(at -> at.origin().cluster() != origin.cluster())
                 .isPresent();
-        requireSkip(
-                "it has missed records that the output no longer has" + (isOtherUpstream ? MAY_REPEAT : ""),
-                stream.offset());
+        boolean awaitsRestore =
+                stream.start().filter(at -> at.cursor().isEmpty()).isPresent();
+        String missed = "it has missed records that the output no longer has" + (isOtherUpstream ? MAY_REPEAT : "");
+        requireSkip(awaitsRestore ? AWAITS_RESTORE : missed, stream.offset());
         if (!isOtherUpstream || hasOwnFirstEpoch(upstream)) return OutputCursor.oldest();
         // The follower may have had a backup's records from the upstream that was backed up. Their restore may be yet
         // to come.

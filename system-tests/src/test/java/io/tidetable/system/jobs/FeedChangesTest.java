@@ -12,11 +12,13 @@ import io.tidetable.system.support.BansJob;
 import io.tidetable.system.support.LedgerJob;
 import io.tidetable.wire.jobs.Feed;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,8 +37,12 @@ class FeedChangesTest {
     @Test
     void aFollowerGetsJustWhatHappenedUpstream() throws IOException {
         jar = LedgerJob.writeJar(BansJob.class, folder.resolve("bans.jar"));
-        onCluster("first", 8, this::backsUpWithRecordsOnTheirWay);
+        onCluster("first", 8, () -> {
+            backsUpWithRecordsOnTheirWay();
+            reloadsTheCopyOfAFollowerThatIsRestoredAlone();
+        });
         onCluster("second", 12, () -> {
+            asksForTheRestOfARestoreThatWasCutShort();
             restoresIntoJobsThatAlreadyRun();
             stopsAtADroppedOutput();
             neverTakesADroppedFieldsDefault();
@@ -45,7 +51,11 @@ class FeedChangesTest {
         });
     }
 
-    private void onCluster(String name, int partitions, Runnable steps) throws IOException {
+    private interface Steps {
+        void run() throws IOException;
+    }
+
+    private void onCluster(String name, int partitions, Steps steps) throws IOException {
         try (Teams started = Teams.start(folder.resolve(name), options -> options);
                 Tidetable connected = started.connect()) {
             teams = started;
@@ -70,6 +80,49 @@ class FeedChangesTest {
         Teams.add(client, "raised", 2);
         teams.run("update", "levels", "gone", "--delete").json();
         teams.run("backup", folder.resolve("backups")).json();
+    }
+
+    /** The table is published anew meanwhile, so the copy cannot go on from the backup's position. */
+    private void reloadsTheCopyOfAFollowerThatIsRestoredAlone() {
+        teams.run("job", "remove", "down").json();
+        teams.run("job", "deploy", "--param", "publishes=no", "--drop", "changes:levels")
+                .json();
+        Teams.add(client, "unpublished", 4);
+        teams.run("job", "rollback", "main").json();
+
+        teams.run("restore", folder.resolve("backups"), "--job", "down").json();
+        teams.run("job", "resume", "down").json();
+        Futures.await(client.refresh());
+
+        awaitSums("levels_copy", Map.of("same", 1L, "raised", 3L, "unpublished", 4L));
+        assertThat(Teams.sums(client, "changed"))
+                .isEqualTo(Map.of("same", 1L, "raised", 2L, "gone", 2L, "unpublished", 1L));
+    }
+
+    /** The run fails at the first feed's records, before it comes to those of {@code bans}. */
+    private void asksForTheRestOfARestoreThatWasCutShort() throws IOException {
+        Path unfed;
+        try (Stream<Path> files = Files.walk(folder.resolve("backups"))) {
+            unfed = files.filter(file -> file.endsWith("unfed-seen.gz"))
+                    .findFirst()
+                    .orElseThrow();
+        }
+        byte[] saved = Files.readAllBytes(unfed);
+        Tidetable down = client.job("down");
+        var restore = CompletableFuture.supplyAsync(() -> teams.run("restore", folder.resolve("backups")));
+        // By now the run has verified the files, and it has many epochs to go.
+        Awaitility.await()
+                .atMost(Teams.PATIENCE)
+                .until(() -> down.admin().job().job().restoring().isPresent());
+        Files.writeString(unfed, "unreadable");
+        assertThat(restore.join().err()).contains("GZIP");
+        Files.write(unfed, saved);
+
+        teams.run("job", "resume", "down").json();
+        teams.awaitSkipAdvice("bans");
+        assertThat(teams.run("status").out())
+                .contains("'bans' waits: a restore has yet to give it the records that were on their way");
+        teams.run("job", "pause", "down").json();
     }
 
     private void restoresIntoJobsThatAlreadyRun() {

@@ -6,7 +6,8 @@ import java.time.Duration;
 
 /**
  * An upstream that sums amounts into the published table {@code levels}, and sends each event to an output. The parameters
- * {@code output} and {@code field} name that output and its field. With {@code follows} it is their follower instead, which counts
+ * {@code output} and {@code field} name that output and its field, and {@code publishes=no} keeps the table private.
+ * With {@code follows} it is their follower instead, which counts
  * each key's changes, and sums the records. Plays wait in the upstream's event time, and the follower then counts them by viewer.
  */
 public final class BansJob implements Job {
@@ -23,7 +24,7 @@ public final class BansJob implements Job {
         var levels = job.table("levels");
         var sum = levels.integer("sum");
         events.keyBy(key).fold("add", levels, (event, row, _) -> row.add(sum, event.get(amount)));
-        levels.publish(Duration.ofHours(1), sum);
+        if (job.parameter("publishes", "yes").equals("yes")) levels.publish(Duration.ofHours(1), sum);
         var plays = job.source("plays");
         var viewer = plays.key("viewer");
         var at = plays.integer("at");

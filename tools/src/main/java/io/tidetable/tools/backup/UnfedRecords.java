@@ -102,6 +102,15 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
                         .isPresent();
     }
 
+    /** Takes the feed's cursor away before its job runs. If the restore is then cut short, the feed knows that it waits for these records. */
+    public void announce() {
+        var stream = new FeedStream(follower, feed);
+        FeedPosition start = stream.start().orElseThrow();
+        if (start.cursor().isEmpty()) return;
+        stream.send(new FeedPosition(start.origin(), "", start.whole()));
+        stream.awaitCommits();
+    }
+
     private Optional<FeedPosition> positionInOldUpstream() {
         return new FeedStream(follower, feed)
                 .start()

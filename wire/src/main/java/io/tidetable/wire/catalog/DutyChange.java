@@ -24,7 +24,10 @@ public record DutyChange(List<Duty> running, List<Duty> next, List<Duty> named) 
         return FLAGS.matcher(refusal).results().map(MatchResult::group).findFirst();
     }
 
-    /** Also counts as dropped the rows of each table that turns into a copy between those catalogs, and the feed of each that stops being one. */
+    /**
+     * Also counts as dropped the rows of each table that turns into a copy between those catalogs, the feed of each that stops being
+     * one, and the past of each watched copy that comes back after its table was dropped.
+     */
     public DutyChange withCopies(Catalog before, Catalog after) {
         Stream<Duty> rows = before.tables().stream()
                 .map(Catalog.Table::name)
@@ -35,8 +38,17 @@ public record DutyChange(List<Duty> running, List<Duty> next, List<Duty> named) 
                 .filter(feed ->
                         feed.fillsCopy() && after.feeds().filling(feed.copy()).isEmpty())
                 .map(feed -> new Duty(Duty.Kind.WRITERS, feed.copy()));
+        // A copy's source outlasts its table.
+        Stream<Duty> pasts = after.feeds().followed().stream()
+                .filter(feed -> feed.fillsCopy() && after.isWatched(after.tableIndex(feed.copy())))
+                .filter(feed -> before.sourceIndex(feed.source()) >= 0 && before.tableIndex(feed.copy()) < 0)
+                .map(feed -> new Duty(Duty.Kind.COPY, feed.copy()));
         return new DutyChange(
-                Stream.concat(running.stream(), Stream.concat(rows, feeds)).toList(), next, named);
+                Stream.of(running.stream(), rows, feeds, pasts)
+                        .flatMap(each -> each)
+                        .toList(),
+                next,
+                named);
     }
 
     /** Whether the new job has duties, and none of the running job's. */

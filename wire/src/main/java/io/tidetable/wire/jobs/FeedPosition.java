@@ -10,7 +10,7 @@ import java.util.Optional;
  * How far a {@link Feed} has got. It is its stream's state, so it commits with the records.
  *
  * @param origin what the records are counted in. A feed whose origin has changed has missed records.
- * @param cursor in the upstream's output; empty while a copy is being loaded from a snapshot
+ * @param cursor in the upstream's output; empty while a copy is being loaded from a snapshot, or a restore has records left to send
  * @param whole whether the follower has whole upstream epochs. While it has not, it takes no other input and its reads are stale.
  * @param restored how many of a backup's unfed records a restore has sent so far
  * @param replaces while a copy is being loaded: the {@link #loadedSince} from before
