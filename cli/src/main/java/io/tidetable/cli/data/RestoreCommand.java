@@ -15,6 +15,7 @@ import io.tidetable.tools.backup.RestoreTarget;
 import io.tidetable.tools.backup.UnfedRecords;
 import io.tidetable.tools.backup.upgrade.ReleasedData;
 import io.tidetable.wire.Deployment;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.jobs.JobDirectory;
@@ -202,7 +203,8 @@ public final class RestoreCommand extends DataCommand {
                 data.loadOutputs(target);
                 target.markLoaded();
             }
-            target.setOffsets(offsets -> BackupStreams.restore(client, offsets, checksums, sourceHere));
+            Catalog saved = data.catalog();
+            target.setOffsets(offsets -> BackupStreams.restore(client, saved, offsets, checksums, sourceHere));
             finish = () -> target.finish(job);
         }
         if (job.parameters().stream().anyMatch(parameter -> parameter.name().startsWith(SinkState.PARAMETER_PREFIX)))

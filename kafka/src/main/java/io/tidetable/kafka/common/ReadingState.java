@@ -7,6 +7,7 @@ import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.StoredCodec;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The state of a reading's {@link Topic#startStream}. The stream has none until the reading has started.
@@ -52,6 +53,22 @@ public record ReadingState(
         return stream.state().isEmpty()
                 ? Optional.empty()
                 : Optional.of(CODEC.decode(stream.state().bytes()));
+    }
+
+    /**
+     * Any stream's state, for a catalog that numbers the sources otherwise, as that of a backup or of a restored job does.
+     *
+     * @param newNumber gives a negative number for a source that is gone
+     */
+    public static StreamState renumbered(String stream, StreamState state, IntUnaryOperator newNumber) {
+        if (state.isEmpty() || !Topic.isStartStream(stream)) return state;
+        ReadingState old = CODEC.decode(state.bytes());
+        if (old.replaced.isEmpty()) return state;
+        List<Replaced> replaced = old.replaced.stream()
+                .map(each -> new Replaced(newNumber.applyAsInt(each.source), each.reading))
+                .filter(each -> each.source >= 0)
+                .toList();
+        return new StreamState(CODEC.encode(new ReadingState(old.topic, old.ended, replaced)));
     }
 
     public static boolean isUnderWay(Reply.StreamOffset stream) {

@@ -141,6 +141,13 @@ public record SinkSettings(String output, String topic, String start, String bud
         return config;
     }
 
+    /** Each call has a time limit of its own, and the admin client would turn down some defaults that a consumer takes. */
+    public Map<String, Object> adminConfig() {
+        Map<String, Object> config = consumerConfig("check");
+        config.remove(ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG);
+        return config;
+    }
+
     public String explain(Throwable failure) {
         return Causes.explain(failure, passedOn);
     }

@@ -4,6 +4,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.catalog.DroppedFields;
+import io.tidetable.wire.catalog.Rename;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param skipExpired whether to go on past offsets that Kafka has deleted, instead of stopping
  * @param readers the most threads that read this topic on one node
  * @param missing the fields that the records lack on purpose
+ * @param renames those that deploys may have made among the source's fields
  */
 public record SourceSettings(
         RecordFormat format,
@@ -43,6 +45,7 @@ public record SourceSettings(
         boolean skipExpired,
         int readers,
         Set<String> missing,
+        List<Rename> renames,
         Map<String, String> passedOn) {
     /** Which readings of the topic take the records that Kafka holds at their start as bulk input, and what reads say meanwhile. */
     public enum Backfills {
@@ -159,6 +162,7 @@ public record SourceSettings(
                     expired.equals("skip"),
                     Math.ceilDiv(Integer.parseInt(readers), topics.size()),
                     missing(values, format.source()),
+                    Rename.allIn(catalog, format.source()),
                     passedOn));
         }
         return all;
@@ -284,6 +288,7 @@ public record SourceSettings(
                 skipExpired,
                 readers,
                 missing,
+                renames,
                 brokers.addTo(passedOn));
     }
 

@@ -4,6 +4,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
 import java.util.Collection;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 
@@ -15,6 +16,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 public record Topic(String name, String id, int partitions, int attempt) {
     private static final int NAME_CHARS_IN_STREAM = 200;
+    private static final Pattern START_STREAM = Pattern.compile(Catalog.KAFKA_STREAM_PREFIX + "[^:/]+:[^:]*");
 
     public Topic(String name, String id, int partitions) {
         this(name, id, partitions, 1);
@@ -47,6 +49,11 @@ public record Topic(String name, String id, int partitions, int attempt) {
         return namePrefix() + reading();
     }
 
+    /** Whether that is the {@link #startStream} of any topic. */
+    static boolean isStartStream(String stream) {
+        return START_STREAM.matcher(stream).matches();
+    }
+
     /** Of the streams of every topic that has had this name. Topics with long names may share it. */
     public String namePrefix() {
         return Catalog.KAFKA_STREAM_PREFIX + name.substring(0, Math.min(name.length(), NAME_CHARS_IN_STREAM)) + ":";
@@ -56,7 +63,7 @@ public record Topic(String name, String id, int partitions, int attempt) {
     public List<Reply.StreamOffset> readingsAmong(Collection<Reply.StreamOffset> streams) {
         return streams.stream()
                 .filter(at -> at.stream().startsWith(namePrefix())
-                        && at.stream().indexOf(':', namePrefix().length()) < 0)
+                        && isStartStream(at.stream()))
                 .filter(at -> ReadingState.of(at)
                         .filter(state -> state.topic().equals(name))
                         .isPresent())

@@ -9,7 +9,6 @@ import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.registry.RegistryValues;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.catalog.Rename;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.frame.Rejected;
 import java.nio.ByteBuffer;
@@ -73,24 +72,7 @@ public final class RecordDecoder {
                 .filter(settings -> settings.source().name().equals(source))
                 .findFirst()
                 .map(settings -> new RecordDecoder(
-                        settings.format(), new FieldCensus(settings.format()), 0, ofLetters(settings, catalog)));
-    }
-
-    /** No alarm covers a letter, and the job may have renamed a field since. So it stays a letter if it would lose a value. */
-    private static Watch ofLetters(SourceSettings settings, Catalog catalog) {
-        var spellings = new Spellings(settings);
-        List<Catalog.Field> fields = settings.source().fields();
-        List<Rename> renames = Rename.allIn(catalog, settings.source());
-        return (record, shape) -> {
-            spellings.see(record, shape);
-            for (Rename rename : renames) {
-                String old = fields.get(rename.dropped()).name();
-                String field = fields.get(rename.successor()).name();
-                if (shape.lacking().get(rename.successor())
-                        && shape.unread().contains(old)
-                        && !settings.missing().contains(field)) throw spellings.refusal(field, old);
-            }
-        };
+                        settings.format(), new FieldCensus(settings.format()), 0, new Spellings(settings)));
     }
 
     /** What has been added since the last {@link #clear}. */

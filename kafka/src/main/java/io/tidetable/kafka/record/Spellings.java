@@ -4,13 +4,17 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.kafka.common.RecordShape;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.catalog.Rename;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
-/** Makes a dead letter of a record that spells a field in another way, such as unitPrice for unit_price. One thread. */
+/**
+ * Makes a dead letter of a record that spells a field in another way, such as unitPrice for unit_price, or that has only the name
+ * which the field may have had before a deploy. One thread.
+ */
 public final class Spellings implements RecordDecoder.Watch {
     private final SourceSettings settings;
     private final Map<String, Integer> fieldsByLetters = new HashMap<>();
@@ -36,9 +40,15 @@ public final class Spellings implements RecordDecoder.Watch {
             if (number < 0 || !shape.lacking().get(number)) continue;
             throw refusal(settings.source().fields().get(number).name(), name);
         }
+        for (Rename rename : settings.renames()) {
+            if (!shape.lacking().get(rename.successor())) continue;
+            String old = settings.source().fields().get(rename.dropped()).name();
+            String field = settings.source().fields().get(rename.successor()).name();
+            if (shape.unread().contains(old) && !settings.missing().contains(field)) throw refusal(field, old);
+        }
     }
 
-    RefusedException refusal(String field, String otherName) {
+    private RefusedException refusal(String field, String otherName) {
         return RefusedException.invalid("the record lacks the field '%s', and the job does not read its '%s'. %s"
                 .formatted(field, otherName, settings.misnamedAdvice(List.of(field))));
     }

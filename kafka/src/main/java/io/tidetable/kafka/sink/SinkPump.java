@@ -4,6 +4,8 @@ import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +20,7 @@ final class SinkPump {
     private static final Duration RENEWAL = Duration.ofMinutes(10);
 
     private final SinkTransactions transactions;
+    private final Supplier<String> topicId;
     private final SinkQueue queue;
     private final PageSize pageSize;
     private final SinkBacklog backlog;
@@ -33,21 +36,25 @@ final class SinkPump {
          * Returns once the record is safe. A writer that fails after this call makes its successor call again.
          *
          * @param alone a page with just that record
+         * @param topicId each topic that refuses the record needs a letter of its own
          */
-        void keep(OutputPage alone, String cause);
+        void keep(OutputPage alone, String topicId, String cause);
 
         /** Returns once the dead letter with that key is deleted. It may be gone already. */
         void delete(String letter);
     }
 
+    /** @param topicId asks the brokers, since the topic may be made anew under a running writer */
     SinkPump(
             SinkTransactions transactions,
+            Supplier<String> topicId,
             SinkProgress from,
             SinkPages pages,
             PageSize pageSize,
             SinkBacklog backlog,
             Refusals refusals) {
         this.refusals = refusals;
+        this.topicId = topicId;
         this.transactions = transactions;
         this.queue = new SinkQueue(pages, from.cursor(), pageSize);
         this.pageSize = pageSize;
@@ -67,9 +74,12 @@ final class SinkPump {
         forgetResent();
     }
 
-    /** Whether this sink's topic is the one that made the letter with that cause. Another topic may have had the record from the output. */
-    boolean hasRefused(String cause) {
-        return cause.startsWith("topic " + transactions.settings().topic() + " refused ");
+    /** Tests a letter's cause for whether this sink's topic made the letter. Another topic may have had the record from the output. */
+    Predicate<String> ownRefusals() {
+        String topic = "topic " + transactions.settings().topic();
+        String id = topicId.get();
+        // The letters of 0.7.0 name no id.
+        return cause -> cause.startsWith(topic + " refused ") || cause.startsWith(topic + " (id " + id + ") refused ");
     }
 
     void forgetResent() {
@@ -105,12 +115,14 @@ final class SinkPump {
         if (refusal == null) moveOn(page, after);
         else if (page.records().size() > 1) write(page.first(Math.max(1, refusal.index())));
         else {
-            String cause = "topic %s refused a record of epoch %d: %s"
+            String id = topicId.get();
+            String cause = "topic %s (id %s) refused a record of epoch %d: %s"
                     .formatted(
                             transactions.settings().topic(),
+                            id,
                             page.records().getFirst().epoch(),
                             transactions.settings().explain(refusal.cause()));
-            refusals.keep(page, cause);
+            refusals.keep(page, id, cause);
             LOG.error("{} has made a dead letter, since {}", transactions.settings(), cause);
             moveOn(page, transactions.save(progress.after(page, 1)));
         }

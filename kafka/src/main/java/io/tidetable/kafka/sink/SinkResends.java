@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -66,11 +67,12 @@ public record SinkResends(Tidetable cluster, String output) {
         if (request % 2 == 0) return;
         pump.forgetResent();
         List<Letter> letters = letters();
+        Predicate<String> isOwn = pump.ownRefusals();
         Session session = cluster.session();
         session.sync();
         for (Letter letter : letters) {
             Row row = session.get(Catalog.DEAD_LETTERS, letter.key).row();
-            if (row == null || !pump.hasRefused(row.getString("cause"))) continue;
+            if (row == null || !isOwn.test(row.getString("cause"))) continue;
             Matcher epoch = EPOCH.matcher(row.getString("cause"));
             var fields = new Row(cluster.source(Outputs.PREFIX + output), row.getBytes("record"));
             pump.resend(

@@ -13,6 +13,8 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.catalog.SinkState;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.StoredCodec;
 import io.tidetable.wire.frame.Rejected;
 import java.util.function.UnaryOperator;
@@ -20,7 +22,7 @@ import java.util.function.UnaryOperator;
 /** What a sink stores in the cluster: its {@link SinkState}, and its dead letters. The calls block. Any thread. */
 record SinkStreams(Tidetable cluster, String output) implements SinkPump.Refusals {
     /** The state of the stream of dead letters: the record that the last letter holds. */
-    record LastRefused(long cluster, int shard, long nextOffset) {
+    record LastRefused(long cluster, int shard, long nextOffset, @Since(Format.V7) String topicId) {
         private static final StoredCodec<LastRefused> CODEC = StoredCodec.of(LastRefused.class);
     }
 
@@ -39,10 +41,10 @@ record SinkStreams(Tidetable cluster, String output) implements SinkPump.Refusal
     }
 
     @Override
-    public void keep(OutputPage alone, String cause) {
+    public void keep(OutputPage alone, String topicId, String cause) {
         OutputRecord record = alone.records().getFirst();
         var refused = new LastRefused(
-                alone.next().cluster(), record.shard(), alone.next().offset(record.shard()));
+                alone.next().cluster(), record.shard(), alone.next().offset(record.shard()), topicId);
         byte[] letter = new Rejected(cause, record.fields().packed()).toEntry();
         var batch = new EventBatch(cluster.source(Catalog.LETTER_SOURCE), BatchKind.KAFKA_RECORDS);
         batch.addPacked(letter, 0, letter.length);

@@ -4,19 +4,24 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.kafka.common.KnownBrokers;
 import io.tidetable.kafka.common.Objections;
 import io.tidetable.kafka.common.SinkSettings;
+import io.tidetable.kafka.survey.TopicView;
 import io.tidetable.wire.catalog.Predecessor;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +36,7 @@ final class SinkWriter implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private final SinkSettings settings;
+    private final SinkSettings reaching;
     private final SinkStreams streams;
     private final Tidetable cluster;
     private final KafkaProducer<byte[], byte[]> producer;
@@ -43,7 +49,7 @@ final class SinkWriter implements AutoCloseable {
         this.streams = streams;
         this.cluster = streams.cluster();
         String id = id(cluster.map().cluster());
-        SinkSettings reaching = settings.through(brokers);
+        reaching = settings.through(brokers);
         ConsumerGroupMetadata group;
         // The producer would make a topic of a mistyped name, if the broker lets it.
         try (var consumer = consumer(reaching, id)) {
@@ -53,14 +59,14 @@ final class SinkWriter implements AutoCloseable {
             group = consumer.groupMetadata();
         }
         inheritance = Inheritance.of(cluster, settings.output());
-        Optional<SinkTransactions.PredecessorGroup> predecessor = predecessorGroup(reaching);
+        Optional<SinkTransactions.PredecessorGroup> predecessor = predecessorGroup();
         producer = new KafkaProducer<>(reaching.producerConfig(id));
         transactions = new SinkTransactions(settings, producer, group, predecessor);
         try {
             producer.initTransactions();
 
             try (var consumer = consumer(reaching, id)) {
-                start = resume(consumer, reaching);
+                start = resume(consumer);
             }
         } catch (RuntimeException e) {
             producer.close(Duration.ZERO);
@@ -94,7 +100,7 @@ final class SinkWriter implements AutoCloseable {
         return partitions;
     }
 
-    private Optional<SinkTransactions.PredecessorGroup> predecessorGroup(SinkSettings reaching) {
+    private Optional<SinkTransactions.PredecessorGroup> predecessorGroup() {
         List<Predecessor> all = inheritance.predecessors();
         if (all.isEmpty()) return Optional.empty();
         try (var consumer = consumer(reaching, id(all.getLast().cluster()))) {
@@ -105,9 +111,9 @@ final class SinkWriter implements AutoCloseable {
         }
     }
 
-    private SinkProgress resume(KafkaConsumer<?, ?> consumer, SinkSettings reaching) {
+    private SinkProgress resume(KafkaConsumer<?, ?> consumer) {
         var chooser = new SinkStart(
-                settings, streams, inheritance, (predecessor, topic) -> progressOf(predecessor, topic, reaching));
+                settings, streams, inheritance, this::progressOf);
         transactions.requireRealCoordinator(consumer);
         SinkProgress found = committed(consumer, settings.topic())
                 .filter(offset -> !SinkProgress.isHandedOver(offset))
@@ -121,7 +127,7 @@ final class SinkWriter implements AutoCloseable {
                     boolean isNew = consumer.endOffsets(partitions(consumer), PATIENCE).values().stream()
                             .allMatch(end -> end == 0);
                     var _ = chooser.choose(isNew); // Only a start that an operator has allowed may stop another sink.
-                    if (!isNew) stopPredecessor(reaching);
+                    if (!isNew) stopPredecessor();
                     // Saved by itself, since a first page that is aborted leaves a topic that is no longer new.
                     return transactions.save(SinkProgress.at(chooser.choose(isNew), inheritance.restoredFrom()));
                 });
@@ -130,7 +136,7 @@ final class SinkWriter implements AutoCloseable {
     }
 
     /** The cluster that was backed up may still run, or be started again. Its sink must not write to this topic beside this one. */
-    private void stopPredecessor(SinkSettings reaching) {
+    private void stopPredecessor() {
         List<Predecessor> all = inheritance.predecessors();
         if (all.isEmpty()) return;
         String id = id(all.getLast().cluster());
@@ -153,7 +159,7 @@ final class SinkWriter implements AutoCloseable {
     }
 
     /** The brokers answer only once that sink's last commit has gone one way or the other. */
-    private Optional<SinkProgress> progressOf(Predecessor predecessor, String topic, SinkSettings reaching) {
+    private Optional<SinkProgress> progressOf(Predecessor predecessor, String topic) {
         try (var consumer = consumer(reaching, id(predecessor.cluster()))) {
             return committed(consumer, topic).flatMap(SinkProgress::parse);
         }
@@ -167,6 +173,20 @@ final class SinkWriter implements AutoCloseable {
     /** Of that cluster's consumer group and transactions. */
     private String id(long ofCluster) {
         return "tidetable-%x-%s".formatted(ofCluster, settings.output());
+    }
+
+    /** The id that the topic has now. */
+    String topicId() {
+        Admin admin = Admin.create(reaching.adminConfig());
+        try {
+            return TopicView.ask(admin, settings.topic(), null, PATIENCE).topic().id();
+        } catch (ExecutionException e) {
+            throw new KafkaException("the brokers do not describe the topic", e);
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
+        } finally {
+            admin.close(Duration.ZERO);
+        }
     }
 
     /** Where the topic ended when this writer was made. */

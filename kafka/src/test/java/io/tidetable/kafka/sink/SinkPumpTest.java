@@ -48,6 +48,7 @@ class SinkPumpTest {
     private final List<String> letters = new ArrayList<>();
     private boolean refusing = true;
     private boolean lettersFail;
+    private String topicId = "first";
 
     /** Refuses each record whose key is X. */
     private final MockProducer<byte[], byte[]> producer =
@@ -77,8 +78,8 @@ class SinkPumpTest {
         assertThat(written()).isEqualTo("ab" + many + "d");
         assertThat(letters)
                 .containsExactly(
-                        "X: topic out refused a record of epoch 2: too large",
-                        "X: topic out refused a record of epoch 5: too large");
+                        "X: topic out (id first) refused a record of epoch 2: too large",
+                        "X: topic out (id first) refused a record of epoch 5: too large");
         assertThat(committed().missedRecords()).isEqualTo(2);
     }
 
@@ -195,8 +196,12 @@ class SinkPumpTest {
         SinkPump pump = pump(log.inheritance().oldest().orElseThrow());
         run(pump);
         String cause = letters.getFirst().substring("X: ".length());
-        assertThat(pump.hasRefused(cause)).isTrue();
-        assertThat(pump.hasRefused(cause.replace("topic out", "topic outer"))).isFalse();
+        assertThat(pump.ownRefusals().test(cause)).isTrue();
+        assertThat(pump.ownRefusals().test(cause.replace("topic out", "topic outer"))).isFalse();
+
+        topicId = "remade";
+        assertThat(pump.ownRefusals().test(cause)).isFalse();
+        assertThat(pump.ownRefusals().test("topic out refused a record of epoch 2: too large")).as("a letter of 0.7.0").isTrue();
     }
 
     @Test
@@ -271,13 +276,14 @@ class SinkPumpTest {
     private SinkPump pump(SinkProgress from) {
         return new SinkPump(
                 transactions(),
+                () -> topicId,
                 from,
                 log,
                 pageSize,
                 new SinkBacklog("out", new SimpleMeterRegistry()),
                 new SinkPump.Refusals() {
                     @Override
-                    public void keep(OutputPage alone, String cause) {
+                    public void keep(OutputPage alone, String id, String cause) {
                         if (lettersFail) throw new IllegalStateException("no quorum");
                         letters.add(alone.records().getFirst().key() + ": " + cause);
                     }

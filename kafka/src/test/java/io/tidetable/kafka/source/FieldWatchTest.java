@@ -8,11 +8,15 @@ import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.record.FieldCensus;
 import io.tidetable.kafka.record.RecordDecoder;
 import io.tidetable.kafka.upgrade.ReleasedMarks;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.batch.StreamState;
+import io.tidetable.wire.catalog.DroppedFields;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -123,6 +127,31 @@ class FieldWatchTest {
                 new Backfill.History(far.offset(), far.offset()),
                 history);
         assertThat(state.toStreamState().bytes()).hasSizeLessThan(StreamState.MAX_BYTES);
+    }
+
+    @Test
+    void aRecordWithANameThatADeployHasReplacedBecomesADeadLetter() {
+        renameToAmount("id");
+        for (String sound : List.of(BOTH, RENAMED, WITHOUT, CANCELLED, "{'id': 1, 'unit_price': 5, 'amount': null}"))
+            read(1, sound);
+        assertThat(deadLetters).isZero();
+        read(3, WHOLE);
+        assertThat(deadLetters).isEqualTo(3);
+
+        renameToAmount("amount");
+        read(1, WHOLE);
+        assertThat(deadLetters).isEqualTo(3);
+    }
+
+    private void renameToAmount(String missing) {
+        var source = FieldSampleTest.source(List.of("id", "unit_price", "amount")).source();
+        Catalog catalog = DroppedFields.noted(new Catalog(2, List.of(), List.of(source)), "events", Set.of("id", "amount"))
+                .declaring(draft -> draft.firstWidths.put("events", 2));
+        var parameters = List.of(
+                new JobSpec.Parameter("kafka.events.topic", "orders"),
+                new JobSpec.Parameter("kafka.events.missing", missing),
+                new JobSpec.Parameter("kafka.events.bootstrap.servers", "127.0.0.1:1"));
+        settings = SourceSettings.parseAll(parameters, catalog).getFirst();
     }
 
     /** Such a partition has no history. */

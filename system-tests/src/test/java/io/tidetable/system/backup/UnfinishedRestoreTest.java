@@ -95,6 +95,7 @@ class UnfinishedRestoreTest extends LedgerCluster {
                 target.markLoaded();
                 BackupStreams.restore(
                         target.client(),
+                        target.client().map().catalog(),
                         target.manifest().streams().stream()
                                 .filter(each -> each.stream().equals("re*"))
                                 .toList(),

@@ -3,6 +3,7 @@ package io.tidetable.tools.backup;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
+import io.tidetable.kafka.common.ReadingState;
 import io.tidetable.node.feeds.FeedStream;
 import io.tidetable.tools.input.Groups;
 import io.tidetable.wire.Catalog;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -50,6 +52,7 @@ public final class BackupStreams {
     public static List<BackupManifest.Offset> write(Snapshot snapshot, BackupStore dir) throws IOException {
         List<BackupManifest.Offset> offsets = new ArrayList<>();
         List<Entry> entries = new ArrayList<>();
+        IntUnaryOperator savedNumber = renumbering(snapshot.catalog(), BackupCatalog.of(snapshot.catalog()));
         for (Reply.StreamChecksums stream : snapshot.checksums()) {
             Reply.StreamOffset at = stream.position();
             Catalog.Source source = snapshot.catalog().sources().get(at.source());
@@ -59,10 +62,15 @@ public final class BackupStreams {
                     || !at.state().isEmpty()
                     || !stream.owner().isEmpty())
                 entries.add(new Entry(
-                        offsets.getLast(), stream.checksums(), at.state().bytes(), stream.owner()));
+                        offsets.getLast(), stream.checksums(), ReadingState.renumbered(at.stream(), at.state(), savedNumber).bytes(), stream.owner()));
         }
         dir.write(FILE, JsonMapper.shared().writeValueAsBytes(entries));
         return offsets;
+    }
+
+    /** Gives -1 for a source that either catalog lacks. */
+    private static IntUnaryOperator renumbering(Catalog from, Catalog to) {
+        return source -> source < from.sources().size() ? to.sourceIndex(from.sources().get(source).name()) : -1;
     }
 
     /**
@@ -93,8 +101,10 @@ public final class BackupStreams {
         return checksums;
     }
 
+    /** @param saved the backup's catalog, by whose numbers the streams' states name sources */
     public static void restore(
             Tidetable client,
+            Catalog saved,
             List<BackupManifest.Offset> offsets,
             Map<BackupManifest.Offset, Entry> checksums,
             UnaryOperator<String> sourceHere) {
@@ -106,7 +116,8 @@ public final class BackupStreams {
                     && catalog.sources().get(source).live()
                     && restoreStartedFeed(client, offset.source(), entry.streamState()))
                 return CompletableFuture.completedFuture(null);
-            var position = new Reply.StreamOffset(source, offset.stream(), offset.nextOffset(), entry.streamState());
+            StreamState state = ReadingState.renumbered(offset.stream(), entry.streamState(), renumbering(saved, catalog));
+            var position = new Reply.StreamOffset(source, offset.stream(), offset.nextOffset(), state);
             return client.admin()
                     .restoreStream(new Reply.StreamChecksums(
                             position, entry.checksums(), Objects.requireNonNullElse(entry.owner(), "")));
