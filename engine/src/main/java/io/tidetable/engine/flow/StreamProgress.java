@@ -11,10 +11,13 @@ import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.batch.BatchKind;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -30,6 +33,12 @@ public final class StreamProgress {
     public static final byte[] CLOCK_KEY = SourceWatermark.KEY.getBytes(StandardCharsets.UTF_8);
 
     private static final int NO_CLOCK = -1;
+
+    /** Bounds the reports of a read task in which every step is a jump. */
+    private static final int LAST_RUNS = 3;
+
+    /** No wrong time zone puts most of a task's times this far ahead of the right ones. */
+    private static final long STRAGGLER_MILLIS = Duration.ofDays(1).toMillis();
 
     private final Plan plan;
     private final LongSupplier lastTimeMillis;
@@ -92,31 +101,75 @@ public final class StreamProgress {
         Slots report = reports.get(clock);
         long stream = EpochRun.StreamHash.hash(input.stream());
         long latenessMillis = own.row().latenessMillis();
-        boolean shared = input.kind() == BatchKind.KAFKA_RECORDS;
-        TimeReport ofLeap = shared ? TimeReport.SHARED_LEAP : TimeReport.LEAP;
         long jumpMillis = Math.max(latenessMillis, SourceWatermark.JUMP_MILLIS);
+        LongConsumer progress = number -> shuffle.send(stage, fill(report, stream, number));
         dropJumps(latenessMillis, jumpMillis);
-        int jump = lastJump(jumpMillis);
-        long lone = loneTime(jump, latenessMillis);
-        if (jump == 0) shuffle.send(first, fill(report, stream, TimeReport.LONE.of(lone)));
-        long[] leaps = takeLastLeap(latenessMillis, jump);
-        boolean leaptEarlier = times.size() < jump;
-        dropLeaps(latenessMillis);
-        long newest = newestUpTo(Long.MAX_VALUE);
-        boolean mayAllBeWrong = shared && newest - oldest() <= jumpMillis;
-        LongUnaryOperator offer = mayAllBeWrong ? TimeReport.SHARED_OFFER::of : SourceWatermark::offer;
-        long newestByCalendar = newestUpTo(System.currentTimeMillis());
-        long reported = Math.max(oldest(), newestUpTo(lastTimeMillis.getAsLong()));
-        shuffle.send(first, fill(report, stream, mayAllBeWrong ? TimeReport.SHARED_TIME.of(reported) : reported));
-        if (newestByCalendar > reported) shuffle.send(stage, fill(report, stream, offer.applyAsLong(newestByCalendar)));
-        if (newest > Math.max(reported, newestByCalendar))
-            shuffle.send(stage, fill(report, stream, offer.applyAsLong(newest)));
-        if (jump > 0) shuffle.send(stage, fill(report, stream, TimeReport.LONE_END.of(leaptEarlier ? 0 : lone)));
-        for (long leap : leaps) shuffle.send(stage, fill(report, stream, ofLeap.of(leap)));
+        if (input.kind() == BatchKind.KAFKA_RECORDS && own.row().waits()) reportRuns(progress, latenessMillis, jumpMillis);
+        else reportWhole(number -> shuffle.send(first, fill(report, stream, number)), progress, latenessMillis, jumpMillis);
         clock = NO_CLOCK;
         ended = 0;
         times.trim();
         times.truncate(0);
+    }
+
+    private void reportWhole(LongConsumer first, LongConsumer progress, long latenessMillis, long jumpMillis) {
+        int jump = jumps(jumpMillis).getLast();
+        long lone = loneTime(jump, latenessMillis);
+        if (jump == 0) first.accept(TimeReport.LONE.of(lone));
+        long[] leaps = takeLastLeap(latenessMillis, jump);
+        boolean leaptEarlier = times.size() < jump;
+        dropLeaps(latenessMillis);
+        reportNewest(first, time -> progress.accept(SourceWatermark.offer(time)));
+        if (jump > 0) progress.accept(TimeReport.LONE_END.of(leaptEarlier ? 0 : lone));
+        for (long leap : leaps) progress.accept(TimeReport.LEAP.of(leap));
+    }
+
+    /** Many senders share a Kafka partition, so only later records tell whether a jump is real. The watermark gets the runs between the jumps. */
+    private void reportRuns(LongConsumer progress, long latenessMillis, long jumpMillis) {
+        LongConsumer offer = time -> progress.accept(TimeReport.RUN_OFFER.of(time));
+        LongConsumer first = time -> progress.accept(TimeReport.RUN_TIME.of(time));
+        for (long[] run : runs(jumpMillis)) {
+            times.truncate(0);
+            for (long time : run) times.add(time);
+            progress.accept(TimeReport.RUN.of(run[0]));
+            long[] leaps = takeLastLeap(latenessMillis, 0);
+            dropLeaps(latenessMillis);
+            reportNewest(first, offer);
+            for (long leap : leaps) progress.accept(TimeReport.LEAP.of(leap));
+            first = offer;
+        }
+    }
+
+    /** The first run, which may return from a jump, and the last few. Stragglers at the task's start are no such return. */
+    private List<long[]> runs(long jumpMillis) {
+        long[] all = allTimes();
+        List<Integer> starts = jumps(jumpMillis);
+        if (starts.size() == 1) return List.of(all);
+        long usual = median(all) - STRAGGLER_MILLIS;
+        List<long[]> runs = new ArrayList<>();
+        for (int i = 0; i < starts.size(); i++) {
+            long[] run = Arrays.copyOfRange(all, starts.get(i), i + 1 < starts.size() ? starts.get(i + 1) : all.length);
+            if (runs.isEmpty() ? LongStream.of(run).anyMatch(time -> time >= usual) : starts.size() - i <= LAST_RUNS)
+                runs.add(run);
+        }
+        return runs;
+    }
+
+    private void reportNewest(LongConsumer first, LongConsumer offer) {
+        long newest = newestUpTo(Long.MAX_VALUE);
+        long newestByCalendar = newestUpTo(System.currentTimeMillis());
+        long reported = Math.max(oldest(), newestUpTo(lastTimeMillis.getAsLong()));
+        first.accept(reported);
+        if (newestByCalendar > reported) offer.accept(newestByCalendar);
+        if (newest > Math.max(reported, newestByCalendar)) offer.accept(newest);
+    }
+
+    private long[] allTimes() {
+        return IntStream.range(0, times.size()).mapToLong(times::get).toArray();
+    }
+
+    private static long median(long[] all) {
+        return LongStream.of(all).sorted().toArray()[(all.length - 1) / 2];
     }
 
     /**
@@ -125,8 +178,8 @@ public final class StreamProgress {
      */
     private void dropJumps(long latenessMillis, long jumpMillis) {
         if (!stepsBackByOver(jumpMillis)) return;
-        long[] all = IntStream.range(0, times.size()).mapToLong(times::get).toArray();
-        long usual = LongStream.of(all).sorted().toArray()[(all.length - 1) / 2] - latenessMillis;
+        long[] all = allTimes();
+        long usual = median(all) - latenessMillis;
         long least = Long.MAX_VALUE;
         int kept = all.length;
         for (int i = all.length - 1; i >= 0; i--) {
@@ -145,15 +198,15 @@ public final class StreamProgress {
         return false;
     }
 
-    /** The place of the last time that is a jump ahead of all before it, or 0. */
-    private int lastJump(long jumpMillis) {
-        int jump = 0;
+    /** 0, and then the place of each time that is a jump ahead of all before it. */
+    private List<Integer> jumps(long jumpMillis) {
+        List<Integer> jumps = new ArrayList<>(List.of(0));
         long newest = times.get(0);
         for (int i = 1; i < times.size(); i++) {
-            if (times.get(i) - newest > jumpMillis) jump = i;
+            if (times.get(i) - newest > jumpMillis) jumps.add(i);
             newest = Math.max(newest, times.get(i));
         }
-        return jump;
+        return jumps;
     }
 
     /** As {@link TimeReport#LONE} has it. */

@@ -12,6 +12,7 @@ import io.tidetable.api.Row;
 import io.tidetable.api.RowView;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Tuple;
+import io.tidetable.engine.plan.PartitionJumps.Jump;
 import io.tidetable.engine.plan.WatermarkStreams.Entry;
 import io.tidetable.engine.store.RowEditor;
 import io.tidetable.wire.Catalog;
@@ -136,6 +137,11 @@ public final class SourceWatermark implements EventTime {
         return latenessMillis;
     }
 
+    /** Whether it ever waits for a silent stream, or after a jump. */
+    public boolean waits() {
+        return patienceMillis > 0;
+    }
+
     /** The field of the source that gives an event its time. */
     public IntegerField eventTime() {
         return eventTime;
@@ -227,6 +233,13 @@ public final class SourceWatermark implements EventTime {
         return LeadingStreams.owns(silence);
     }
 
+    private void keepLeaders(Row row) {
+        if (isLeading(row, awaitsInput(row) ? 1 : 0)) return;
+        List<Entry> entries = read(row).thinned();
+        entries.addFirst(LeadingStreams.NO_JUMP);
+        rewrite(row, entries);
+    }
+
     /** Whether it has forgotten every stream. */
     private boolean isIdle(RowView row) {
         int leading = 0;
@@ -237,8 +250,7 @@ public final class SourceWatermark implements EventTime {
     /** Whether that time is far ahead of all earlier ones, and is not about the present. */
     private boolean isJump(long reported, Row row, Context context) {
         long step = Math.min(reported, context.timeMillis()) - row.get(newest);
-        if (reported > context.timeMillis() + JUMP_MILLIS) return step > latenessMillis;
-        return reported < context.timeMillis() - JUMP_MILLIS && step > Math.max(latenessMillis, JUMP_MILLIS);
+        return Tense.of(reported, context.timeMillis()).leads(step, latenessMillis);
     }
 
     /** @param silenceMillis the silence that a stream which has given events starts with */
@@ -253,12 +265,19 @@ public final class SourceWatermark implements EventTime {
 
     private void report(TimeReport kind, long stream, long reported, Row row, Context context) {
         long given = Math.min(reported, context.timeMillis());
+        if (kind == TimeReport.RUN) {
+            keepLeaders(row);
+            report(stream, 0, row, context, 0);
+            makeRoom(row);
+            append(row, PartitionJumps.run(stream, given, Tense.of(reported, context.timeMillis())));
+            return;
+        }
+        if (kind == TimeReport.RUN_TIME || kind == TimeReport.RUN_OFFER) {
+            if (kind == TimeReport.RUN_TIME || reported == given) append(row, PartitionJumps.time(stream, given));
+            return;
+        }
         if (kind == TimeReport.LONE || kind == TimeReport.LONE_END) {
-            if (!isLeading(row, awaitsInput(row) ? 1 : 0)) {
-                List<Entry> entries = read(row).thinned();
-                entries.addFirst(LeadingStreams.NO_JUMP);
-                rewrite(row, entries);
-            }
+            keepLeaders(row);
             if (patienceMillis == 0) return; // The job has asked not to wait for silent streams.
             if (isJump(reported, row, context)) {
                 append(row, LeadingStreams.before(row.get(newest)));
@@ -319,8 +338,15 @@ public final class SourceWatermark implements EventTime {
                 doubted.add(leap.silentFor(passed));
             else known.believe(leap);
         }
+        // A partition cannot return from a jump before its reader is back from the outage.
+        List<Jump> real = known.jumps.takeBelieved(
+                awaitsInput && !known.backlogs.isEmpty() ? 0 : Math.max(0, passed),
+                jump -> jump.ageMillis() >= waitMillis(jump, known, row));
+        real.forEach(known::believe);
+        if (known.jumps.newestCounted() > row.get(newest)) row.set(newest, known.jumps.newestCounted());
         if (known.tookJumpBack) row.set(newest, known.newest());
         for (long leap : known.believed) if (leap > row.get(newest)) row.set(newest, leap);
+        for (Jump jump : real) follow(jump, known.leading, row);
         known.leading.update(known.streams.values(), row.get(newest), known.leaps.keySet(), latenessMillis);
         List<Entry> heard = known.streams.values().stream()
                 .map(stream -> awaitsInput && stream.newest() > 0 ? stream : stream.silentFor(passed))
@@ -332,10 +358,37 @@ public final class SourceWatermark implements EventTime {
         if (slowest > latenessMillis) row.set(time, Math.max(row.get(time), slowest - latenessMillis));
         List<Entry> kept = new ArrayList<>(awaitsInput && !heard.isEmpty() ? List.of(OUTAGE) : List.of());
         kept.addAll(known.leading.entries());
+        heard.addAll(known.jumps.entries());
         heard.addAll(doubted);
         kept.addAll(heard);
         row.set(streams, pack(kept));
         if (!heard.isEmpty()) row.setTimer(tick, context.timeMillis());
+    }
+
+    /**
+     * For how long a partition may return from that jump. The first records of all have no time to jump from. They count as soon as
+     * they are about the present, or cover more than the lateness, because a stream without a time cannot be paused for being ahead.
+     */
+    private long waitMillis(Jump jump, WatermarkStreams known, RowView row) {
+        boolean present = jump.tense() == Tense.PRESENT;
+        boolean opens = known.timeOf(jump.stream()) == 0
+                && (present || (known.jumps.isFirst(jump) && (row.get(newest) == 0 || !leads(jump, row))));
+        if (opens && (present || jump.newest() - jump.time() > latenessMillis)) return 0;
+        if (opens || present) return Math.min(patienceMillis, LEAP_PATIENCE_MILLIS);
+        return Math.max(patienceMillis, known.backlogs.contains(jump.stream()) ? LEAP_PATIENCE_MILLIS : 0);
+    }
+
+    private boolean leads(Jump jump, RowView row) {
+        return jump.tense().leads(jump.time() - row.get(newest), latenessMillis);
+    }
+
+    /** From now on a partition's jump is like a sender's. */
+    private void follow(Jump jump, LeadingStreams leading, Row row) {
+        if (leads(jump, row)) {
+            leading.read(LeadingStreams.before(row.get(newest)), latenessMillis);
+            leading.read(LeadingStreams.jump(jump.stream(), jump.time()), latenessMillis);
+        }
+        if (jump.newest() > row.get(newest)) row.set(newest, jump.newest());
     }
 
     /** One for each stream, out of all its reports. */
@@ -344,6 +397,6 @@ public final class SourceWatermark implements EventTime {
     }
 
     private WatermarkStreams read(RowView row) {
-        return new WatermarkStreams(row.get(streams), latenessMillis, patienceMillis - AFTER_BACKLOG_MILLIS);
+        return new WatermarkStreams(row.get(streams), row.get(time), latenessMillis, patienceMillis - AFTER_BACKLOG_MILLIS);
     }
 }

@@ -14,17 +14,26 @@ public enum TimeReport {
      */
     LEAP,
 
-    /** Each read task gives this or a {@link #LONE_END}. It has the task's first time if its events cover no more than the lateness, and else 0. */
+    /** Each read task that reports no runs gives this or a {@link #LONE_END}. It has the task's first time if its events cover no more than the lateness, and else 0. */
     LONE,
 
-    /** A Kafka partition's time. Many senders share a partition, so after a jump the watermark waits for the records of the others. */
+    /** A Kafka partition's time, before there were {@linkplain #RUN runs}. Only lineage still has these three. */
     SHARED_TIME,
 
     SHARED_OFFER,
     SHARED_LEAP,
 
     /** As {@link #LONE}, for the events after the last jump within a task. It follows the reports of the events before those. */
-    LONE_END;
+    LONE_END,
+
+    /** The first time of a run: some records of a Kafka partition that have no jump between them. See {@link PartitionJumps}. */
+    RUN,
+
+    /** The newest time of the partition's last run. */
+    RUN_TIME,
+
+    /** The same, but it counts only if it is not in the future. */
+    RUN_OFFER;
 
     private static final List<TimeReport> ALL = List.of(values());
     private static final long MAX_TIME = 1L << 50;

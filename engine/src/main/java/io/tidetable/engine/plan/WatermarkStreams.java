@@ -75,47 +75,81 @@ final class WatermarkStreams {
 
     final LeadingStreams leading = new LeadingStreams();
 
+    final PartitionJumps jumps;
+    private final long latenessMillis;
+    private final long watermark;
+
     /** Whether a stream has come back from a jump that had counted. */
     boolean tookJumpBack;
 
     /** @param backlogSilenceMillis the silence that the entry of a backlog has */
-    WatermarkStreams(byte[] entries, long latenessMillis, long backlogSilenceMillis) {
+    WatermarkStreams(byte[] entries, long watermark, long latenessMillis, long backlogSilenceMillis) {
+        this.watermark = watermark;
+        this.latenessMillis = latenessMillis;
+        jumps = new PartitionJumps(latenessMillis);
         for (ByteBuffer in = ByteBuffer.wrap(entries); in.remaining() >= Entry.BYTES; ) {
             Entry entry = new Entry(in.getLong(), in.getLong(), in.getLong());
             if (LeadingStreams.owns(entry.silentMillis)) {
                 leading.read(entry, latenessMillis);
+            } else if (PartitionJumps.owns(entry.silentMillis)) {
+                if (jumps.read(entry, timeOf(entry.id))) count(new Entry(entry.id, entry.newest, 0));
+                if (PartitionJumps.isTime(entry)) settleLeap(entry);
             } else if (entry.isLeap()) {
                 leaps.merge(entry.id, entry, Entry::andLeap);
             } else if (entry.silentMillis == FINISHED) {
                 streams.remove(entry.id);
                 leading.onFinished(entry.id);
             } else if (!entry.equals(OUTAGE)) {
-                if (leading.takesBack(entry, streams.getOrDefault(entry.id, entry).newest, latenessMillis)) {
-                    streams.remove(entry.id);
-                    tookJumpBack = true;
-                }
-                streams.merge(entry.id, entry, Entry::and);
+                count(entry);
                 if (entry.newest == 0 && entry.silentMillis == backlogSilenceMillis) backlogs.add(entry.id);
-                Entry leap = entry.newest > 0 ? leaps.remove(entry.id) : null;
-                if (leap != null && entry.newest >= SourceWatermark.offer(leap.newest) - latenessMillis) believe(leap);
+                settleLeap(entry);
             }
         }
     }
 
+    private void count(Entry entry) {
+        if (leading.takesBack(entry, streams.getOrDefault(entry.id, entry).newest, latenessMillis)) {
+            streams.remove(entry.id);
+            tookJumpBack = true;
+        }
+        streams.merge(entry.id, entry, Entry::and);
+    }
+
+    private void settleLeap(Entry entry) {
+        Entry leap = entry.newest > 0 ? leaps.remove(entry.id) : null;
+        if (leap != null && entry.newest >= SourceWatermark.offer(leap.newest) - latenessMillis) believe(leap);
+    }
+
+    /** A stream that is new, or that the watermark has passed, is taken to be where the watermark is. 0 if neither has a time. */
+    long timeOf(long stream) {
+        Entry known = streams.get(stream);
+        return Math.max(known == null ? 0 : known.newest, watermark > 0 ? watermark + latenessMillis : 0);
+    }
+
+    void believe(PartitionJumps.Jump jump) {
+        Entry stream = streams.get(jump.stream());
+        if (stream != null) count(new Entry(stream.id, jump.newest(), stream.silentMillis));
+    }
+
     void believe(Entry leap) {
         long time = SourceWatermark.offer(leap.newest);
+        if (jumps.streamsInDoubt().contains(leap.id)) {
+            jumps.read(PartitionJumps.time(leap.id, time), timeOf(leap.id));
+            return;
+        }
         believed.add(time);
         streams.computeIfPresent(leap.id, (id, stream) -> stream.and(new Entry(id, time, stream.silentMillis)));
     }
 
     /** Of all streams that it remembers. */
     long newest() {
-        return all().stream().mapToLong(Entry::newest).max().orElse(0);
+        return all().stream().filter(entry -> !PartitionJumps.owns(entry.silentMillis)).mapToLong(Entry::newest).max().orElse(0);
     }
 
     List<Entry> all() {
         List<Entry> all = new ArrayList<>(leading.entries());
         all.addAll(streams.values());
+        all.addAll(jumps.entriesBeforeTick());
         all.addAll(leaps.values());
         return all;
     }
@@ -126,7 +160,7 @@ final class WatermarkStreams {
      * member would have. So the clock may trail by its patience, and never passes a stream that it should wait for.
      */
     List<Entry> thinned() {
-        if (streams.size() + leaps.size() <= MAX_APART) return all();
+        if (streams.size() + leaps.size() + jumps.entries().size() <= MAX_APART) return all();
         List<Entry> byTime = streams.values().stream()
                 .sorted(Comparator.comparingLong(Entry::newest))
                 .toList();
@@ -138,6 +172,8 @@ final class WatermarkStreams {
             long silence = group.stream().mapToLong(Entry::silentMillis).min().orElseThrow();
             kept.add(new Entry(~slowest.id + slowest.newest, slowest.newest, silence));
         }
+        jumps.keepOnlyLastStream();
+        kept.addAll(jumps.entriesBeforeTick());
         return kept;
     }
 
