@@ -64,12 +64,16 @@ class PartitionJumpsTest {
         Partition(int number, SplittableRandom random) {
             name = "partition" + number;
             this.random = random;
-            rightTime = NOON + random.nextInt(3) * 8 * HOUR;
+            rightTime = NOON + random.nextLong(3) * 8 * HOUR;
         }
 
         void run(int second) {
             if (second % 3 == 0 || random.nextBoolean())
-                read(name, LongStream.range(0, random.nextInt(1, 4)).map(_ -> next(second)).toArray());
+                read(
+                        name,
+                        LongStream.range(0, random.nextInt(1, 4))
+                                .map(_ -> next(second))
+                                .toArray());
         }
 
         long next(int second) {
@@ -110,21 +114,26 @@ class PartitionJumpsTest {
         for (int second = 0; second < SECONDS; second++) {
             int readsBefore = reads.size();
             for (Partition partition : partitions) partition.run(second);
-            long model = partitions.stream().mapToLong(each -> each.rightTime).min().orElseThrow() - LATENESS;
+            long model =
+                    partitions.stream().mapToLong(each -> each.rightTime).min().orElseThrow() - LATENESS;
             // No wait counts from a restart until the next record.
             awaitsInput = rig.afterStop || (awaitsInput && reads.size() == readsBefore);
             if (!awaitsInput) due.add(model);
             // A read's last step may wait for the next read, and then with a jump in that one.
             int lag = WAIT_SECONDS + 3;
             long least = due.size() <= lag ? 0 : due.get(due.size() - 1 - lag);
-            assertThat(watermarkAfter(1)).as("second %d, after %s", second, reads).isBetween(least, model);
+            assertThat(watermarkAfter(1))
+                    .as("second %d, after %s", second, reads)
+                    .isBetween(least, model);
             rig.afterStop = random.nextInt(20) == 0;
             if (rig.afterStop) rig.recoverAll();
         }
         rig.afterStop = false;
         rig.holds = List.of();
-        for (Partition partition : partitions) read(partition.name, partition.nextRight(), partition.rightTime + MINUTE);
-        long newest = partitions.stream().mapToLong(each -> each.rightTime).max().orElseThrow() + MINUTE;
+        for (Partition partition : partitions)
+            read(partition.name, partition.nextRight(), partition.rightTime + MINUTE);
+        long newest =
+                partitions.stream().mapToLong(each -> each.rightTime).max().orElseThrow() + MINUTE;
         assertThat(watermarkAfter(WAIT_SECONDS + 1)).isEqualTo(newest - LATENESS);
         assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed)).isEmpty();
     }
@@ -141,8 +150,26 @@ class PartitionJumpsTest {
 
     @Test
     void andRightAfterARealGap() {
-        for (long minute : new long[] {0, 1, 60, 360, 61}) read("only", NOON + minute * MINUTE).commit();
+        for (long minute : new long[] {0, 1, 60, 360, 61})
+            read("only", NOON + minute * MINUTE).commit();
         assertThat(watermarkAfter(30)).isEqualTo(NOON + 61 * MINUTE - LATENESS);
+    }
+
+    @Test
+    void andIfItIsThePresentInAReplay() {
+        for (long at : new long[] {NOON, NOON + MINUTE, PRESENT, NOON + 2 * MINUTE})
+            read("only", at).commit();
+        assertThat(watermarkAfter(30)).isEqualTo(NOON + 2 * MINUTE - LATENESS);
+    }
+
+    @Test
+    void stragglersDoNotRenewTheWaitAfterARealGap() {
+        read("only", NOON, NOON + MINUTE).commit();
+        for (long minute = 60; minute < 70; minute++) {
+            read("only", NOON + minute * MINUTE).commit();
+            read("only", NOON - 10 * HOUR).commit();
+        }
+        assertThat(watermarkAfter(0)).isEqualTo(NOON + 69 * MINUTE - LATENESS);
     }
 
     @Test
@@ -155,14 +182,20 @@ class PartitionJumpsTest {
 
     @Test
     void aSenderWithoutAClockDoesNotHoldAReplayBack() {
-        for (long at = NOON; at <= NOON + 20 * MINUTE; at += MINUTE) read("only", 5, at - 1, at).commit();
+        for (long at = NOON; at <= NOON + 20 * MINUTE; at += MINUTE)
+            read("only", 5, at - 1, at).commit();
         assertThat(watermarkAfter(0)).isEqualTo(NOON + 20 * MINUTE - LATENESS);
     }
 
     @Test
     void readsThatCoverHoursWithoutAGapCountAtOnce() {
         for (long from = 0; from < 3000; from += 200)
-            read("only", LongStream.range(from, from + 200).map(i -> NOON + i * MINUTE).toArray()).commit();
+            read(
+                            "only",
+                            LongStream.range(from, from + 200)
+                                    .map(i -> NOON + i * MINUTE)
+                                    .toArray())
+                    .commit();
         assertThat(watermarkAfter(0)).isEqualTo(NOON + 2999 * MINUTE - LATENESS);
     }
 

@@ -104,8 +104,11 @@ public final class StreamProgress {
         long jumpMillis = Math.max(latenessMillis, SourceWatermark.JUMP_MILLIS);
         LongConsumer progress = number -> shuffle.send(stage, fill(report, stream, number));
         dropJumps(latenessMillis, jumpMillis);
-        if (input.kind() == BatchKind.KAFKA_RECORDS && own.row().waits()) reportRuns(progress, latenessMillis, jumpMillis);
-        else reportWhole(number -> shuffle.send(first, fill(report, stream, number)), progress, latenessMillis, jumpMillis);
+        if (input.kind() == BatchKind.KAFKA_RECORDS && own.row().waits())
+            reportRuns(progress, latenessMillis, jumpMillis);
+        else
+            reportWhole(
+                    number -> shuffle.send(first, fill(report, stream, number)), progress, latenessMillis, jumpMillis);
         clock = NO_CLOCK;
         ended = 0;
         times.trim();

@@ -50,7 +50,6 @@ final class PartitionJumps {
         return entry(stream, time, TIME, Tense.PAST, 0);
     }
 
-    @SuppressWarnings("EnumOrdinal")
     private static Entry entry(long stream, long time, int kind, Tense tense, long ageMillis) {
         return new Entry(stream, time, ZERO + (ageMillis << 4 | (long) kind << 2 | tense.ordinal()));
     }

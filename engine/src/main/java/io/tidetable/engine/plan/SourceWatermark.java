@@ -397,6 +397,7 @@ public final class SourceWatermark implements EventTime {
     }
 
     private WatermarkStreams read(RowView row) {
-        return new WatermarkStreams(row.get(streams), row.get(time), latenessMillis, patienceMillis - AFTER_BACKLOG_MILLIS);
+        return new WatermarkStreams(
+                row.get(streams), row.get(time), latenessMillis, patienceMillis - AFTER_BACKLOG_MILLIS);
     }
 }

@@ -143,7 +143,11 @@ final class WatermarkStreams {
 
     /** Of all streams that it remembers. */
     long newest() {
-        return all().stream().filter(entry -> !PartitionJumps.owns(entry.silentMillis)).mapToLong(Entry::newest).max().orElse(0);
+        return all().stream()
+                .filter(entry -> !PartitionJumps.owns(entry.silentMillis))
+                .mapToLong(Entry::newest)
+                .max()
+                .orElse(0);
     }
 
     List<Entry> all() {

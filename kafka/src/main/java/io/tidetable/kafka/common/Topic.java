@@ -62,8 +62,7 @@ public record Topic(String name, String id, int partitions, int attempt) {
     /** The start streams, among those, of the readings that topics with this name have had. */
     public List<Reply.StreamOffset> readingsAmong(Collection<Reply.StreamOffset> streams) {
         return streams.stream()
-                .filter(at -> at.stream().startsWith(namePrefix())
-                        && isStartStream(at.stream()))
+                .filter(at -> at.stream().startsWith(namePrefix()) && isStartStream(at.stream()))
                 .filter(at -> ReadingState.of(at)
                         .filter(state -> state.topic().equals(name))
                         .isPresent())

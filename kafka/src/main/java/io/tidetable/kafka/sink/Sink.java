@@ -86,7 +86,14 @@ final class Sink implements AutoCloseable {
             while (!closed) {
                 try (var writer = new SinkWriter(settings, streams, brokers)) {
                     write(
-                            new SinkPump(writer.transactions(), writer::topicId, writer.start(), pages, pageSize, backlog, streams),
+                            new SinkPump(
+                                    writer.transactions(),
+                                    writer::topicId,
+                                    writer.start(),
+                                    pages,
+                                    pageSize,
+                                    backlog,
+                                    streams),
                             new SinkResends(cluster, settings.output()));
                 } catch (RuntimeException e) {
                     pageSize.onFailed();

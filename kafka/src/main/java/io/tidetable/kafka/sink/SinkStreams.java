@@ -22,7 +22,11 @@ import java.util.function.UnaryOperator;
 /** What a sink stores in the cluster: its {@link SinkState}, and its dead letters. The calls block. Any thread. */
 record SinkStreams(Tidetable cluster, String output) implements SinkPump.Refusals {
     /** The state of the stream of dead letters: the record that the last letter holds. */
-    record LastRefused(long cluster, int shard, long nextOffset, @Since(Format.V7) String topicId) {
+    record LastRefused(
+            long cluster,
+            int shard,
+            long nextOffset,
+            @Since(Format.V7) String topicId) {
         private static final StoredCodec<LastRefused> CODEC = StoredCodec.of(LastRefused.class);
     }
 

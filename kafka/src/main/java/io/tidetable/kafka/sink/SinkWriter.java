@@ -112,8 +112,7 @@ final class SinkWriter implements AutoCloseable {
     }
 
     private SinkProgress resume(KafkaConsumer<?, ?> consumer) {
-        var chooser = new SinkStart(
-                settings, streams, inheritance, this::progressOf);
+        var chooser = new SinkStart(settings, streams, inheritance, this::progressOf);
         transactions.requireRealCoordinator(consumer);
         SinkProgress found = committed(consumer, settings.topic())
                 .filter(offset -> !SinkProgress.isHandedOver(offset))
@@ -179,7 +178,9 @@ final class SinkWriter implements AutoCloseable {
     String topicId() {
         Admin admin = Admin.create(reaching.adminConfig());
         try {
-            return TopicView.ask(admin, settings.topic(), null, PATIENCE).topic().id();
+            return TopicView.ask(admin, settings.topic(), null, PATIENCE)
+                    .topic()
+                    .id();
         } catch (ExecutionException e) {
             throw new KafkaException("the brokers do not describe the topic", e);
         } catch (InterruptedException e) {

@@ -197,11 +197,14 @@ class SinkPumpTest {
         run(pump);
         String cause = letters.getFirst().substring("X: ".length());
         assertThat(pump.ownRefusals().test(cause)).isTrue();
-        assertThat(pump.ownRefusals().test(cause.replace("topic out", "topic outer"))).isFalse();
+        assertThat(pump.ownRefusals().test(cause.replace("topic out", "topic outer")))
+                .isFalse();
 
         topicId = "remade";
         assertThat(pump.ownRefusals().test(cause)).isFalse();
-        assertThat(pump.ownRefusals().test("topic out refused a record of epoch 2: too large")).as("a letter of 0.7.0").isTrue();
+        assertThat(pump.ownRefusals().test("topic out refused a record of epoch 2: too large"))
+                .as("a letter of 0.7.0")
+                .isTrue();
     }
 
     @Test

@@ -144,8 +144,10 @@ class FieldWatchTest {
     }
 
     private void renameToAmount(String missing) {
-        var source = FieldSampleTest.source(List.of("id", "unit_price", "amount")).source();
-        Catalog catalog = DroppedFields.noted(new Catalog(2, List.of(), List.of(source)), "events", Set.of("id", "amount"))
+        var source =
+                FieldSampleTest.source(List.of("id", "unit_price", "amount")).source();
+        Catalog catalog = DroppedFields.noted(
+                        new Catalog(2, List.of(), List.of(source)), "events", Set.of("id", "amount"))
                 .declaring(draft -> draft.firstWidths.put("events", 2));
         var parameters = List.of(
                 new JobSpec.Parameter("kafka.events.topic", "orders"),
@@ -162,6 +164,14 @@ class FieldWatchTest {
         assertThat(read(1, WHOLE)).isEmpty();
         assertThat(read(1001, WITHOUT)).isEmpty();
         assertThat(deadLetters).isZero();
+        assertThat(read(1, "{'key': 1, 'unit_price': 5}")).contains("[id]");
+    }
+
+    @Test
+    void aRenameThatProducersMakeOneByOneIsReportedOnceTheFieldStaysAway() {
+        for (String value : List.of(WHOLE, RENAMED, WHOLE)) read(1, value);
+        assertThat(read(FieldHistory.Absence.LONG_RUN, RENAMED)).contains("[unit_price]", "amount");
+        assertThat(read(1, WHOLE)).isEmpty();
     }
 
     /** The record is just like the first of a new kind, which must be applied. */

@@ -45,9 +45,13 @@ class RenamedSourceTest extends KafkaFixture {
     private void aRestoreRemembersTheRename(String startStream) throws Exception {
         Run.on(cluster, "backup", folder.resolve("backup0")).json();
         for (int turn = 0; turn < 2; turn++) {
-            try (var next = LocalCluster.start(folder.resolve("next" + turn), LocalCluster.Options.DEFAULTS.with("partitions", 8));
+            try (var next = LocalCluster.start(
+                            folder.resolve("next" + turn),
+                            LocalCluster.Options.DEFAULTS.withNodes(3).with("partitions", 8));
                     var restored = next.connect()) {
-                if (turn == 0) restored.admin().deploy(new JobSpec(jar, List.of(new JobSpec.Parameter("source", "orders"))), Set.of());
+                if (turn == 0)
+                    restored.admin()
+                            .deploy(new JobSpec(jar, List.of(new JobSpec.Parameter("source", "orders"))), Set.of());
                 Run.on(next, "restore", folder.resolve("backup" + turn)).json();
                 restored.refresh().join();
                 var former = position(restored, "clicks", startStream);
@@ -63,7 +67,8 @@ class RenamedSourceTest extends KafkaFixture {
     private static Reply.StreamOffset position(Tidetable of, String source, String stream) {
         return of.withSnapshot(snapshot -> snapshot.checksums().stream()
                 .map(Reply.StreamChecksums::position)
-                .filter(at -> at.source() == snapshot.catalog().sourceIndex(source) && at.stream().equals(stream))
+                .filter(at -> at.source() == snapshot.catalog().sourceIndex(source)
+                        && at.stream().equals(stream))
                 .findAny()
                 .orElseThrow());
     }

@@ -62,7 +62,11 @@ public final class BackupStreams {
                     || !at.state().isEmpty()
                     || !stream.owner().isEmpty())
                 entries.add(new Entry(
-                        offsets.getLast(), stream.checksums(), ReadingState.renumbered(at.stream(), at.state(), savedNumber).bytes(), stream.owner()));
+                        offsets.getLast(),
+                        stream.checksums(),
+                        ReadingState.renumbered(at.stream(), at.state(), savedNumber)
+                                .bytes(),
+                        stream.owner()));
         }
         dir.write(FILE, JsonMapper.shared().writeValueAsBytes(entries));
         return offsets;
@@ -70,7 +74,9 @@ public final class BackupStreams {
 
     /** Gives -1 for a source that either catalog lacks. */
     private static IntUnaryOperator renumbering(Catalog from, Catalog to) {
-        return source -> source < from.sources().size() ? to.sourceIndex(from.sources().get(source).name()) : -1;
+        return source -> source < from.sources().size()
+                ? to.sourceIndex(from.sources().get(source).name())
+                : -1;
     }
 
     /**
@@ -116,7 +122,8 @@ public final class BackupStreams {
                     && catalog.sources().get(source).live()
                     && restoreStartedFeed(client, offset.source(), entry.streamState()))
                 return CompletableFuture.completedFuture(null);
-            StreamState state = ReadingState.renumbered(offset.stream(), entry.streamState(), renumbering(saved, catalog));
+            StreamState state =
+                    ReadingState.renumbered(offset.stream(), entry.streamState(), renumbering(saved, catalog));
             var position = new Reply.StreamOffset(source, offset.stream(), offset.nextOffset(), state);
             return client.admin()
                     .restoreStream(new Reply.StreamChecksums(
