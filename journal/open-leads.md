@@ -7,11 +7,10 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - Two restores of one backup repeat records in Kafka if both sinks are given a start before either has written. A restored sink without the right to the original transactional id cannot stop the first cluster's sink. Brokers before 3.1 can hide that a topic was made anew.
 - Two rival pumps may make a follower look fresh for an epoch. A feed that is deployed during a pending erasure may bring the key back.
 - A table that had the name of one of `main`'s `SOURCE_time` tables before the upgrade stays hidden.
-- A named job's session takes a bare epoch of another job for its own. A listing's cursor of another job passes by a chance of 1 in 5,000.
-- Events from a Java producer of 0.7.0 get the first value of a new choice field. Records in backups of 0.7.0, and `Row.values()`, give a dropped output field's default.
-- A ULID that is dated after 2100 counts as having no time.
+- A listing's cursor of another job passes by a chance of 1 in 5,000, since its 53 bits have no room for the job.
+- Records in backups of 0.7.0, and `Row.values()`, give a dropped output field's default.
 - A class that needs over a fifth of the heap fails for good if a greedy record first uses it.
-- `export` does not say that a restore is unfinished. `erase` does not search other rows' fields, and says so.
+- An `export` by an account that may read only single tables does not say that a restore is unfinished. `erase` does not search other rows' fields, and says so.
 
 ## Possible stops, only read
 

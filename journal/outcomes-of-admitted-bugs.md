@@ -30,7 +30,7 @@ A model collected every caveat, unexplained failure and untried lead from the ma
 | A21 | Gaps in rights | Fixed for streams and capped lists. `erase` says what it has not searched. Jobs still share one user. | `StreamOwnersTest`, `FieldChecksTest` |
 | A22 | A third loss can be silent | Open, and beyond the promise. | `JournalTest` |
 | A23 | Timers are late after a reboot of all | Open. Late is the safe side. | `BatchClockTest` |
-| A24 | A setting halves keys' lifetime | Fixed. Raising a short `key-lifetime` is open. | `KeysAcrossSettingsTest` |
+| A24 | A setting halves keys' lifetime | Fixed, also for a raised `key-lifetime`. | `KeysAcrossSettingsTest` |
 | A25 | Leftovers of 0.5.0 and 0.6.0 | Event timers are fixed. The two of 0.5.0 are open. | [page](bugs/operator-upgrade-loses-event-timers.md) |
 | A26 | Planned work makes reads stale | That work now yields while epochs are late. It stays open, since its script has not run since. | `WorkBesideLateEpochsTest` |
 

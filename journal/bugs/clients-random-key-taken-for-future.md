@@ -11,6 +11,8 @@ That also covers right clocks while batch time lags. A key of hexadecimal digits
 
 Rejected: a narrower window of dates, which leaves both faults at its edges. Keeping the key's whole answer, since an erasure waits for answers.
 
+**What has no right answer:** a ULID that is dated after 2100 counts as a key without a time, so its retry is applied again once its fingerprint has gone. A quarter of all random keys in that alphabet read as such a ULID, and so do order numbers. As early keys they would fill their memory for good, and then be refused. They would also outlast an erasure, although an order number can be guessed.
+
 **Cost:** Early keys can hold half of the fingerprints' memory until their dates, and further ones are then refused. An erasure leaves their fingerprints, without the row's tag.
 
 **Test:** `KeysFromFastClocksTest`, `TimedKeyTest`.

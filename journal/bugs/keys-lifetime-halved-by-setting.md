@@ -9,7 +9,7 @@ Found by a model reading the manual.
 **Fix:** Lives are counted in intervals, and one epoch of each interval counts, however many commit.
 
 **Elsewhere:** A raised `key-lifetime` made an owner believe that it still had answers which had expired, so a timed key without a fingerprint was applied again. An owner now relies on answers for 700 s at most.
-That leaves the first 700 s after a lifetime below the default is raised, for a key whose fingerprint has gone within that time.
+The first 700 s after a lifetime below the default is raised needed [a second fix](keys-raised-lifetime-applies-twice.md).
 
 **Cost:** With two commits an interval, made-up ids take as much heap as with one, which is twice what they took.
 

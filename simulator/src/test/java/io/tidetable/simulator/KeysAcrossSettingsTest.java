@@ -1,7 +1,10 @@
 package io.tidetable.simulator;
 
+import java.util.List;
+import io.tidetable.wire.frame.FingerprintPage;
+import io.tidetable.wire.UsedKeys;
+import io.tidetable.wire.RowUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.core.config.Tuning;
 import io.tidetable.simulator.job.Extra;
@@ -44,12 +47,40 @@ class KeysAcrossSettingsTest extends SmallEpochs {
         LateRetriesTest.assertExpired(retryUnderLongerLifetime(Tuning.DEFAULTS.keyLifetime()));
     }
 
-    /** Shows an open bug: an owner relies on the answers of the last 700 s, which a shorter lifetime has not kept. */
     @Test
-    void expectedToFailNorOneThatIsYoungerThanTheDefaultLifetime() {
-        Reply retry = retryUnderLongerLifetime(Duration.ZERO);
+    void norOneThatIsYoungerThanTheDefaultLifetime() {
+        LateRetriesTest.assertExpired(retryUnderLongerLifetime(Duration.ZERO));
+        assertThat(send(LateRetriesTest.update(1, state.committedMillis() - LIFETIME.toMillis() / 2)))
+                .as("a new key that has waited for the restart")
+                .isInstanceOf(Reply.Saved.class);
+    }
 
-        assertThatThrownBy(() -> LateRetriesTest.assertExpired(retry)).isInstanceOf(AssertionError.class);
+    @Test
+    void norOneOfAnErasedRowWhoseAnswerExpiresAfterTheChange() {
+        Request.Update update = LateRetriesTest.update(0, state.committedMillis() + LIFETIME.toMillis() / 2);
+        long position = ((Reply.Saved) send(update)).position();
+        byte[] delete = RowUpdate.CODEC.encode(new RowUpdate(ACCOUNT.table(), ACCOUNT.bytes(), true, List.of()));
+        send(new Request.Update(0, 0, 8, 8, state.committed(), delete).erasing());
+        world.tuning = withKeyLifetime(world.setup, Duration.ofDays(1)).tuning();
+        restartAll();
+
+        for (int key = 1; key <= 20; key++) {
+            runFor(LIFETIME.dividedBy(10));
+            if (send(update) instanceof Reply.Saved saved) assertThat(saved.position()).isEqualTo(position);
+            if (key > 15) assertThat(send(LateRetriesTest.update(key, state.committedMillis()))).isInstanceOf(Reply.Saved.class);
+        }
+        LateRetriesTest.assertExpired(send(update));
+    }
+
+    @Test
+    void norOneThatTheClusterOfABackupHadForgottenUnderAShorterLifetime() {
+        long usedMillis = state.committedMillis() - LIFETIME.toMillis() / 4;
+        var keys = new UsedKeys(partition(ACCOUNT), List.of(), FingerprintPage.forgottenUpTo(usedMillis));
+        answer(owner(partition(ACCOUNT)), new Request.RestoreKeys(0, keys));
+        runFor(Duration.ofSeconds(1));
+
+        LateRetriesTest.assertExpired(send(LateRetriesTest.update(0, usedMillis)));
+        assertThat(send(LateRetriesTest.update(1, state.committedMillis()))).isInstanceOf(Reply.Saved.class);
     }
 
     private Reply retryUnderLongerLifetime(Duration pause) {

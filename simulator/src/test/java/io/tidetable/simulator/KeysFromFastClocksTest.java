@@ -1,5 +1,10 @@
 package io.tidetable.simulator;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.tidetable.core.idempotency.RowTag;
+import io.tidetable.wire.frame.FingerprintPage;
+import io.tidetable.wire.UsedKeys;
+import io.tidetable.core.wal.RequestId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.job.Extra;
@@ -65,14 +70,32 @@ class KeysFromFastClocksTest extends SmallEpochs {
         answer(leader(), move(events++));
         long madeMillis = state.committedMillis() + Duration.ofDays(7000).toMillis();
         assertThat(add(madeMillis)).isInstanceOf(Reply.Saved.class);
-        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(ACCOUNT.table(), ACCOUNT.bytes(), true, List.of()));
-        answer(owner(partition(ACCOUNT)), new Request.Update(0, 0, 8, 8, state.committed(), body).erasing());
+        erase();
         while (events < 60) answer(leader(), move(events++));
         restartAll();
         while (events < 160) answer(leader(), move(events++));
 
         LateRetriesTest.assertExpired(add(madeMillis));
         assertThat(add(1, state.committedMillis())).isInstanceOf(Reply.Saved.class);
+        assertThat(add(2, madeMillis)).isInstanceOf(Reply.Saved.class);
+    }
+
+    @Test
+    void norDoesItIfRelease070TookTheKey() {
+        serve();
+        answer(leader(), move(0));
+        long leadMillis = Duration.ofHours(1).toMillis();
+        long madeMillis = state.committedMillis() + leadMillis;
+        eraseAfterUseUnder070(madeMillis);
+        LateRetriesTest.assertExpired(add(madeMillis));
+        restartAll();
+
+        LateRetriesTest.assertExpired(add(madeMillis));
+        assertThat(add(1, state.committedMillis())).isInstanceOf(Reply.Saved.class);
+        world.servers.forEach(server -> server.handicaps.wallStepMillis = leadMillis / 2);
+        assertThat(add(2, state.committedMillis() + leadMillis / 2))
+                .as("a key from a right clock, while batch time lags")
+                .isInstanceOf(Reply.Saved.class);
     }
 
     @Test
@@ -133,6 +156,50 @@ class KeysFromFastClocksTest extends SmallEpochs {
         while (state.committedMillis() < usedMillis + 3 * LIFETIME.toMillis()) answer(leader(), move(events++));
 
         LateRetriesTest.assertExpired(add(usedMillis + stepMillis));
+    }
+
+    /** Shows an open bug: once its date has come, such a key looks just like a new one. */
+    @Test
+    void expectedToFailAKeyThat070TookEarlyIsRefusedAtItsDateToo() {
+        serve();
+        answer(leader(), move(0));
+        Duration lead = Duration.ofMinutes(6);
+        long madeMillis = state.committedMillis() + lead.toMillis();
+        eraseAfterUseUnder070(madeMillis);
+        world.timeline.runFor(lead.toNanos());
+        Reply retry = add(madeMillis);
+        assertThatThrownBy(() -> LateRetriesTest.assertExpired(retry)).isInstanceOf(AssertionError.class);
+    }
+
+    /** Shows an open bug: many random keys read as such ULIDs, so they count as keys without a time. */
+    @Test
+    void expectedToFailAUlidThatIsDatedAfter2100IsNeverAppliedAgain() {
+        serve();
+        long madeMillis = Request.Update.LATEST_KEY_MILLIS + 1;
+        add(madeMillis);
+        world.servers.forEach(server -> server.handicaps.mostKeyBytes = 0);
+        for (int event = 0; event < 60; event++) answer(leader(), move(event));
+        Reply retry = add(madeMillis);
+        assertThatThrownBy(() -> LateRetriesTest.assertExpired(retry)).isInstanceOf(AssertionError.class);
+    }
+
+    /** That release gave a fingerprint the date of the key's use, and a tag without the table. */
+    private void eraseAfterUseUnder070(long madeMillis) {
+        byte[] page = FingerprintPage.blank(0, 1);
+        Request.Update update = LateRetriesTest.update(0, madeMillis);
+        FingerprintPage.put(
+                FingerprintPage.keysOf(page),
+                RequestId.of(update, "").fingerprint(),
+                FingerprintPage.seconds(state.committedMillis()),
+                RowTag.inAnyTable(RowUpdate.keyHash(update.body())));
+        answer(owner(partition(ACCOUNT)), new Request.RestoreKeys(0, new UsedKeys(partition(ACCOUNT), List.of(), page)));
+        erase();
+        for (int event = 1; event < 60; event++) answer(leader(), move(event));
+    }
+
+    private void erase() {
+        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(ACCOUNT.table(), ACCOUNT.bytes(), true, List.of()));
+        answer(owner(partition(ACCOUNT)), new Request.Update(0, 0, 8, 8, state.committed(), body).erasing());
     }
 
     private Reply add(long madeMillis) {

@@ -108,8 +108,17 @@ public final class Fingerprints {
         return usedSeconds == 0 ? 0 : (usedSeconds + CLOCK_LEAD_SECONDS) * 1000;
     }
 
-    /** Drops the fingerprints with those tags, and those of unknown rows. One mark stays for each tag, with the date of its newest. */
-    public synchronized void forget(LongPredicate tags) {
+    /** Whether an erasure has dropped a key with that tag which may have been an early key, although it was not stored as one. */
+    boolean hasLostUndatedKey(long tag) {
+        return contains(undatedMark(tag));
+    }
+
+    /**
+     * Drops the fingerprints with those tags, and those of unknown rows. One mark stays for each tag, with the date of its newest.
+     *
+     * @param undated the tags of 0.7.0, which stored an early key like any other. Each of those leaves a second mark.
+     */
+    public synchronized void forget(LongPredicate tags, LongPredicate undated) {
         Map<Long, Long> marks = new TreeMap<>();
         Filter kept = (_, _, tag) -> !tags.test(tag) && !RowTag.isUnknown(tag);
         for (Shard shard : shards()) {
@@ -119,6 +128,7 @@ public final class Fingerprints {
                 dropsAny[0] = true;
                 if (RowTag.isUnknown(tag)) forgottenSeconds = Math.max(forgottenSeconds, seconds);
                 else marks.merge(erasureMark(tag), seconds, Math::max);
+                if (undated.test(tag)) marks.merge(undatedMark(tag), seconds, Math::max);
             });
             if (dropsAny[0]) rebuild(shard, kept, THINNED_LOAD);
         }
@@ -129,6 +139,10 @@ public final class Fingerprints {
     /** Rows share a mark, so it says too little to confirm a guess. Another row's mark only shortens how far back a row's keys count as known. */
     private static long erasureMark(long tag) {
         return of(-1, -RowTag.blurred(tag));
+    }
+
+    private static long undatedMark(long tag) {
+        return of(-2, -RowTag.blurred(tag));
     }
 
     /** As {@link IdempotencyTable#strays}, of the fingerprints that have come since the last erasure. */

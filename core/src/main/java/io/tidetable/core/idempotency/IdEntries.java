@@ -39,6 +39,7 @@ final class IdEntries {
         long[] out = new long[flat.size() * WIDTH];
         List<byte[]> restored = new ArrayList<>(0);
         List<Long> erased = new ArrayList<>(0);
+        List<Long> erasedUndated = new ArrayList<>(0);
         boolean isRun = flat.size() <= PAGE_ENTRIES;
         long expires = 0;
         for (int i = 0, at = 0; i < flat.size(); i++) {
@@ -50,18 +51,21 @@ final class IdEntries {
             // Batch time stands still in an idle cluster, so a key may only have seemed early.
             out[at + LIFE] = IdLife.earlySeconds(entry.life()) * 1000 > timeMillis ? entry.life() : entry.expires();
             out[at + TAG] = isCallersKey(entry) ? RowTag.of(body, catalog) : RowTag.NONE;
+            if (entry.idKind() == LogEntry.IdKind.UNDATED_KEY) out[at + TAG] = RowTag.undated(out[at + TAG]);
             at += WIDTH;
             expires = Math.max(expires, entry.expires());
             isRun &= entry.idKind() == LogEntry.IdKind.MADE_UP && expires - out[STAMP] <= SHORT_LIFE_EPOCHS;
-            if (entry.idKind() == LogEntry.IdKind.ERASURE)
+            if (entry.idKind() == LogEntry.IdKind.ERASURE) {
                 RowTag.erasedWith(body, catalog).forEach(erased::add);
+                RowTag.undatedErasedWith(body, catalog).forEach(erasedUndated::add);
+            }
             if (entry.requestHigh() != RestoredKeys.CARRIER) continue;
             isRun = false;
             LongBuffer keys = keysOf(entry.decode(), restored);
             out = Arrays.copyOf(out, out.length + keys.limit());
             at += keys.get(out, at, keys.limit()).limit();
         }
-        return new Applied(out, timeMillis, restored, erased, isRun ? expires : 0);
+        return new Applied(out, timeMillis, restored, erased, erasedUndated, isRun ? expires : 0);
     }
 
     static long expiresAt(long[] entries, int at) {
@@ -76,7 +80,7 @@ final class IdEntries {
 
     private static boolean isCallersKey(FlatEntry entry) {
         return switch (entry.idKind()) {
-            case CALLERS_KEY -> true;
+            case CALLERS_KEY, UNDATED_KEY -> true;
             case MADE_UP, ERASURE -> false;
             case UNRECORDED -> mayBeCallersKey(entry.stamp(), entry.expires());
         };

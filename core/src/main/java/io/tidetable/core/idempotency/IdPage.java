@@ -24,6 +24,9 @@ final class IdPage {
     /** The newest stamp of a caller's key, or 0. */
     long lastKeyStamp;
 
+    /** The latest time that a caller's key here may carry, unless it is an early key. */
+    long latestKeyMillis;
+
     long oldestErasedStamp = Long.MAX_VALUE;
 
     long strays = RowTag.NONE;

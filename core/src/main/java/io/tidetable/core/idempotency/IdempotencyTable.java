@@ -103,14 +103,7 @@ public final class IdempotencyTable {
             ByteBuffer out = ByteBuffer.allocate((count + 1) * WIDTH * Long.BYTES);
             for (int at = 0; at < count * WIDTH; at += WIDTH) {
                 if (entries[at + STAMP] <= since) continue;
-                if (out.position() == 0)
-                    out.putLong(untilMillis)
-                            .putLong(0)
-                            .putLong(0)
-                            .putLong(DATE)
-                            .putLong(0)
-                            .putLong(0)
-                            .putLong(0);
+                if (out.position() == 0) out.put(dateEntry(untilMillis, 0));
                 for (int field = 0; field < WIDTH; field++) out.putLong(entries[at + field]);
             }
             return Arrays.copyOf(out.array(), out.position());
@@ -119,7 +112,8 @@ public final class IdempotencyTable {
 
     /**
      * In a checkpoint, an entry with this stamp is no id. Its first word is the batch time until which the ids behind it
-     * stay. Checkpoints of earlier releases have none.
+     * stay. Checkpoints of earlier releases have none. The second word of a checkpoint's {@linkplain #opening first entry} is
+     * {@link #unansweredMillis}, and is 0 in all others.
      */
     private static final long DATE = -1;
 
@@ -150,6 +144,9 @@ public final class IdempotencyTable {
     /** The newest stamp of a caller's key whose page has expired. */
     private long keysExpiredThrough;
 
+    /** No caller's key whose answer has expired carries a later time than this, unless it is an early key. It is never 0. */
+    private volatile long unansweredMillis = 1;
+
     /** Whether the fingerprints have changed in another way than by an id, since the last base checkpoint began. */
     private boolean baseDue;
 
@@ -167,20 +164,29 @@ public final class IdempotencyTable {
 
     /**
      * Each used key that was made after this time has its answer here, or is an early key. The clock that dated a key may be ahead, so
-     * the key may have been used before its date. At least half of the lifetime is left for new keys to arrive in. A long lifetime
-     * does not count in full, since the setting may have been raised after an answer had expired.
+     * the key may have been used before its date. At least half of the lifetime is left for new keys to arrive in. The setting may have
+     * been lower when a key was used, so this also goes by the answers that have really expired.
      */
-    public static long answersSinceMillis(Context context) {
-        return context.state().committedMillis()
+    public long answersSinceMillis(Context context) {
+        long nowMillis = context.state().committedMillis();
+        long bySetting = nowMillis
                 - Math.min(context.tuning().keyLifetime().toMillis(), 1000 * Fingerprints.NEW_KEY_SECONDS)
                 + clockLeadMillis(context);
+        return Math.max(bySetting, Math.min(unansweredMillis, nowMillis - 1));
     }
 
     /** By how much the clock that dates a key may be ahead. */
     public static long clockLeadMillis(Context context) {
-        return Math.min(
-                1000 * Fingerprints.CLOCK_LEAD_SECONDS,
-                context.tuning().keyLifetime().toMillis() / 2);
+        return clockLeadMillis(context.tuning().keyLifetime().toMillis());
+    }
+
+    private static long clockLeadMillis(long lifetimeMillis) {
+        return Math.min(1000 * Fingerprints.CLOCK_LEAD_SECONDS, lifetimeMillis / 2);
+    }
+
+    private void mayLackAnswersUpTo(long madeMillis) {
+        long before = unansweredMillis;
+        unansweredMillis = Math.max(before, madeMillis);
     }
 
     /** A caller's key that was made after this time is recognised if it was used. It is 0 if no key has been forgotten. */
@@ -202,7 +208,14 @@ public final class IdempotencyTable {
                 fingerprints.knownSinceMillis(RowTag.inAnyTable(update.keyHash())));
     }
 
-    private static long withAnswers(long since, Context context) {
+    /** Whether an erasure has dropped a key that 0.7.0 took for the update's row. Such a key may carry any time. */
+    public boolean hasLostUndatedKey(RowUpdateReader update, Context context) {
+        return fingerprints.hasErasureMarks()
+                && (fingerprints.hasLostUndatedKey(RowTag.inAnyTable(update.keyHash()))
+                        || fingerprints.hasLostUndatedKey(RowTag.of(update, context.state().job().catalog())));
+    }
+
+    private long withAnswers(long since, Context context) {
         return since == 0 ? 0 : Math.min(since, answersSinceMillis(context));
     }
 
@@ -219,9 +232,10 @@ public final class IdempotencyTable {
      *
      * @param restored the {@link FingerprintPage}s that it has brought from a backup
      * @param erased the {@link RowTag}s of the rows that it has erased
+     * @param erasedUndated the tags of the keys that 0.7.0 took for those rows
      * @param runExpires the latest expiry if the ids can be kept as one run, or else 0
      */
-    public record Applied(long[] entries, long timeMillis, List<byte[]> restored, List<Long> erased, long runExpires) {
+    public record Applied(long[] entries, long timeMillis, List<byte[]> restored, List<Long> erased, List<Long> erasedUndated, long runExpires) {
         public static Applied of(List<LogEntry> updates, long timeMillis, Catalog catalog) {
             return IdEntries.of(FlatEntries.of(updates), timeMillis, catalog);
         }
@@ -239,9 +253,11 @@ public final class IdempotencyTable {
         }
         for (byte[] page : applied.restored) {
             fingerprints.restore(page);
+            // A backup does not say for how long its cluster kept answers.
+            mayLackAnswersUpTo(applied.timeMillis);
             baseDue = true;
         }
-        if (!applied.erased.isEmpty()) erase(applied.erased);
+        if (!applied.erased.isEmpty()) erase(applied.erased, applied.erasedUndated);
     }
 
     private void addRun(Applied applied) {
@@ -263,13 +279,18 @@ public final class IdempotencyTable {
     }
 
     /** Drops the fingerprints of those rows. Their ids stay for their life, under a tag from which a load makes no fingerprint. */
-    private void erase(List<Long> tags) {
-        long[] sorted = tags.stream().mapToLong(Long::longValue).sorted().toArray();
-        LongPredicate isErased = tag -> Arrays.binarySearch(sorted, tag) >= 0;
+    private void erase(List<Long> tags, List<Long> undatedTags) {
+        LongPredicate isUndated = among(undatedTags);
+        LongPredicate isErased = among(tags).or(isUndated);
         straysInBase = strays();
-        fingerprints.forget(isErased);
+        fingerprints.forget(isErased, isUndated);
         for (IdPage page : pages) page.erase(isErased);
         baseDue = true;
+    }
+
+    private static LongPredicate among(List<Long> tags) {
+        long[] sorted = tags.stream().mapToLong(Long::longValue).sorted().toArray();
+        return tag -> Arrays.binarySearch(sorted, tag) >= 0;
     }
 
     /** A {@link RowTag} whose range covers the rows of all stray keys here, or {@link RowTag#NONE}. */
@@ -319,6 +340,9 @@ public final class IdempotencyTable {
         newest = page;
         page.add(source, at);
         page.untilMillis = Math.max(page.untilMillis, untilMillis);
+        if (source[at + TAG] == RowTag.NONE) return;
+        long lifeMillis = (long) (life * intervalMillis);
+        page.latestKeyMillis = Math.max(page.latestKeyMillis, untilMillis - lifeMillis + clockLeadMillis(lifeMillis));
     }
 
     /** @param leastExpiry the id cannot have been logged with an earlier expiry, so older pages are passed over */
@@ -357,6 +381,7 @@ public final class IdempotencyTable {
         for (IdPage page : pages) {
             if (!over.test(page)) continue;
             keysExpiredThrough = Math.max(keysExpiredThrough, page.lastKeyStamp);
+            mayLackAnswersUpTo(page.latestKeyMillis);
             straysInBase = RowTag.widen(straysInBase, page.strays);
         }
         pages.removeIf(over);
@@ -376,6 +401,26 @@ public final class IdempotencyTable {
         return Stream.concat(pages.stream(), runs.stream())
                 .map(page -> new Slice(page.entries, page.count, page.untilMillis))
                 .toList();
+    }
+
+    /** The entry with which the ids of a checkpoint begin. */
+    public byte[] opening() {
+        return dateEntry(0, unansweredMillis);
+    }
+
+    private static byte[] dateEntry(long untilMillis, long unansweredMillis) {
+        return ByteBuffer.allocate(WIDTH * Long.BYTES)
+                .putLong(untilMillis)
+                .putLong(unansweredMillis)
+                .putLong(STAMP * Long.BYTES, DATE)
+                .array();
+    }
+
+    /** Takes the ids of a checkpoint's first chunk. One of 0.7.0 or before has no {@link #opening}, so it may lack the answer of any earlier key. */
+    public void restoreOpening(byte[] encoded, long nowMillis) {
+        LongBuffer first = ByteBuffer.wrap(encoded).asLongBuffer();
+        boolean isOpening = first.hasRemaining() && first.get(STAMP) == DATE && first.get(LOW) != 0;
+        mayLackAnswersUpTo(isOpening ? first.get(LOW) : nowMillis);
     }
 
     /** Adds the ids of a checkpoint, after its fingerprints. Their exact dates are not known, so they get later ones. */

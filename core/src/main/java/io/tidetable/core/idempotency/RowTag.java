@@ -66,16 +66,27 @@ public final class RowTag {
         return isHash(keyHash) ? keyHash : keyHash | LEAST_HASH;
     }
 
+    /** The row's tag for a key that is replayed from the lineage of 0.7.0. Its {@link #blurred} form is the same. */
+    static long undated(long tag) {
+        return tag ^ (1L << Character.SIZE);
+    }
+
     /** The tag of the row that an update names. */
     static long of(RowUpdateReader update, Catalog catalog) {
         return of(DroppedTables.declaredName(catalog, update.table()), update.keyHash());
     }
 
-    /** The tags that an erasure of that row removes. They include the key's tags in dropped tables, which no erasure can name. */
+    /** The tags of keys from 0.7.0 that an erasure of that row removes. */
+    static LongStream undatedErasedWith(RowUpdateReader update, Catalog catalog) {
+        return LongStream.concat(
+                LongStream.of(inAnyTable(update.keyHash())), erasedWith(update, catalog).map(RowTag::undated));
+    }
+
+    /** The tags of other keys that it removes. They include the key's tags in dropped tables, which no erasure can name. */
     static LongStream erasedWith(RowUpdateReader update, Catalog catalog) {
         long keyHash = update.keyHash();
         return LongStream.concat(
-                LongStream.of(of(update, catalog), inAnyTable(keyHash)),
+                LongStream.of(of(update, catalog)),
                 IntStream.range(0, catalog.tables().size())
                         .filter(table ->
                                 Catalog.isReplaced(catalog.tables().get(table).name())

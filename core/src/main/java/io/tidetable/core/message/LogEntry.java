@@ -25,10 +25,12 @@ public record LogEntry(
         UNRECORDED,
         /** A client or a node, so it names the epoch of its birth. */
         MADE_UP,
-        /** It stands for a key that the caller chose. */
-        CALLERS_KEY,
+        /** A {@link #CALLERS_KEY} as 0.7.0 logged it, without the date that {@link IdLife} gives an early key. */
+        UNDATED_KEY,
         /** As {@link #MADE_UP}, for an erasure's delete. */
-        ERASURE
+        ERASURE,
+        /** It stands for a key that the caller chose. */
+        CALLERS_KEY
     }
 
     /** As lineage and the idempotency table keep an update that did not apply: with the complement of its position. */

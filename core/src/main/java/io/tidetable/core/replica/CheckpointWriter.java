@@ -21,6 +21,7 @@ final class CheckpointWriter {
     private final Decision.Checkpoint checkpoint;
     private final long since;
     private final Rows.Cursor rows;
+    private final byte[] opening;
     private final Iterator<IdempotencyTable.Slice> requests;
     private final Fingerprints fingerprints;
     private long position;
@@ -31,6 +32,7 @@ final class CheckpointWriter {
         this.checkpoint = checkpoint;
         this.since = since;
         rows = replica.rows.checkpoint(since, replica.pinned);
+        opening = replica.idempotency().opening();
         requests = replica.idempotency().slices().iterator();
         fingerprints = replica.idempotency.fingerprints();
         position = checkpoint.base() ? 0 : FingerprintPage.END;
@@ -51,6 +53,7 @@ final class CheckpointWriter {
     private Optional<HistoryChunk> part(int bytes, byte[] page) {
         try {
             var ids = new ByteArrayOutputStream();
+            if (part == 0) ids.writeBytes(opening);
             while (requests.hasNext() && ids.size() < bytes)
                 ids.writeBytes(requests.next().encode(since));
             byte[] chunk = rows.done() ? new byte[0] : rows.next(bytes);
@@ -70,6 +73,7 @@ final class CheckpointWriter {
 
     static void restoreRequestIds(HistoryChunk part, Replica replica, long nowMillis) {
         List<byte[]> sections = part.sections();
+        if (part.id().part() == 0) replica.idempotency.restoreOpening(sections.get(0), nowMillis);
         if (sections.size() == 2) {
             replica.idempotency.restoreReleased(sections.get(0), nowMillis);
             return;

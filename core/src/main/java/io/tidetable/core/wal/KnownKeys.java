@@ -47,12 +47,16 @@ final class KnownKeys {
         if (fingerprints.contains(fingerprint(update)))
             return Optional.of("this key was used for this row before, and its answer has expired" + ADVICE);
         long madeMillis = update.request.keyMillis();
-        if (madeMillis == 0 || madeMillis > IdempotencyTable.answersSinceMillis(context)) return Optional.empty();
+        if (isFromFastClock(update) && idempotency.hasLostUndatedKey(update.body, context))
+            return Optional.of(("this key is dated %s, ahead of the node's clock, and an erasure may have dropped such keys"
+                            + " from before the upgrade%s, and set the sender's clock right")
+                    .formatted(time(madeMillis), ADVICE));
+        if (madeMillis == 0 || madeMillis > idempotency.answersSinceMillis(context)) return Optional.empty();
         long since = idempotency.fingerprintsSinceMillis(update.body, context);
         if (madeMillis > since) return Optional.empty();
         return Optional.of("this key was made at %s, and keys are known only since %s%s"
                 .formatted(
-                        time(madeMillis), time(Math.min(since, IdempotencyTable.answersSinceMillis(context))), ADVICE));
+                        time(madeMillis), time(Math.min(since, idempotency.answersSinceMillis(context))), ADVICE));
     }
 
     /** The date that the key's fingerprint must have if it is an early key, which would outlast its answer as a new key. Otherwise 0. */
@@ -64,15 +68,19 @@ final class KnownKeys {
         return dateMillis > context.state().committedMillis() ? FingerprintPage.seconds(dateMillis) : 0;
     }
 
+    private boolean isFromFastClock(IncomingUpdate update) {
+        long dateMillis = 1000 * earlySeconds(update);
+        return dateMillis > 0 && dateMillis > context.host().wallMillis();
+    }
+
     /**
      * For a node without room for more early keys. Returns whether it has refused the update.
      *
      * @param idle whether no update waits for an epoch here. Batch time then stands still, until this update brings an epoch about.
      */
     boolean refuseIfEarly(IncomingUpdate update, boolean idle) {
-        long dateMillis = 1000 * earlySeconds(update);
-        boolean clockIsRight = dateMillis <= context.host().wallMillis();
-        if (dateMillis == 0 || (clockIsRight && idle)) return false;
+        boolean clockIsRight = !isFromFastClock(update);
+        if (earlySeconds(update) == 0 || (clockIsRight && idle)) return false;
         update.refuse(
                 clockIsRight ? Refusal.BUSY : Refusal.INVALID,
                 "this key is dated %s, far ahead of the cluster's time, %s, and the memory for such keys is full; %s"

@@ -86,7 +86,7 @@ class FingerprintsTest {
     void anErasureTakesItsRowsKeysAndLeavesTheirLastDate() {
         LongStream.range(0, 1000).forEach(key -> use(known, key));
 
-        known.forget(tag -> tag == tagOf(5));
+        known.forget(tag -> tag == tagOf(5), _ -> false);
         var loaded = new Fingerprints(memory);
         loaded.restore(known.page(0).bytes());
 

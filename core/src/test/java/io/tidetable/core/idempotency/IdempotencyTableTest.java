@@ -296,6 +296,26 @@ class IdempotencyTableTest {
                 .isPositive();
     }
 
+    @Test
+    void anErasureNotesThatItDropsAKeyFromTheLineageOf070ButSparesOneOfAnotherTable() {
+        long tag = RowTag.of("viewers", hash("alice"));
+        for (var kind : List.of(LogEntry.IdKind.UNDATED_KEY, LogEntry.IdKind.CALLERS_KEY)) {
+            IdempotencyTable replayed = idempotency();
+            replayed.add(applied(List.of(keyed(1, 5, kind))));
+            IdempotencyTable loaded = idempotency();
+            replayed.slices().forEach(slice -> loaded.restore(slice.encode(0)));
+            List<LogEntry> erasure = List.of(keyed(3, 6, LogEntry.IdKind.ERASURE));
+
+            loaded.add(IdempotencyTable.Applied.of(erasure, 0, catalog("videos")));
+            assertThat(loaded.fingerprints().contains(Fingerprints.of(7, 1))).isTrue();
+            loaded.add(applied(erasure));
+
+            assertThat(loaded.fingerprints().contains(Fingerprints.of(7, 1))).isFalse();
+            assertThat(loaded.fingerprints().knownSinceMillis(tag)).isPositive();
+            assertThat(loaded.fingerprints().hasLostUndatedKey(tag)).isEqualTo(kind == LogEntry.IdKind.UNDATED_KEY);
+        }
+    }
+
     /** Shows an open bug: the tag of a key that was used under 0.7.0 does not say that its row is a video, and no viewer. */
     @Test
     void expectedToFailAnErasureLeavesAReleasedKeyOfAnotherTable() {
