@@ -19,7 +19,7 @@ public interface Producer extends AutoCloseable {
 
     String stream();
 
-    /** An empty batch for this producer's source. Clear it after a send, and use it again. */
+    /** An empty batch for this producer's source, with the fields that the client knows by now. Clear it after a send, and use it again. */
     EventBatch newBatch();
 
     /** The offset of the next event to be sent. */

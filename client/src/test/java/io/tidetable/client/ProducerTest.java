@@ -1,5 +1,8 @@
 package io.tidetable.client;
 
+import io.tidetable.wire.FieldType;
+import io.tidetable.wire.Catalog;
+import java.util.ArrayList;
 import static io.tidetable.client.Futures.await;
 import static org.assertj.core.api.Assertions.*;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +19,24 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class ProducerTest extends ProducerFixture {
+    @Test
+    void aNewBatchHasTheFieldsOfADeployButStaysWithItsSource() {
+        Tidetable client = cluster.connect();
+        Producer producer = client.producer(options);
+        List<Catalog.Field> fields = new ArrayList<>(FakeCluster.EVENT_FIELDS);
+        fields.add(new Catalog.Field("tip", FieldType.INTEGER, 0, List.of(), Long.MIN_VALUE, false));
+        var grown = new Catalog.Source("events", fields, true);
+
+        cluster.catalog = new Catalog(2, cluster.catalog.tables(), List.of(grown));
+        await(client.refresh());
+        assertThat(producer.newBatch().source().fields()).isEqualTo(fields);
+
+        var replaced = new Catalog.Source("replaced:3:events", fields, true);
+        cluster.catalog = new Catalog(3, cluster.catalog.tables(), List.of(replaced, grown));
+        await(client.refresh());
+        assertThat(producer.newBatch().source().number()).isZero();
+    }
+
     @Test
     void afterAFailureAnotherNodeGetsWhatIsUncommittedAndMarksAreToldOnce() throws Exception {
         Producer producer = cluster.connect().producer(options);

@@ -136,6 +136,12 @@ public final class Topology {
         return find(sources, "source", name);
     }
 
+    /** That source with the fields that it has by now. One that has lost its name, or is withheld, stays as it was. */
+    public Schema latest(Schema source) {
+        Schema named = sources.getOrDefault(source.name(), source);
+        return named.number() == source.number() && !map.withheld().sources().contains(source.name()) ? named : source;
+    }
+
     /**
      * Only a source's number goes to the nodes, and another job's source may have the same number and field types.
      *

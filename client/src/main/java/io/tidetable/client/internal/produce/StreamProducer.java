@@ -54,7 +54,7 @@ public final class StreamProducer implements Producer {
 
     @Override
     public EventBatch newBatch() {
-        return new EventBatch(source);
+        return new EventBatch(dispatcher.view().topology().latest(source));
     }
 
     @Override
