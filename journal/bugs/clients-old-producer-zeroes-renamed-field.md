@@ -10,7 +10,7 @@ Found by a model testing the clients.
 
 **Elsewhere:** a producer that lacked a new choice field gave every event the first choice. It is now refused, as a post is.
 
-**Left:** a client of 0.7.0 does not say which fields it knows, so its events still get that first choice. A rename back to the older of two names that the job has read side by side looks just like the end of an added field. Refusing it would stop sound senders after a rollback.
+**Left:** a client of 0.7.0 does not say which fields it knows, so its events still get that first choice. It packs an event that gives the first choice to the same bytes, so a refusal would stop sound producers. A rename back to the older of two names that the job has read side by side looks just like the end of an added field. Refusing it would stop sound senders after a rollback.
 
 **Cost:** the node reads the batches of such senders once more.
 

@@ -1,5 +1,7 @@
 package io.tidetable.core.ingest;
 
+import java.util.EnumSet;
+import java.util.Set;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
@@ -19,6 +21,16 @@ import java.util.Optional;
 
 /** Refuses the new events of a sender that has missed a deploy, if the job would lose or misread them. */
 final class OutdatedBatches {
+    private static final Set<FieldType> NUMBERS = EnumSet.of(FieldType.INTEGER, FieldType.DOUBLE, FieldType.FLOATS);
+
+    /** What an event has in a field. */
+    private enum Value {
+        DEFAULT,
+        /** A text without a digit. */
+        WORD,
+        OTHER
+    }
+
     private OutdatedBatches() {}
 
     static Optional<Reply.Refused> refusal(Request.Produce batch, Catalog catalog) {
@@ -66,12 +78,17 @@ final class OutdatedBatches {
                 .toList();
         return unchecked.isEmpty()
                 ? Optional.empty()
-                : lostValue(batch.events(), fields, unchecked).map(rename -> rename.problem(fields));
+                : lostValue(batch.events(), fields, unchecked, packing.width() > 0).map(rename -> rename.problem(fields));
     }
 
-    /** The first rename for which some event has a value under the old name, and the default under the new one. */
-    private static Optional<Rename> lostValue(byte[] events, List<Catalog.Field> fields, List<Rename> renames) {
-        boolean[] hasValue = new boolean[fields.size()];
+    /**
+     * The first rename for which some event has a value under the old name, and the default under the new one.
+     *
+     * @param namesFields whether the sender says which fields it has given. A client of 0.7.0 does not, so its default may have been
+     *     given. Its old value then counts only if it could have been meant for the new field, and a word is no number.
+     */
+    private static Optional<Rename> lostValue(byte[] events, List<Catalog.Field> fields, List<Rename> renames, boolean namesFields) {
+        Value[] values = new Value[fields.size()];
         for (var all = new PackedReader(events, 0, events.length); all.hasMore(); ) {
             int from;
             try {
@@ -79,24 +96,36 @@ final class OutdatedBatches {
             } catch (MalformedException _) {
                 break; // The rest of the batch becomes a dead letter.
             }
-            if (!findValues(new PackedReader(events, from, all.position()), events, fields, hasValue)) continue;
-            for (Rename rename : renames)
-                if (hasValue[rename.dropped()] && !hasValue[rename.successor()]) return Optional.of(rename);
+            if (!findValues(new PackedReader(events, from, all.position()), events, fields, values)) continue;
+            for (Rename rename : renames) {
+                Value old = values[rename.dropped()];
+                if (old == Value.DEFAULT || values[rename.successor()] != Value.DEFAULT) continue;
+                if (namesFields || old != Value.WORD || !NUMBERS.contains(fields.get(rename.successor()).type()))
+                    return Optional.of(rename);
+            }
         }
         return Optional.empty();
     }
 
     /** A default packs to zeros, or is left off the end. Returns false for an event that will be a dead letter. */
-    private static boolean findValues(
-            PackedReader event, byte[] bytes, List<Catalog.Field> fields, boolean[] hasValue) {
-        Arrays.fill(hasValue, false);
+    private static boolean findValues(PackedReader event, byte[] bytes, List<Catalog.Field> fields, Value[] values) {
+        Arrays.fill(values, Value.DEFAULT);
         try {
-            for (int field = 0; field < hasValue.length && event.hasMore(); field++)
-                for (int back = event.skipValue(fields.get(field).type()); back > 0 && !hasValue[field]; back--)
-                    hasValue[field] = bytes[event.position() - back] != 0;
+            for (int field = 0; field < values.length && event.hasMore(); field++) {
+                FieldType type = fields.get(field).type();
+                if (type == FieldType.STRING) values[field] = ofText(bytes, event.skip(event.length()), event.position());
+                else
+                    for (int back = event.skipValue(type); back > 0 && values[field] == Value.DEFAULT; back--)
+                        if (bytes[event.position() - back] != 0) values[field] = Value.OTHER;
+            }
             return true;
         } catch (MalformedException _) {
             return false;
         }
+    }
+
+    private static Value ofText(byte[] bytes, int from, int to) {
+        for (int at = from; at < to; at++) if (bytes[at] >= '0' && bytes[at] <= '9') return Value.OTHER;
+        return from == to ? Value.DEFAULT : Value.WORD;
     }
 }

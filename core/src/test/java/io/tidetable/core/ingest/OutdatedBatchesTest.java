@@ -45,6 +45,27 @@ class OutdatedBatchesTest {
     }
 
     @Test
+    void aWordIsNoMisnamedNumberIfTheSenderMayHaveGivenThatNumberAsZero() {
+        var text = new Catalog.Field("old", FieldType.STRING, 20, List.of(), Long.MIN_VALUE, false);
+        var source = new Catalog.Source("plays", List.of(text, FIELDS.getLast()), true);
+        Catalog retyped = DroppedFields.noted(new Catalog(2, List.of(), List.of(source)), "plays", Set.of("new"))
+                .declaring(draft -> draft.firstWidths.put("plays", 1));
+        byte[] word = {3, 2, 'd', 'e'};
+        byte[] number = {3, 2, '$', '5'};
+
+        assertThat(refusal(retyped, Packing.UNKNOWN, word)).isEmpty();
+        assertThat(refusal(retyped, Packing.UNKNOWN, word, number)).isPresent();
+        assertThat(refusal(retyped, new Packing(0, 1, List.of(), List.of(0)), word)).isPresent();
+    }
+
+    /** A client of 0.7.0 packs such an event just as one that has only the old name. */
+    @Test
+    void expectedToFailAnEarlierClientMayGiveTheNewFieldAsZero() {
+        assertThatThrownBy(() -> assertThat(refusal(CATALOG, Packing.UNKNOWN, OLD)).isEmpty())
+                .isInstanceOf(AssertionError.class);
+    }
+
+    @Test
     void theNewFieldMayBeGivenAsNull() {
         assertThat(refusal(CATALOG, new Packing(0, 3, List.of(), List.of(0, 2)), OLD))
                 .isEmpty();
@@ -54,15 +75,25 @@ class OutdatedBatchesTest {
 
     @Test
     void aSenderThatLacksANewChoiceIsRefused() {
-        var type = new Catalog.Field("type", FieldType.CHOICE, 0, List.of("view", "like"), Long.MIN_VALUE, true);
-        var grown =
-                new Catalog(2, List.of(), List.of(new Catalog.Source("plays", List.of(FIELDS.getFirst(), type), true)));
+        Catalog grown = withNewChoice();
         assertThat(refusal(grown, new Packing(0, 1, List.of(), List.of(0)), OLD))
                 .get()
                 .asString()
                 .contains("'type' is missing");
         assertThat(refusal(grown, new Packing(0, 2, List.of(), List.of(0, 1)), OLD))
                 .isEmpty();
+    }
+
+    /** A client of 0.7.0 packs an event that has the first choice just as one that lacks the field. */
+    @Test
+    void expectedToFailSoIsAnEarlierClientThatLacksIt() {
+        assertThatThrownBy(() -> assertThat(refusal(withNewChoice(), Packing.UNKNOWN, OLD)).isPresent())
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private static Catalog withNewChoice() {
+        var type = new Catalog.Field("type", FieldType.CHOICE, 0, List.of("view", "like"), Long.MIN_VALUE, true);
+        return new Catalog(2, List.of(), List.of(new Catalog.Source("plays", List.of(FIELDS.getFirst(), type), true)));
     }
 
     /** They are just the events of a job that has dropped a field which it had added, from senders that never gave the first. */
