@@ -147,18 +147,42 @@ class BackupSeriesTest extends LedgerCluster {
         assertWhole(copy);
     }
 
+    @Test
+    void norDoesACopyBesideItThatHasTakenNoBackup() throws Exception {
+        Path above = Files.createDirectory(folder.resolve("neighbours"));
+        Path original = above.resolve("original");
+        Path copy = above.resolve("copy");
+        Files.createSymbolicLink(above.resolve("other-name"), original);
+        Files.createSymbolicLink(above.resolve("unreadable"), above.resolve("unreadable"));
+        Files.writeString(above.resolve("notes.txt"), "mine");
+        Path first = pruneAfterCopying(original, copy);
+        assertThat(first).doesNotExist();
+        assertWhole(copy);
+
+        Files.delete(copy.resolve("data"));
+        backUp(original, "--keep=1", "--full");
+        assertThat(original.toFile().list()).hasSize(2);
+    }
+
     /** Nothing tells the original of the copy. */
     @Test
-    void expectedToFailNorDoesACopyThatHasTakenNoBackup() throws Exception {
-        Path original = Files.createDirectory(folder.resolve("unaware"));
-        Files.createSymbolicLink(original.resolve("data"), Files.createDirectory(folder.resolve("its-disk")));
+    void expectedToFailNorDoesSuchACopyInAnotherFolder() throws Exception {
+        Path copy = Files.createDirectory(folder.resolve("far")).resolve("copy");
+        Path first = pruneAfterCopying(folder.resolve("unaware"), copy);
+        assertThatThrownBy(() -> assertThat(dataOf(first)).exists()).isInstanceOf(AssertionError.class);
+    }
+
+    /** Returns the backup that was copied, and then deleted in the original. */
+    private static Path pruneAfterCopying(Path original, Path copy) throws Exception {
+        Files.createSymbolicLink(
+                Files.createDirectory(original).resolve("data"), Files.createDirectory(Path.of(original + "-disk")));
         Path first = backUp(original);
-        assertThat(new ProcessBuilder("cp", "-a", original.toString(), original + "-copy")
+        assertThat(new ProcessBuilder("cp", "-a", original.toString(), copy.toString())
                         .start()
                         .waitFor())
                 .isZero();
         backUp(original, "--keep=1", "--full");
-        assertThatThrownBy(() -> assertThat(dataOf(first)).exists()).isInstanceOf(AssertionError.class);
+        return first;
     }
 
     @Test
@@ -184,6 +208,7 @@ class BackupSeriesTest extends LedgerCluster {
         backUp(place, "--keep=1", "--full");
         assertThat(old).doesNotExist();
         assertWhole(moved);
+        assertWhole(year);
         assertWhole(renamed);
     }
 

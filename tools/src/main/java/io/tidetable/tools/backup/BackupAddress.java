@@ -64,7 +64,7 @@ public record BackupAddress(BackupPlace place, Optional<String> backup) {
         BackupStore store = store();
         store.requireReachable();
         Optional<String> newest = new BackupSeries(store).newest();
-        if (newest.isPresent()) return new BackupAddress(place, newest);
+        if (newest.isPresent()) return new BackupAddress(place, newest).withItsData();
         // A backup without parts lies in the place itself. One with parts has been renamed.
         return BackupManifest.read(store).hasParts()
                 ? inPlaceAbove().orElse(this).withItsData()

@@ -1,5 +1,8 @@
 package io.tidetable.tools.backup;
 
+import java.nio.file.DirectoryStream;
+import java.util.TreeSet;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidetable.backup.store.BackupStore;
@@ -7,11 +10,13 @@ import io.tidetable.storage.io.Presence;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 
-/** The places that use one data folder through links. Each leaves its path in that folder before it writes a backup. */
+/**
+ * The places that use one data folder through links. Each leaves its path in that folder before it writes a backup. A copy of a
+ * place and its link leaves no such note, so it is found only if it lies beside the place.
+ */
 record DataSharers(Path place) {
     private static final String NOTE = "place-";
 
@@ -27,15 +32,32 @@ record DataSharers(Path place) {
     /** A note may have come along in a copy of the data folder, or have outlived its place. */
     List<BackupStore> others() throws IOException {
         BackupStore data = BackupStore.of(dataOf(place));
-        List<BackupStore> others = new ArrayList<>();
+        Set<Path> others = copiesBeside();
         for (String file : data.list()) {
             if (!isNote(file)) continue;
             Path other = Path.of(new String(data.read(file), UTF_8).replace("\0", ""));
-            if (Presence.attributes(dataOf(other)).isPresent()
-                    && Files.isSameFile(dataOf(other), dataOf(place))
-                    && !Files.isSameFile(other, place)) others.add(BackupStore.of(other));
+            if (sharesDataWith(other)) others.add(other);
         }
-        return others;
+        return others.stream().map(BackupStore::of).toList();
+    }
+
+    /** Whatever cannot be looked into is passed over, since it may be anybody's. */
+    private Set<Path> copiesBeside() throws IOException {
+        Set<Path> copies = new TreeSet<>();
+        Path above = place.toRealPath().getParent();
+        if (above == null || !Files.isSymbolicLink(dataOf(place)) || !Files.isReadable(above)) return copies;
+        try (DirectoryStream<Path> neighbours = Files.newDirectoryStream(above)) {
+            for (Path other : neighbours)
+                if (Files.isSymbolicLink(dataOf(other)) && Files.isDirectory(dataOf(other)) && sharesDataWith(other))
+                    copies.add(other);
+        }
+        return copies;
+    }
+
+    private boolean sharesDataWith(Path other) throws IOException {
+        return Presence.attributes(dataOf(other)).isPresent()
+                && Files.isSameFile(dataOf(other), dataOf(place))
+                && !Files.isSameFile(other, place);
     }
 
     private static Path dataOf(Path place) {
