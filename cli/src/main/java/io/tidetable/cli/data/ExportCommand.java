@@ -1,5 +1,10 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.view.Problem;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Catalog;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.Futures;
 import io.tidetable.cli.command.LocalPaths;
 import io.tidetable.cli.command.OneTableCommand;
 import io.tidetable.client.Snapshot;
@@ -34,6 +39,8 @@ public final class ExportCommand extends OneTableCommand {
     @Override
     public void run(Tidetable client) throws IOException {
         String name = client.table(table).name();
+        // A restore loads nothing into the tables that it has replaced.
+        if (!Catalog.isReplaced(name)) requireNoRestore(client);
         Path file = output;
         if (file == null) {
             // System.out would swallow a failed write, and a full disk would pass for a whole export.
@@ -54,6 +61,16 @@ public final class ExportCommand extends OneTableCommand {
                         .put("table", name)
                         .put("rows", written.rows)
                         .put("epoch", written.epoch));
+    }
+
+    private static void requireNoRestore(Tidetable client) throws IOException {
+        try {
+            if (Futures.await(client.status(client.jobId().name())).problemCodes().contains(Problem.Code.RESTORE))
+                throw new IOException("a restore has not finished, so the table is only partly there");
+        } catch (RefusedException e) {
+            // An account that may read only some tables gets no status.
+            if (e.reason() != Refusal.FORBIDDEN) throw e;
+        }
     }
 
     @Override

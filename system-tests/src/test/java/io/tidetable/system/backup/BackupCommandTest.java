@@ -190,6 +190,8 @@ class BackupCommandTest extends LedgerCluster {
                     .findFirst()
                     .orElseThrow();
             Path export = folder.resolve("replaced.jsonl");
+            assertThat(Run.on(target, "export", "totals", "-o", export).error()).contains("a restore has not finished");
+            assertThat(export).doesNotExist();
             Run.on(target, "export", replaced, "-o", export).json();
             assertThat(export).content().contains("\"likes\":1");
         }
