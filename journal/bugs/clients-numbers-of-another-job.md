@@ -8,6 +8,8 @@ Found by a model reading and testing the client.
 
 **Fix:** Any events for a named job count as mixing, so `advanceTo` then syncs each job before its next read. `client.table` fetches the map, once an interval at most.
 
+**No bug (read):** a named job's session takes any bare number as an epoch of its own job. `Session.advanceTo` and the manual ask for just that, and a number carries nothing by which to check it.
+
 **Cost:** That sync, in a client that sends to named jobs. One round trip an interval in `client.table`.
 
 **Test:** `ReadsPropertyTest`, `ClientsAcrossJobsTest`, `ReadTest.anIdleClientsSchemaFollowsADeploy`.
