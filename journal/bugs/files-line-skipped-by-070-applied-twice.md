@@ -10,6 +10,6 @@ Found by a model testing the running system.
 
 **Cost:** an interrupted run of 0.7.0 on a file that had grown cut its batches elsewhere, and needs `--assume-same` once.
 
-**What has no right answer:** a run with `--stream` that sends no event has no batch with which to commit what it skipped, since that stream's offset must count events. It says that a later run reads those lines again, and that they must not be sent from another file. And if a file of 0.7.0 is edited and then given `--same-as`, the old count of bytes no longer marks a line. All that follows the last event is then sent, as that flag says.
+**What has no right answer:** if a file of 0.7.0 is edited and then given `--same-as`, the old count of bytes no longer marks a line. All that follows the last event is then sent, as that flag says.
 
 **Test:** `SkippedLinesTest`. The script of this name ran 0.7.0's own command.

@@ -1,16 +1,16 @@
 package io.tidetable.client;
 
-import io.tidetable.wire.FieldType;
-import io.tidetable.wire.Catalog;
-import java.util.ArrayList;
 import static io.tidetable.client.Futures.await;
 import static org.assertj.core.api.Assertions.*;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;

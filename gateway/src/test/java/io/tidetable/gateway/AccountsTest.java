@@ -61,7 +61,7 @@ class AccountsTest {
         Account first = accounts.authenticate("moderator", moderator).orElseThrow();
 
         assertThat(accounts.nextOwner(first, "file-0a1b-0", "")).contains("moderator");
-        for (String list : Set.of("file-firsts-0", "file-first-0a1b", "file-path-0a1b"))
+        for (String list : Set.of("file-firsts-0", "file-first-0a1b", "file-path-0a1b", "may#skipped-lines"))
             assertThat(accounts.nextOwner(first, list, "")).contains("");
     }
 

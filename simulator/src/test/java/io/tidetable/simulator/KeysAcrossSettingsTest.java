@@ -1,16 +1,16 @@
 package io.tidetable.simulator;
 
-import java.util.List;
-import io.tidetable.wire.frame.FingerprintPage;
-import io.tidetable.wire.UsedKeys;
-import io.tidetable.wire.RowUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.config.Tuning;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.UsedKeys;
+import io.tidetable.wire.frame.FingerprintPage;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -66,8 +66,11 @@ class KeysAcrossSettingsTest extends SmallEpochs {
 
         for (int key = 1; key <= 20; key++) {
             runFor(LIFETIME.dividedBy(10));
-            if (send(update) instanceof Reply.Saved saved) assertThat(saved.position()).isEqualTo(position);
-            if (key > 15) assertThat(send(LateRetriesTest.update(key, state.committedMillis()))).isInstanceOf(Reply.Saved.class);
+            if (send(update) instanceof Reply.Saved saved)
+                assertThat(saved.position()).isEqualTo(position);
+            if (key > 15)
+                assertThat(send(LateRetriesTest.update(key, state.committedMillis())))
+                        .isInstanceOf(Reply.Saved.class);
         }
         LateRetriesTest.assertExpired(send(update));
     }

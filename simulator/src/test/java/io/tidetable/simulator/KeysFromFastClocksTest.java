@@ -1,16 +1,16 @@
 package io.tidetable.simulator;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tidetable.core.idempotency.RowTag;
-import io.tidetable.wire.frame.FingerprintPage;
-import io.tidetable.wire.UsedKeys;
-import io.tidetable.core.wal.RequestId;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidetable.core.idempotency.RowTag;
+import io.tidetable.core.wal.RequestId;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.UsedKeys;
+import io.tidetable.wire.frame.FingerprintPage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -192,7 +192,9 @@ class KeysFromFastClocksTest extends SmallEpochs {
                 RequestId.of(update, "").fingerprint(),
                 FingerprintPage.seconds(state.committedMillis()),
                 RowTag.inAnyTable(RowUpdate.keyHash(update.body())));
-        answer(owner(partition(ACCOUNT)), new Request.RestoreKeys(0, new UsedKeys(partition(ACCOUNT), List.of(), page)));
+        answer(
+                owner(partition(ACCOUNT)),
+                new Request.RestoreKeys(0, new UsedKeys(partition(ACCOUNT), List.of(), page)));
         erase();
         for (int event = 1; event < 60; event++) answer(leader(), move(event));
     }

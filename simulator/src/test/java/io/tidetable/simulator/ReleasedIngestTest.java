@@ -25,11 +25,13 @@ class ReleasedIngestTest extends Script {
                         Reply.Refused.class,
                         refused -> assertThat(refused.message()).contains("'ingest'", "upgrade the command"));
         assertThat(askAs060("may")).isInstanceOf(Reply.Committed.class);
-        assertThat(answer(leader(), emptyBatch(BY_CONTENT, 0, StreamState.NONE))).isInstanceOf(Reply.Committed.class);
+        assertThat(answer(leader(), emptyBatch(BY_CONTENT, 0, StreamState.NONE)))
+                .isInstanceOf(Reply.Committed.class);
     }
 
     private Request.Produce emptyBatch(String stream, long offsets, StreamState after) {
-        return new Request.Produce(0, 0, move(0).source(), stream, 0, offsets, 0, new byte[0], 0, after, move(0).options());
+        return new Request.Produce(
+                0, 0, move(0).source(), stream, 0, offsets, 0, new byte[0], 0, after, move(0).options());
     }
 
     private Reply askAs060(String stream) {

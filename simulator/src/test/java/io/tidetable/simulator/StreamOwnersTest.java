@@ -8,6 +8,7 @@ import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.batch.StreamNotes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -52,6 +53,15 @@ class StreamOwnersTest extends Script {
 
         assertForbidden(send("eve", move(1)));
         assertThat(stream().checksumsAt(state.committed()).owner()).isEqualTo("ann");
+    }
+
+    @Test
+    void onlyAStreamsOwnerMayWriteItsNote() {
+        send("ann", move(0));
+        var note = new Request.Produce(
+                0, 0, move(0).source(), StreamNotes.noteOf("s").orElseThrow(), 0, 1, 0, new byte[0]);
+        assertForbidden(send("eve", note));
+        assertThat(send("ann", note)).isInstanceOf(Reply.Committed.class);
     }
 
     private StreamPosition stream() {

@@ -1,16 +1,16 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.wire.view.Problem;
-import io.tidetable.wire.Refusal;
-import io.tidetable.wire.Catalog;
-import io.tidetable.client.RefusedException;
-import io.tidetable.client.Futures;
 import io.tidetable.cli.command.LocalPaths;
 import io.tidetable.cli.command.OneTableCommand;
+import io.tidetable.client.Futures;
+import io.tidetable.client.RefusedException;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.tools.export.TableExport;
 import io.tidetable.tools.text.JsonObjects;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.view.Problem;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -65,7 +65,9 @@ public final class ExportCommand extends OneTableCommand {
 
     private static void requireNoRestore(Tidetable client) throws IOException {
         try {
-            if (Futures.await(client.status(client.jobId().name())).problemCodes().contains(Problem.Code.RESTORE))
+            if (Futures.await(client.status(client.jobId().name()))
+                    .problemCodes()
+                    .contains(Problem.Code.RESTORE))
                 throw new IOException("a restore has not finished, so the table is only partly there");
         } catch (RefusedException e) {
             // An account that may read only some tables gets no status.

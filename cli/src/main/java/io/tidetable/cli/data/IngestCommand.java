@@ -14,14 +14,13 @@ import io.tidetable.tools.ingest.EventInput;
 import io.tidetable.tools.ingest.EventSender;
 import io.tidetable.tools.ingest.FileStreams;
 import io.tidetable.tools.ingest.MissingFields;
+import io.tidetable.tools.ingest.NamedStream;
 import io.tidetable.tools.ingest.NewEvents;
 import io.tidetable.tools.ingest.Overtaken;
 import io.tidetable.tools.ingest.Rereadable;
 import io.tidetable.tools.ingest.Resumption;
 import io.tidetable.tools.ingest.SkippedLines;
 import io.tidetable.tools.ingest.Start;
-import io.tidetable.tools.ingest.Survey;
-import io.tidetable.tools.ingest.stream.FileState;
 import io.tidetable.tools.input.Extent;
 import io.tidetable.tools.input.Input;
 import io.tidetable.tools.input.Remarks;
@@ -110,8 +109,9 @@ public final class IngestCommand extends OneJobCommand {
         if (!client.source(source).job().orElseThrow().equals(client.jobId()))
             throw new IllegalArgumentException("job '%s' does not read the source '%s'"
                     .formatted(client.jobId().name(), source));
-        Reply.StreamOffset named = stream == null ? null : Futures.await(client.stream(source, stream));
-        try (Rereadable copy = Rereadable.of(file, named == null || named.nextOffset() > 0)) {
+        NamedStream named = stream == null ? null : NamedStream.read(client, source, stream);
+        try (Rereadable copy =
+                Rereadable.of(file, named == null || named.position().nextOffset() > 0)) {
             var input = new EventInput(format, file, copy.file(), Extent.whole(streamName != null && !finished));
             for (int readings = 1; ; readings++) {
                 try {
@@ -124,18 +124,18 @@ public final class IngestCommand extends OneJobCommand {
                     if (hasSent) throw cutShort(e, stream);
                     throw e;
                 }
-                if (stream != null) named = Futures.await(client.stream(source, stream));
+                if (stream != null) named = NamedStream.read(client, source, stream);
             }
         }
     }
 
     /** @param named the stream, unless it is to be found by the file's path and bytes */
-    private void ingest(Tidetable client, Schema source, EventInput input, Reply.@Nullable StreamOffset named)
+    private void ingest(Tidetable client, Schema source, EventInput input, @Nullable NamedStream named)
             throws IOException {
         Resumption.Trust trust = assumeSame ? Resumption.Trust.ASSUMED : Resumption.Trust.NONE;
         FileStreams streams = null;
         FileStreams.Found found;
-        if (named != null) found = new FileStreams.Found(startIn(named, client, source, input, trust), false, "");
+        if (named != null) found = new FileStreams.Found(named.start(client, source, input, trust), false, "");
         else {
             streams = new FileStreams(client, source, input, sameAs);
             found = streams.find(sameAs, applyWhole, trust);
@@ -160,16 +160,15 @@ public final class IngestCommand extends OneJobCommand {
                         "mend its name, or use --column FIELD=NAME");
             if (anyNew && streams != null && !applyWhole) streams.refuseHeldFile(events);
             if (!found.remark().isEmpty()) remark(found.remark());
-            // A named stream's offset must count its events, so only a file's stream can take a state without any.
-            boolean adopts = streams != null
-                    && start.offset() > 0
-                    && !start.isPastAll()
-                    && (found.adopted() || settles || remarks.skipped() > 0);
+            boolean adopts =
+                    start.offset() > 0 && !start.isPastAll() && (found.adopted() || settles || remarks.skipped() > 0);
             if (streams != null && (anyNew || adopts)) streams.record(start, events.firstEvent());
             var sender = new EventSender(client, events, acceptLate, acceptLeap);
+            Optional<Reply.StreamOffset> note = Optional.ofNullable(named).flatMap(NamedStream::note);
             hasSent |= anyNew;
             if (anyNew) sender.send();
-            else if (adopts) sender.sendStateAlone();
+            else if (adopts && named == null) sender.sendStateAlone();
+            else if (adopts && note.isPresent()) sender.sendStateTo(note.get());
             else if (remarks.skipped() > 0)
                 remark(
                         "no event was sent with the skipped lines, so a later run reads them again: do not also send them"
@@ -177,19 +176,6 @@ public final class IngestCommand extends OneJobCommand {
             if (skipped.readable() > 0 && !settles) throw skipped.failure(spool.records());
             summarize(start, spool.records(), remarks);
         }
-    }
-
-    private static Start startIn(
-            Reply.StreamOffset stream, Tidetable client, Schema source, EventInput input, Resumption.Trust trust)
-            throws IOException {
-        if (stream.nextOffset() == 0) return Start.ofNew(stream.stream());
-        Optional<FileState> state = FileState.of(stream);
-        if (state.isPresent()) {
-            Survey survey = new Survey(stream.stream(), state.get());
-            Survey.take(List.of(survey), input, source);
-            if (survey.isSameFile()) return survey.start();
-        }
-        return new Resumption(client, source, input, stream.stream(), stream.nextOffset()).find(trust);
     }
 
     private IOException cutShort(Exception cause, @Nullable String stream) {

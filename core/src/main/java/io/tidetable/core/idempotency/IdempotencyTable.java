@@ -212,7 +212,8 @@ public final class IdempotencyTable {
     public boolean hasLostUndatedKey(RowUpdateReader update, Context context) {
         return fingerprints.hasErasureMarks()
                 && (fingerprints.hasLostUndatedKey(RowTag.inAnyTable(update.keyHash()))
-                        || fingerprints.hasLostUndatedKey(RowTag.of(update, context.state().job().catalog())));
+                        || fingerprints.hasLostUndatedKey(
+                                RowTag.of(update, context.state().job().catalog())));
     }
 
     private long withAnswers(long since, Context context) {
@@ -235,7 +236,13 @@ public final class IdempotencyTable {
      * @param erasedUndated the tags of the keys that 0.7.0 took for those rows
      * @param runExpires the latest expiry if the ids can be kept as one run, or else 0
      */
-    public record Applied(long[] entries, long timeMillis, List<byte[]> restored, List<Long> erased, List<Long> erasedUndated, long runExpires) {
+    public record Applied(
+            long[] entries,
+            long timeMillis,
+            List<byte[]> restored,
+            List<Long> erased,
+            List<Long> erasedUndated,
+            long runExpires) {
         public static Applied of(List<LogEntry> updates, long timeMillis, Catalog catalog) {
             return IdEntries.of(FlatEntries.of(updates), timeMillis, catalog);
         }

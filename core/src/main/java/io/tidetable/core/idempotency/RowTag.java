@@ -79,7 +79,8 @@ public final class RowTag {
     /** The tags of keys from 0.7.0 that an erasure of that row removes. */
     static LongStream undatedErasedWith(RowUpdateReader update, Catalog catalog) {
         return LongStream.concat(
-                LongStream.of(inAnyTable(update.keyHash())), erasedWith(update, catalog).map(RowTag::undated));
+                LongStream.of(inAnyTable(update.keyHash())),
+                erasedWith(update, catalog).map(RowTag::undated));
     }
 
     /** The tags of other keys that it removes. They include the key's tags in dropped tables, which no erasure can name. */

@@ -17,6 +17,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.batch.StreamNotes;
 import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.view.Problem;
 import java.util.LinkedHashMap;
@@ -92,7 +93,11 @@ public final class IngestService {
         restored.ifPresent(backup ->
                 submission.restored = backup.checksums().stream().map(Span::of).toList());
         submission.restoredOwner = restored.map(Reply.StreamChecksums::owner);
-        boolean isOwners = submission.nextOwner(position.owner()).isPresent();
+        String owner = StreamNotes.subjectOf(request.stream())
+                .map(subject -> state.stream(new StreamId(request.source(), subject)))
+                .orElse(position)
+                .owner();
+        boolean isOwners = submission.nextOwner(owner).isPresent();
         if (!isOwners && request.to() > Math.max(request.from(), position.next())) {
             caller.reply(submission.notOwners());
             return;

@@ -1,7 +1,5 @@
 package io.tidetable.core.ingest;
 
-import java.util.EnumSet;
-import java.util.Set;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
@@ -16,8 +14,10 @@ import io.tidetable.wire.catalog.DroppedFields;
 import io.tidetable.wire.catalog.Rename;
 import io.tidetable.wire.codec.MalformedException;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Refuses the new events of a sender that has missed a deploy, if the job would lose or misread them. */
 final class OutdatedBatches {
@@ -78,7 +78,8 @@ final class OutdatedBatches {
                 .toList();
         return unchecked.isEmpty()
                 ? Optional.empty()
-                : lostValue(batch.events(), fields, unchecked, packing.width() > 0).map(rename -> rename.problem(fields));
+                : lostValue(batch.events(), fields, unchecked, packing.width() > 0)
+                        .map(rename -> rename.problem(fields));
     }
 
     /**
@@ -87,7 +88,8 @@ final class OutdatedBatches {
      * @param namesFields whether the sender says which fields it has given. A client of 0.7.0 does not, so its default may have been
      *     given. Its old value then counts only if it could have been meant for the new field, and a word is no number.
      */
-    private static Optional<Rename> lostValue(byte[] events, List<Catalog.Field> fields, List<Rename> renames, boolean namesFields) {
+    private static Optional<Rename> lostValue(
+            byte[] events, List<Catalog.Field> fields, List<Rename> renames, boolean namesFields) {
         Value[] values = new Value[fields.size()];
         for (var all = new PackedReader(events, 0, events.length); all.hasMore(); ) {
             int from;
@@ -100,8 +102,9 @@ final class OutdatedBatches {
             for (Rename rename : renames) {
                 Value old = values[rename.dropped()];
                 if (old == Value.DEFAULT || values[rename.successor()] != Value.DEFAULT) continue;
-                if (namesFields || old != Value.WORD || !NUMBERS.contains(fields.get(rename.successor()).type()))
-                    return Optional.of(rename);
+                if (namesFields
+                        || old != Value.WORD
+                        || !NUMBERS.contains(fields.get(rename.successor()).type())) return Optional.of(rename);
             }
         }
         return Optional.empty();
@@ -113,7 +116,8 @@ final class OutdatedBatches {
         try {
             for (int field = 0; field < values.length && event.hasMore(); field++) {
                 FieldType type = fields.get(field).type();
-                if (type == FieldType.STRING) values[field] = ofText(bytes, event.skip(event.length()), event.position());
+                if (type == FieldType.STRING)
+                    values[field] = ofText(bytes, event.skip(event.length()), event.position());
                 else
                     for (int back = event.skipValue(type); back > 0 && values[field] == Value.DEFAULT; back--)
                         if (bytes[event.position() - back] != 0) values[field] = Value.OTHER;

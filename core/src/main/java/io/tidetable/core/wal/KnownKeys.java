@@ -48,15 +48,15 @@ final class KnownKeys {
             return Optional.of("this key was used for this row before, and its answer has expired" + ADVICE);
         long madeMillis = update.request.keyMillis();
         if (isFromFastClock(update) && idempotency.hasLostUndatedKey(update.body, context))
-            return Optional.of(("this key is dated %s, ahead of the node's clock, and an erasure may have dropped such keys"
-                            + " from before the upgrade%s, and set the sender's clock right")
-                    .formatted(time(madeMillis), ADVICE));
+            return Optional.of(
+                    ("this key is dated %s, ahead of the node's clock, and an erasure may have dropped such keys"
+                                    + " from before the upgrade%s, and set the sender's clock right")
+                            .formatted(time(madeMillis), ADVICE));
         if (madeMillis == 0 || madeMillis > idempotency.answersSinceMillis(context)) return Optional.empty();
         long since = idempotency.fingerprintsSinceMillis(update.body, context);
         if (madeMillis > since) return Optional.empty();
         return Optional.of("this key was made at %s, and keys are known only since %s%s"
-                .formatted(
-                        time(madeMillis), time(Math.min(since, idempotency.answersSinceMillis(context))), ADVICE));
+                .formatted(time(madeMillis), time(Math.min(since, idempotency.answersSinceMillis(context))), ADVICE));
     }
 
     /** The date that the key's fingerprint must have if it is an early key, which would outlast its answer as a new key. Otherwise 0. */

@@ -55,13 +55,15 @@ class OutdatedBatchesTest {
 
         assertThat(refusal(retyped, Packing.UNKNOWN, word)).isEmpty();
         assertThat(refusal(retyped, Packing.UNKNOWN, word, number)).isPresent();
-        assertThat(refusal(retyped, new Packing(0, 1, List.of(), List.of(0)), word)).isPresent();
+        assertThat(refusal(retyped, new Packing(0, 1, List.of(), List.of(0)), word))
+                .isPresent();
     }
 
     /** A client of 0.7.0 packs such an event just as one that has only the old name. */
     @Test
     void expectedToFailAnEarlierClientMayGiveTheNewFieldAsZero() {
-        assertThatThrownBy(() -> assertThat(refusal(CATALOG, Packing.UNKNOWN, OLD)).isEmpty())
+        assertThatThrownBy(
+                        () -> assertThat(refusal(CATALOG, Packing.UNKNOWN, OLD)).isEmpty())
                 .isInstanceOf(AssertionError.class);
     }
 
@@ -87,7 +89,8 @@ class OutdatedBatchesTest {
     /** A client of 0.7.0 packs an event that has the first choice just as one that lacks the field. */
     @Test
     void expectedToFailSoIsAnEarlierClientThatLacksIt() {
-        assertThatThrownBy(() -> assertThat(refusal(withNewChoice(), Packing.UNKNOWN, OLD)).isPresent())
+        assertThatThrownBy(() -> assertThat(refusal(withNewChoice(), Packing.UNKNOWN, OLD))
+                        .isPresent())
                 .isInstanceOf(AssertionError.class);
     }
 

@@ -1,6 +1,7 @@
 package io.tidetable.net.auth;
 
 import io.netty.channel.Channel;
+import io.tidetable.wire.batch.StreamNotes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -124,6 +125,7 @@ public final class Accounts {
         boolean claims = entries.containsKey(caller.name())
                 && !builtIn.containsKey(caller.name())
                 && !FILE_INDEX.matcher(stream).lookingAt()
+                && StreamNotes.subjectOf(stream).isEmpty()
                 && Right.alsoNeededFor("", stream).isEmpty();
         return Optional.of(claims ? caller.name() : owner);
     }

@@ -186,16 +186,37 @@ class EditedFilesTest extends LedgerCluster {
         assertThatThrownBy(() -> assertThat(sum).isEqualTo(210)).isInstanceOf(AssertionError.class);
     }
 
-    /** A named stream takes a state only together with events. */
     @Test
-    void expectedToFailANamedStreamRemembersALineThatWasSkippedWithoutAnEvent() throws IOException {
+    void aNamedStreamRemembersLinesThatWereSkippedWithoutAnEvent() throws IOException {
         Path log = file(csv("alone", 1, 1));
         run("ingest", log, "--stream", "alone").json();
-        Files.write(log, "alone,100,caf\u00e9\n".getBytes(ISO_8859_1), APPEND);
-        run("ingest", log, "--stream", "alone", "--skip-bad-lines").json();
-        run("ingest", log, "--stream", "alone", "--encoding", "latin1");
-        long sum = sum("alone");
-        assertThatThrownBy(() -> assertThat(sum).isOne()).isInstanceOf(AssertionError.class);
+        for (int line = 0; line < 2; line++) {
+            Files.write(log, "alone,100,caf\u00e9\n".getBytes(ISO_8859_1), APPEND);
+            assertThat(applied(log, "--stream", "alone", "--skip-bad-lines")).isZero();
+        }
+        assertThat(run("ingest", log, "--stream", "alone", "--encoding", "latin1")
+                        .error())
+                .contains("skipped 2 bad lines that can be read");
+        assertThat(applied(log, "--stream", "alone", "--encoding", "latin1", "--assume-same"))
+                .isZero();
+        for (int amount = 2; amount <= 3; amount++) {
+            Files.writeString(log, rows("alone", amount, amount), APPEND);
+            assertThat(applied(log, "--stream", "alone", "--encoding", "latin1"))
+                    .isOne();
+        }
+        assertThat(applied(file(csv("alone", 1, 4)), "--stream", "alone")).isOne();
+        assertThat(sum("alone")).isEqualTo(10);
+    }
+
+    /** A first try with the wrong options leaves just the same state, and its lines must then be sent. */
+    @Test
+    void expectedToFailSoDoesOneThatHasNoEventYet() throws IOException {
+        Path log = file((HEADER + "never,100,caf\u00e9\n").getBytes(ISO_8859_1));
+        run("ingest", log, "--stream", "never", "--skip-bad-lines").json();
+        run("ingest", file(csv("never", 100, 100))).json();
+        run("ingest", log, "--stream", "never", "--encoding", "latin1");
+        long sum = sum("never");
+        assertThatThrownBy(() -> assertThat(sum).isEqualTo(100)).isInstanceOf(AssertionError.class);
     }
 
     @Test

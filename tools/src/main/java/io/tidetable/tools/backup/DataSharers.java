@@ -1,16 +1,16 @@
 package io.tidetable.tools.backup;
 
-import java.nio.file.DirectoryStream;
-import java.util.TreeSet;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.storage.io.Presence;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 
 /**

@@ -13,7 +13,9 @@ import io.tidetable.tools.input.StreamWriter;
 import io.tidetable.tools.text.Progress;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.RefusalDetail;
+import io.tidetable.wire.Reply;
 import io.tidetable.wire.batch.BatchKind;
+import io.tidetable.wire.batch.StreamState;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -68,10 +70,20 @@ public record EventSender(Tidetable client, NewEvents events, boolean acceptsLat
     public void sendStateAlone() throws Overtaken {
         Start start = events.start();
         long to = start.offset() + OFFSETS_OF_A_STATE;
-        var state = events.stateAt(to, start.after());
+        sendState(start.stream(), start.offset(), to, events.stateAt(to, start.after()));
+    }
+
+    /** The same for a {@link NamedStream}, whose own offset must count events. */
+    public void sendStateTo(Reply.StreamOffset note) throws Overtaken {
+        Start start = events.start();
+        sendState(
+                note.stream(), note.nextOffset(), note.nextOffset() + 1, events.stateAt(start.offset(), start.after()));
+    }
+
+    private void sendState(String stream, long from, long to, StreamState state) throws Overtaken {
         try {
             var none = new EventBatch(events.spool().source());
-            if (Futures.await(client.send(start.stream(), start.offset(), to, none, state))
+            if (Futures.await(client.send(stream, from, to, none, state))
                     .state()
                     .equals(state)) return;
         } catch (ConflictException | OverlapException _) {
