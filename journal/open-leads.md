@@ -5,7 +5,7 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 ## Possible loss or wrong answers, only read
 
 - Two restores of one backup repeat records in Kafka if both sinks are given a start before either has written. A restored sink without the right to the original transactional id cannot stop the first cluster's sink. Brokers before 3.1 can hide that a topic was made anew.
-- Two rival pumps may make a follower look fresh for an epoch. A feed that is deployed during a pending erasure may bring the key back.
+- Two rival pumps may make a follower look fresh for an epoch.
 - A table that had the name of one of `main`'s `SOURCE_time` tables before the upgrade stays hidden.
 - A listing's cursor of another job passes by a chance of 1 in 5,000, since its 53 bits have no room for the job.
 - Records in backups of 0.7.0, and `Row.values()`, give a dropped output field's default.
