@@ -121,6 +121,9 @@ class KeysFromFastClocksTest extends SmallEpochs {
             answer(leader(), move(event));
         }
         LateRetriesTest.assertExpired(add(madeMillis));
+        assertThat(countNow())
+                .as("42 events and the two updates that were taken")
+                .isEqualTo(44);
         assertThat(add(3, state.committedMillis() + leadMillis)).isInstanceOf(Reply.Saved.class);
     }
 

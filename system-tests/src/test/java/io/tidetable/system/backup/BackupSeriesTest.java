@@ -135,10 +135,7 @@ class BackupSeriesTest extends LedgerCluster {
         Path disk = Files.move(original.resolve("data"), folder.resolve("disk-of-both"));
         Files.createSymbolicLink(original.resolve("data"), disk);
         Path copy = folder.resolve("copy");
-        assertThat(new ProcessBuilder("cp", "-a", original.toString(), copy.toString())
-                        .start()
-                        .waitFor())
-                .isZero();
+        copy(original, copy);
 
         backUp(copy, "--keep=1", "--full");
         assertWhole(first);
@@ -177,12 +174,16 @@ class BackupSeriesTest extends LedgerCluster {
         Files.createSymbolicLink(
                 Files.createDirectory(original).resolve("data"), Files.createDirectory(Path.of(original + "-disk")));
         Path first = backUp(original);
-        assertThat(new ProcessBuilder("cp", "-a", original.toString(), copy.toString())
+        copy(original, copy);
+        backUp(original, "--keep=1", "--full");
+        return first;
+    }
+
+    private static void copy(Path from, Path to) throws Exception {
+        assertThat(new ProcessBuilder("cp", "-a", from.toString(), to.toString())
                         .start()
                         .waitFor())
                 .isZero();
-        backUp(original, "--keep=1", "--full");
-        return first;
     }
 
     @Test
@@ -194,6 +195,34 @@ class BackupSeriesTest extends LedgerCluster {
         Path guests = backUp(guest);
         backUp(host, "--keep=1");
         assertWhole(guests);
+
+        Path moved =
+                Files.move(guest, Files.createDirectory(folder.resolve("attic")).resolve("guest"));
+        Path last = backUp(host, "--full");
+        backUp(host, "--keep=1", "--full");
+        assertWhole(moved);
+        assertThat(dataOf(last)).doesNotExist();
+    }
+
+    @Test
+    void aRenamedPlaceKeepsTheFilesThatItReusesFromItsNeighbour() throws Exception {
+        Path host = folder.resolve("lender");
+        Path first = backUp(host);
+        Path guest = Files.createDirectory(folder.resolve("borrower"));
+        Files.createSymbolicLink(guest.resolve("data"), host.resolve("data"));
+        Files.move(first, guest.resolve(first.getFileName()));
+        backUp(guest);
+        Path renamed = Files.move(guest, folder.resolve("borrower-2026"));
+        copy(renamed.resolve(first.getFileName()), first);
+        backUp(host, "--keep=1", "--full");
+        assertWhole(renamed);
+
+        Path alone = folder.resolve("lender-copy");
+        copy(host, alone);
+        backUp(alone);
+        assertThat(dataOf(alone.resolve(first.getFileName())))
+                .as("what a copy of the data folder does not need")
+                .doesNotExist();
     }
 
     @Test

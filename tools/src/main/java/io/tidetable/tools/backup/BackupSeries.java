@@ -145,7 +145,8 @@ record BackupSeries(BackupStore store) {
     }
 
     boolean hasLinkedData() throws IOException {
-        return store.list().contains(DATA_LINK);
+        Optional<Path> place = store.localPath();
+        return place.isPresent() && new DataSharers(place.get()).isLinked();
     }
 
     boolean hasData() throws IOException {
