@@ -3,6 +3,7 @@ package io.tidetable.kafka.sink;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
+import io.tidetable.client.OutputRecord;
 import io.tidetable.client.OutputSlices;
 import io.tidetable.client.Row;
 import io.tidetable.client.Schema;
@@ -15,10 +16,13 @@ import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.catalog.OutputFields;
 import io.tidetable.wire.catalog.Predecessor;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +85,43 @@ record Inheritance(
         return handover(topic, committed).filter(Handover::isPastBackup).isPresent();
     }
 
-    private record Handover(OutputCursor cursor, boolean isPastBackup) {}
+    /**
+     * The backup's records that became dead letters of that sink only after the backup, each alone on a page. Its cursor has passed them.
+     *
+     * @param letters gives the records of this cluster's dead letters
+     */
+    List<OutputPage> refusedSinceBackup(
+            String topic,
+            BiFunction<Predecessor, String, Optional<SinkProgress>> committed,
+            Supplier<List<RefusedRecord>> letters) {
+        List<RefusedRecord> refused = new ArrayList<>(
+                handover(topic, committed).map(Handover::refused).orElse(List.of()));
+        if (refused.isEmpty()) return List.of();
+        List<RefusedRecord> kept = new ArrayList<>(letters.get());
+        List<OutputPage> found = new ArrayList<>();
+        for (long epoch : refused.stream().map(RefusedRecord::epoch).distinct().toList())
+            for (Predecessor each : predecessors)
+                found.addAll(find(each, epoch, record -> refused.remove(record) && !kept.remove(record)));
+        return found;
+    }
+
+    private List<OutputPage> find(Predecessor in, long epoch, Predicate<RefusedRecord> wanted) {
+        List<OutputPage> found = new ArrayList<>();
+        OutputCursor cursor = bound(OutputCursor.fromEpoch(epoch), in.cluster());
+        while (epoch <= in.epoch() && cursor.cluster() == in.cluster() && cursor.completeEpoch() < epoch) {
+            OutputPage page = read(cursor, OutputPage.MOST_RECORDS);
+            for (int i = 0; i < page.records().size(); i++) {
+                OutputRecord record = page.records().get(i);
+                if (record.epoch() == epoch && wanted.test(RefusedRecord.of(record)))
+                    found.add(new OutputPage(
+                            List.of(record), Optional.empty(), page.first(i + 1).next(), 0, false));
+            }
+            cursor = page.next();
+        }
+        return found;
+    }
+
+    private record Handover(OutputCursor cursor, boolean isPastBackup, List<RefusedRecord> refused) {}
 
     private Optional<Handover> handover(
             String topic, BiFunction<Predecessor, String, Optional<SinkProgress>> committed) {
@@ -99,11 +139,12 @@ record Inheritance(
             if (found == null) continue;
             OutputCursor cursor =
                     found.cursor().cluster() == 0 ? bound(found.cursor(), each.cluster()) : found.cursor();
-            if (covers(cursor)) return Optional.of(new Handover(cursor, isTheirTopic && isPastBackup(cursor)));
+            if (covers(cursor))
+                return Optional.of(new Handover(cursor, isTheirTopic && isPastBackup(cursor), found.refused()));
             // A cluster that was restored from that predecessor has gone on to records of its own.
             boolean repeats =
                     cursor.cluster() != cluster && committed.apply(each, topic).isPresent();
-            return Optional.of(new Handover(firstAfter(place), repeats));
+            return Optional.of(new Handover(firstAfter(place), repeats, List.of()));
         }
         return Optional.empty();
     }

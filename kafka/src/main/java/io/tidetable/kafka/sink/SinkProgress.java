@@ -2,11 +2,15 @@ package io.tidetable.kafka.sink;
 
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
+import io.tidetable.client.OutputRecord;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -17,15 +21,26 @@ import org.jspecify.annotations.Nullable;
  * @param missedMore whether there were others, whose number is unknown
  * @param restoredFrom the cluster whose backup the sink's had been restored from when the sink began, or 0
  * @param resentLetter the key of a dead letter whose record has been written, and which may not have been deleted yet; or empty
+ * @param refused the newest records that became dead letters and have not been resent. A backup may have such a record, and lack its letter.
  */
 record SinkProgress(
-        OutputCursor cursor, long missedRecords, boolean missedMore, long restoredFrom, String resentLetter) {
+        OutputCursor cursor,
+        long missedRecords,
+        boolean missedMore,
+        long restoredFrom,
+        String resentLetter,
+        List<RefusedRecord> refused) {
+    /** By default the brokers keep 4,096 characters with an offset. */
+    static final int MAX_REFUSED = 100;
+
     private static final String HANDED_OVER = "handed over: ";
-    private static final Pattern SAVED = Pattern.compile(
-            "(?:" + HANDED_OVER + ")?(\\S+) ([0-9]{1,18})( more)?(?: from ([0-9a-f]{1,16}))?(?: resent (.+))?");
+    private static final Pattern SAVED =
+            Pattern.compile("(?:" + HANDED_OVER + ")?(\\S+) ([0-9]{1,18})( more)?(?: from ([0-9a-f]{1,16}))?((?: !"
+                    + RefusedRecord.FORM + ")*)(?: resent (.+))?");
+    private static final Pattern REFUSED = Pattern.compile(RefusedRecord.FORM);
 
     static SinkProgress at(OutputCursor cursor, long restoredFrom) {
-        return new SinkProgress(cursor, 0, false, restoredFrom, "");
+        return new SinkProgress(cursor, 0, false, restoredFrom, "", List.of());
     }
 
     /** Empty for an offset that no sink committed, as when Kafka's tools have reset the group. */
@@ -37,17 +52,31 @@ record SinkProgress(
                 Long.parseLong(saved.group(2)),
                 saved.group(3) != null,
                 saved.group(4) == null ? 0 : Long.parseUnsignedLong(saved.group(4), 16),
-                Objects.requireNonNullElse(saved.group(5), "")));
+                Objects.requireNonNullElse(saved.group(6), ""),
+                REFUSED.matcher(saved.group(5))
+                        .results()
+                        .map(each -> RefusedRecord.parse(each.group()))
+                        .toList()));
     }
 
-    SinkProgress after(OutputPage page, int refused) {
+    SinkProgress after(OutputPage page) {
         OptionalLong gap = page.missed().map(OutputPage.Missed::records).orElse(OptionalLong.of(0));
         return new SinkProgress(
-                page.next(), missedRecords + gap.orElse(0) + refused, missedMore || gap.isEmpty(), restoredFrom, "");
+                page.next(), missedRecords + gap.orElse(0), missedMore || gap.isEmpty(), restoredFrom, "", refused);
     }
 
-    SinkProgress afterResending(String letter) {
-        return new SinkProgress(cursor, Math.max(0, missedRecords - 1), missedMore, restoredFrom, letter);
+    SinkProgress withLetterOf(OutputRecord record) {
+        List<RefusedRecord> newest = new ArrayList<>(refused);
+        newest.add(RefusedRecord.of(record));
+        if (newest.size() > MAX_REFUSED) newest.removeFirst();
+        return new SinkProgress(cursor, missedRecords + 1, missedMore, restoredFrom, resentLetter, List.copyOf(newest));
+    }
+
+    SinkProgress afterResending(String letter, OutputRecord record) {
+        List<RefusedRecord> left = new ArrayList<>(refused);
+        left.remove(RefusedRecord.of(record));
+        return new SinkProgress(
+                cursor, Math.max(0, missedRecords - 1), missedMore, restoredFrom, letter, List.copyOf(left));
     }
 
     /** Whether the sink of a restored cluster has taken the topic over, so that the group's own sink may not go on from that offset. */
@@ -65,6 +94,7 @@ record SinkProgress(
                 cursor.completeEpoch(),
                 cursor + " " + missedRecords + (missedMore ? " more" : "")
                         + (restoredFrom == 0 ? "" : " from %x".formatted(restoredFrom))
+                        + refused.stream().map(each -> " !" + each).collect(Collectors.joining())
                         + (resentLetter.isEmpty() ? "" : " resent " + resentLetter));
     }
 }

@@ -66,7 +66,7 @@ final class SinkPump {
 
     /** Writes a dead letter's record, and then deletes the letter. The transaction names the letter, so a successor completes that. */
     void resend(String letter, OutputRecord record) {
-        SinkProgress after = progress.afterResending(letter);
+        SinkProgress after = progress.afterResending(letter, record);
         if (transactions.write(List.of(record), after).isPresent()) return;
         progress = after;
         backlog.moved(after);
@@ -109,24 +109,29 @@ final class SinkPump {
      * record, so a record counts as refused only once it has been sent alone.
      */
     private boolean write(OutputPage page) {
-        SinkProgress after = progress.after(page, 0);
+        SinkProgress after = progress.after(page);
         SinkTransactions.Refusal refusal =
                 transactions.write(page.records(), after).orElse(null);
         if (refusal == null) moveOn(page, after);
         else if (page.records().size() > 1) write(page.first(Math.max(1, refusal.index())));
         else {
             String id = topicId.get();
-            String cause = "topic %s (id %s) refused a record of epoch %d: %s"
-                    .formatted(
-                            transactions.settings().topic(),
-                            id,
-                            page.records().getFirst().epoch(),
-                            transactions.settings().explain(refusal.cause()));
+            OutputRecord record = page.records().getFirst();
+            String cause = cause(
+                    transactions.settings().topic(),
+                    id,
+                    record,
+                    transactions.settings().explain(refusal.cause()));
             refusals.keep(page, id, cause);
             LOG.error("{} has made a dead letter, since {}", transactions.settings(), cause);
-            moveOn(page, transactions.save(progress.after(page, 1)));
+            moveOn(page, transactions.save(after.withLetterOf(record)));
         }
         return refusal == null;
+    }
+
+    /** That of the record's dead letter. */
+    static String cause(String topic, String topicId, OutputRecord record, String why) {
+        return "topic %s (id %s) refused a record of epoch %d: %s".formatted(topic, topicId, record.epoch(), why);
     }
 
     private void moveOn(OutputPage page, SinkProgress after) {

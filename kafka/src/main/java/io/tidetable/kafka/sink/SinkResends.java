@@ -35,7 +35,7 @@ public record SinkResends(Tidetable cluster, String output) {
 
     private static final Duration PATIENCE = Duration.ofMinutes(1), POLL = Duration.ofMillis(200);
 
-    private record Letter(String key, long timeMillis) {}
+    private record Letter(String key, long timeMillis, RefusedRecord record) {}
 
     /**
      * Asks the sinks of those letters' sources, and waits for them. An output that has no sink is left out.
@@ -73,14 +73,22 @@ public record SinkResends(Tidetable cluster, String output) {
         for (Letter letter : letters) {
             Row row = session.get(Catalog.DEAD_LETTERS, letter.key).row();
             if (row == null || !isOwn.test(row.getString("cause"))) continue;
-            Matcher epoch = EPOCH.matcher(row.getString("cause"));
-            var fields = new Row(cluster.source(Outputs.PREFIX + output), row.getBytes("record"));
-            pump.resend(
-                    letter.key,
-                    new OutputRecord(epoch.find() ? Long.parseLong(epoch.group(1)) : 0, letter.timeMillis, fields));
+            pump.resend(letter.key, recordOf(row));
         }
         session.sync();
         advance(request);
+    }
+
+    /** The records that the sink's dead letters hold by now. */
+    List<RefusedRecord> records() {
+        cluster.session().sync();
+        return letters().stream().map(Letter::record).toList();
+    }
+
+    private OutputRecord recordOf(Row letter) {
+        Matcher epoch = EPOCH.matcher(letter.getString("cause"));
+        var fields = new Row(cluster.source(Outputs.PREFIX + output), letter.getBytes("record"));
+        return new OutputRecord(epoch.find() ? Long.parseLong(epoch.group(1)) : 0, letter.getLong("time"), fields);
     }
 
     private List<Letter> letters() {
@@ -92,7 +100,10 @@ public record SinkResends(Tidetable cluster, String output) {
                     page -> page.forEach((key, row) -> {
                         if (row.getString("stage").equals(SinkState.STAGE)
                                 && row.getString("source").equals(Outputs.PREFIX + output))
-                            found.add(new Letter(new String(key, StandardCharsets.UTF_8), row.getLong("time")));
+                            found.add(new Letter(
+                                    new String(key, StandardCharsets.UTF_8),
+                                    row.getLong("time"),
+                                    RefusedRecord.of(recordOf(row))));
                     }));
             return found.stream()
                     .sorted(Comparator.comparingLong(Letter::timeMillis))

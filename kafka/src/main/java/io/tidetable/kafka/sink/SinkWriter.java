@@ -1,5 +1,7 @@
 package io.tidetable.kafka.sink;
 
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputPage;
 import io.tidetable.client.Tidetable;
 import io.tidetable.kafka.common.KnownBrokers;
 import io.tidetable.kafka.common.Objections;
@@ -127,11 +129,25 @@ final class SinkWriter implements AutoCloseable {
                             .allMatch(end -> end == 0);
                     var _ = chooser.choose(isNew); // Only a start that an operator has allowed may stop another sink.
                     if (!isNew) stopPredecessor();
+                    OutputCursor cursor = chooser.choose(isNew);
+                    if (inheritance.covers(cursor)) keepRefusedSinceBackup();
                     // Saved by itself, since a first page that is aborted leaves a topic that is no longer new.
-                    return transactions.save(SinkProgress.at(chooser.choose(isNew), inheritance.restoredFrom()));
+                    return transactions.save(SinkProgress.at(cursor, inheritance.restoredFrom()));
                 });
         chooser.useUp();
         return found;
+    }
+
+    private void keepRefusedSinceBackup() {
+        var letters = new SinkResends(cluster, settings.output());
+        for (OutputPage alone : inheritance.refusedSinceBackup(settings.topic(), this::progressOf, letters::records)) {
+            String id = topicId();
+            String why = "the cluster that was backed up sent it after the backup";
+            streams.keep(
+                    alone,
+                    id,
+                    SinkPump.cause(settings.topic(), id, alone.records().getFirst(), why));
+        }
     }
 
     /** The cluster that was backed up may still run, or be started again. Its sink must not write to this topic beside this one. */

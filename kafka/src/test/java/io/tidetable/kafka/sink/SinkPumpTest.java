@@ -148,6 +148,59 @@ class SinkPumpTest {
     }
 
     @Test
+    void aRestoredSinkFindsTheRefusedRecordsWhoseLettersItsBackupLacks() {
+        log.add("aXX", "b", "Xc");
+        run(pump(log.inheritance().oldest().orElseThrow()));
+        OutputRecord first = refusedSinceBackup(log).getFirst();
+
+        assertThat(refusedSinceBackup(log))
+                .map(each -> each.key() + each.epoch())
+                .containsExactly("X1", "X1", "X3");
+        assertThat(refusedSinceBackup(log, RefusedRecord.of(first)))
+                .map(OutputRecord::epoch)
+                .containsExactly(1L, 3L);
+
+        var earlier = new FakeLog();
+        earlier.add("aXX", "b");
+        assertThat(refusedSinceBackup(earlier)).hasSize(2);
+        earlier.expireThrough(1);
+        assertThat(refusedSinceBackup(earlier)).isEmpty();
+
+        refusing = false;
+        pump(committed()).resend(letters.getFirst(), first);
+        assertThat(refusedSinceBackup(log)).map(OutputRecord::epoch).containsExactly(1L, 3L);
+    }
+
+    @Test
+    void expectedToFailItFindsAnyNumberOfThem() {
+        int count = SinkProgress.MAX_REFUSED + 1;
+        log.add("X".repeat(count));
+        SinkPump pump = pump(log.inheritance().oldest().orElseThrow());
+        while (letters.size() < count) pump.step();
+
+        assertThat(committed().toHandedOverOffset().metadata()).hasSizeLessThan(4096);
+        assertThatThrownBy(() -> assertThat(refusedSinceBackup(log)).hasSize(count))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private List<OutputRecord> refusedSinceBackup(FakeLog backup, RefusedRecord... itsLetters) {
+        // The pump has gone on to a later cluster's records, where the sink that was backed up stays in its own.
+        var left = new SinkProgress(
+                backup.inheritance().oldest().orElseThrow(),
+                0,
+                false,
+                0,
+                "",
+                committed().refused());
+        return backup
+                .inheritance()
+                .refusedSinceBackup("out", (_, _) -> Optional.of(left), () -> List.of(itsLetters))
+                .stream()
+                .map(alone -> alone.records().getFirst())
+                .toList();
+    }
+
+    @Test
     void inheritedRecordsThatExpireUnwrittenAreMissed() {
         log.add("ab", "c");
         log.expireThrough(2);

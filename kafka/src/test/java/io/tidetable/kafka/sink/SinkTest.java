@@ -18,7 +18,7 @@ class SinkTest {
     @Test
     void aGapOfUnknownSizeIsReportedByEveryLaterWriter() {
         var gap = new OutputPage.Missed(7, 9, OptionalLong.empty());
-        SinkProgress after = START.after(new OutputPage(List.of(), Optional.of(gap), START.cursor(), 0, false), 0);
+        SinkProgress after = START.after(new OutputPage(List.of(), Optional.of(gap), START.cursor(), 0, false));
         var meters = new SimpleMeterRegistry();
         try (var backlog = new SinkBacklog("out", meters)) {
             backlog.moved(SinkProgress.parse(after.toOffset()).orElseThrow());
