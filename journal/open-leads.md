@@ -4,6 +4,7 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 
 ## Possible loss or wrong answers, only read
 
+- `missing` carries over from the step of a Kafka rename in which the job reads both names. Records with the old name that still wait when that name is dropped then count as 0.
 - Two restores of one backup repeat records in Kafka if both sinks are given a start before either has written. A restored sink without the right to the original transactional id cannot stop the first cluster's sink. Brokers before 3.1 can hide that a topic was made anew.
 - Two rival pumps may make a follower look fresh for an epoch.
 - A table that had the name of one of `main`'s `SOURCE_time` tables before the upgrade stays hidden.
@@ -14,6 +15,7 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 
 ## Possible stops, only read
 
+- After a real gap in a Kafka partition, a sender whose clock has stuck within the gap holds the watermark there, if it sends at least every ten seconds.
 - If even the dead letters of saved updates' changes do not fit, nothing commits until an operator makes room.
 - Live input that outruns checkpoints is not held back, so its lineage has no bound. The balancer knows no disk sizes.
 - In a job without expiring rows, a quiet standby keeps the tombstones of deleted rows.

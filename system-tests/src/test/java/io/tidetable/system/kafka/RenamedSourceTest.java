@@ -46,8 +46,7 @@ class RenamedSourceTest extends KafkaFixture {
         Run.on(cluster, "backup", folder.resolve("backup0")).json();
         for (int turn = 0; turn < 2; turn++) {
             try (var next = LocalCluster.start(
-                            folder.resolve("next" + turn),
-                            LocalCluster.Options.DEFAULTS.withNodes(3).with("partitions", 8));
+                            folder.resolve("next" + turn), LocalCluster.Options.DEFAULTS.with("partitions", 8));
                     var restored = next.connect()) {
                 if (turn == 0)
                     restored.admin()
