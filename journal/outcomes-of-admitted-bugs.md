@@ -60,7 +60,7 @@ A model collected every caveat, unexplained failure and untried lead from the ma
 | C3 | A quiet standby keeps expired rows | Real, and fixed. | `QuietStandbysTest` |
 | C4 | An epoch fetches too many cold rows | Fixed. Outputs, letters and waiting records still never go to disk. | `ColdWorkTest` |
 | C5 | A backup marks live rows as expired | Fixed. | `DeployDuringBackupTest` |
-| C6 | A new `isolation.level` stops a topic | Not tried. | |
+| C6 | A new `isolation.level` stops a topic | Did not happen with three real brokers, in either direction. If the last record read was an aborted one, `status` notes that nothing proves the log to be the same. A change during an open transaction was not tried. | |
 | C7 | A frozen broker stalls readers | Not tried. | |
 | C8 | `resend` holds all letters in memory | Real, and fixed but for a sink's letters. Backups still fail openly after five lost snapshots (read). | |
 | C9 | Repeated deploys fill the heap | Real for thread locals, and fixed. Threads are a lead. | `StaticFieldsTest` |

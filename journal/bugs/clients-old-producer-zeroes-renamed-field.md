@@ -14,4 +14,4 @@ Found by a model testing the clients.
 
 **Cost:** the node reads the batches of such senders once more.
 
-**Test:** `OutdatedBatchesTest`.
+**Test:** `OutdatedBatchesTest`. `OutdatedBatchesTest` was seen to fail with the fix switched off.

@@ -25,4 +25,4 @@ Found by a model that checked what the manual admits. Models testing Kafka then 
 
 **Elsewhere:** the note on fields listed a dropped field both as unread and as absent. It is now only unread.
 
-**Tests:** `FieldWatchTest`, `FieldCensusTest`, and `KafkaSourceTest`'s cases on fields.
+**Tests:** `FieldWatchTest`, `FieldCensusTest`, and `KafkaSourceTest`'s cases on fields. With the alarm switched off, nine cases of `FieldWatchTest` failed. `FieldCensusTest` failed once dropped fields counted as absent. `KafkaSourceTest` was not run without the fix.

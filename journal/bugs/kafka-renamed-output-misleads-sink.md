@@ -13,4 +13,4 @@ Leaving out the fields that are dropped now was rejected, since older records ha
 
 **Elsewhere.** In Java such a field gave its default, and now has no name in those records. Records from a backup showed the default too, since their epochs are gone. They now go by their batch times. `OutputsTest` and `OutputRecordsTest` show both.
 
-**Tests.** `ChangingAJobTest.anOutputsRecordShowsOnlyTheFieldsThatItWasGiven` and `IdleSinkTest`.
+**Tests.** `ChangingAJobTest.anOutputsRecordShowsOnlyTheFieldsThatItWasGiven` and `IdleSinkTest`. The cases on dropped fields in `OutputRecordsTest` and the test kit's `OutputsTest` were seen to fail with the fix switched off.

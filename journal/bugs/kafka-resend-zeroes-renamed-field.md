@@ -10,4 +10,4 @@ Found by a model testing Kafka.
 
 **Cost:** none.
 
-**Test:** `RecordDecoderTest.aLetterWithTheFormerNameOfAFieldIsNotAppliedWithTheDefault`.
+**Test:** `RecordDecoderTest.aLetterWithTheFormerNameOfAFieldIsNotAppliedWithTheDefault`. `RecordDecoderTest` was seen to fail with the fix switched off.

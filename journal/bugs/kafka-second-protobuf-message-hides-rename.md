@@ -12,4 +12,4 @@ Found by a model testing Kafka.
 
 **Cost:** none.
 
-**Test:** `RegistryFormatsTest.eachMessageOfAProtoFileHasItsOwnNames` and `FieldWatchTest.anotherSpellingIsNeverApplied`.
+**Test:** `RegistryFormatsTest.eachMessageOfAProtoFileHasItsOwnNames` and `FieldWatchTest.anotherSpellingIsNeverApplied`. `FieldWatchTest` was seen to fail without the fix. `RegistryFormatsTest` was not run without it.

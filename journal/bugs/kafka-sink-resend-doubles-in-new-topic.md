@@ -10,4 +10,4 @@ Found by a model testing Kafka.
 
 **Cost:** a record that the output had dropped before the change of topic stays a letter.
 
-**Test:** `SinkPumpTest.aLetterIsOnlyForTheTopicThatRefusedIt`.
+**Test:** `SinkPumpTest.aLetterIsOnlyForTheTopicThatRefusedIt`. `SinkPumpTest` was seen to fail with the fix switched off.

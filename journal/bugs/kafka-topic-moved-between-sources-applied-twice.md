@@ -10,4 +10,4 @@ Found by a model testing Kafka.
 
 **Cost:** a source that reads such a topic on purpose needs a start with its id.
 
-**Test:** `FormerReadingsTest`.
+**Test:** `FormerReadingsTest`. `FormerReadingsTest` was seen to fail with the fix switched off.

@@ -10,4 +10,4 @@ Found by a model testing outputs.
 
 **Cost:** none.
 
-**Test:** `OutputRecordsTest`.
+**Test:** `OutputRecordsTest`. `OutputRecordsTest` was seen to fail with the fix switched off.

@@ -27,4 +27,4 @@ A model testing this fix found three faults in it:
 
 **Cost:** one more report for each read task. After a real gap, a Kafka partition's watermark waits ten seconds. One last event no longer ends a replay while other streams are open: send two, further apart than the lateness.
 
-**Test:** `WrongZoneTest`.
+**Test:** `WrongZoneTest`. Without both fixes, 13 of its 20 cases failed. The other seven check that the watermark is not held for too long. Without the second fix, each of the five methods that came with it failed.
