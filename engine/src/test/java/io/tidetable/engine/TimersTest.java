@@ -1,5 +1,6 @@
 package io.tidetable.engine;
 
+import java.util.function.LongPredicate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,8 +35,8 @@ class TimersTest {
     static final JobSpec PAUSED =
             new JobSpec(new byte[0], List.of(new JobSpec.Parameter(JobSpec.TIMERS_PAUSED, "true")));
 
-    /** An event sets its key's timer. Each firing is counted under that key in another table, a round later. */
-    private static void alarms(JobBuilder job) {
+    /** @param fails the settings that throw once they have set the timer */
+    private static Timer setByEvents(JobBuilder job, LongPredicate fails) {
         Source settings = job.source("settings");
         StringField key = settings.key("key");
         IntegerField at = settings.integer("at");
@@ -45,7 +46,14 @@ class TimersTest {
             if (setting.get(at) == CANCEL) row.cancelTimer(due);
             else if (setting.get(at) == DELETE) row.delete();
             else row.setTimer(due, setting.get(at));
+            if (fails.test(setting.get(at))) throw new IllegalStateException("unlucky");
         });
+        return due;
+    }
+
+    /** An event sets its key's timer. Each firing is counted under that key in another table, a round later. */
+    private static void alarms(JobBuilder job) {
+        Timer due = setByEvents(job, _ -> false);
         Flow rung = due.onFire("ring", (timer, _, context) -> {
             context.emit(timer);
             if (timer.get(due.key()).equals("broken")) throw new IllegalStateException("no bell");
@@ -182,17 +190,7 @@ class TimersTest {
 
     /** Every firing fails, and so does the setting 13, once it has set the timer. */
     private static void brokenAlarms(JobBuilder job) {
-        Source settings = job.source("settings");
-        StringField key = settings.key("key");
-        IntegerField at = settings.integer("at");
-        Table alarms = job.table("alarms");
-        Timer due = alarms.timer("due");
-        settings.keyBy(key).fold("set", alarms, (setting, row, _) -> {
-            if (setting.get(at) == CANCEL) row.cancelTimer(due);
-            else if (setting.get(at) == DELETE) row.delete();
-            else row.setTimer(due, setting.get(at));
-            if (setting.get(at) == 13) throw new IllegalStateException("unlucky");
-        });
+        Timer due = setByEvents(job, at -> at == 13);
         due.onFire("ring", (_, _, _) -> {
             throw new IllegalStateException("no bell");
         });
