@@ -65,8 +65,8 @@ A model collected every caveat, unexplained failure and untried lead from the ma
 | C8 | `resend` holds all letters in memory | Real, and fixed but for a sink's letters. Backups still fail openly after five lost snapshots (read). | |
 | C9 | Repeated deploys fill the heap | Real for thread locals, and fixed. Threads are a lead. | `StaticFieldsTest` |
 | C10 | Unchecked loads | No read out of bounds found (read). Events, imports, updates and conditions are held to their declarations first, and keys and rows have size limits. Whole-word accesses pass a value's end by at most 64 bytes, and each allocation has a tail of 512 or more. Not audited: spilling, the shuffle's sorts, `KeyIndex`, `TimeHeap`, and races with freed memory. `Columns` trusts the lineage that it reads. | `Decoding`, `FieldChecks`, `Memory` |
-| C11 | One expiry makes too much | Not tried. | |
-| C12 | A timer starves other due work | Not tried. | |
+| C11 | One expiry makes too much | Does not happen. On five nodes, two such expiries became dead letters, and 3,000 others were reported. | `ShuffleBudgetTest` |
+| C12 | A timer starves other due work | Does not happen. On five nodes, other timers fired beside 400,000 that set themselves again, also when they overflowed a round. | |
 | C13 | Over 30,000 streams hold the watermark | A delay that the manual states (read). | |
 | C14 | `restore` calls kept rows expired | Fixed. The moving partition was not tried. | `RestoredLifetimesTest` |
 | C15 | Assumptions about Ratis | All but one have a test. | [Control log](../docs/control-log.md) |

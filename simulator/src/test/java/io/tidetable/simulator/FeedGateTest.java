@@ -233,6 +233,24 @@ class FeedGateTest extends Script {
         assertThatThrownBy(() -> assertThat(lookedUp).isTrue()).isInstanceOf(AssertionError.class);
     }
 
+    /** Shows an open bug: a copy's deletes are events of its feed, and a full job takes no events. */
+    @Test
+    void expectedToFailAFullFollowerTakesItsCopysDeletes() {
+        load();
+        world.servers.forEach(server -> server.handicaps.memoryPressure = 1);
+        world.timeline.runFor(2 * Timeline.SECOND);
+
+        List<Reply> delete = produce(follower(), batch(MEMBERS, true, "ann", 0));
+        world.timeline.runFor(10 * Timeline.SECOND);
+        boolean kept = has("members", "ann");
+        assertThatThrownBy(() -> assertThat(kept).isFalse()).isInstanceOf(AssertionError.class);
+
+        world.servers.forEach(server -> server.handicaps.memoryPressure = 0);
+        within(10, () -> !delete.isEmpty());
+        world.timeline.runFor(Timeline.SECOND);
+        assertThat(has("members", "ann")).isFalse();
+    }
+
     @Test
     void aFieldThatACopyGainsChangesOnlyAfterItsLoad() {
         load();

@@ -1,11 +1,5 @@
 package io.tidetable.system.data;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.EnumSet;
-import io.tidetable.tools.cluster.ClusterFolder;
-import io.tidetable.tools.settings.Settings;
-import io.tidetable.tools.cluster.PortBlocks;
-import io.tidetable.tools.cluster.DevServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -21,6 +15,10 @@ import io.tidetable.client.Update;
 import io.tidetable.system.support.LedgerJob;
 import io.tidetable.system.support.Run;
 import io.tidetable.system.support.WideRowsJob;
+import io.tidetable.tools.cluster.ClusterFolder;
+import io.tidetable.tools.cluster.DevServer;
+import io.tidetable.tools.cluster.PortBlocks;
+import io.tidetable.tools.settings.Settings;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -29,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +37,7 @@ import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -115,7 +115,8 @@ class ColdRowsPropertyTest {
         start(LedgerJob.writeJar(WideRowsJob.class, folder.resolve("job.jar")).toString());
         visit(USERS);
         await().atMost(LONG)
-                .until(() -> client.status().join().nodes().getFirst().load().spill().rows() > USERS.size() / 2);
+                .until(() ->
+                        client.status().join().nodes().getFirst().load().spill().rows() > USERS.size() / 2);
         List<Work> order = new ArrayList<>(EnumSet.range(Work.FOLDS, Work.NEW_FIELD));
         Collections.shuffle(order, random);
         order.addAll(List.of(Work.LISTING, Work.NEW_WIDE_FIELD, Work.RESTART, Work.DELETE_ALL, Work.LISTING));
@@ -178,7 +179,11 @@ class ColdRowsPropertyTest {
     private void visit(List<String> users) {
         send("visits", users, user -> {
             int amount = random.nextInt(1_000_000);
-            model.put(user, new Profile(profile(user).sum + amount, WideRowsJob.text(user, amount).hashCode()));
+            model.put(
+                    user,
+                    new Profile(
+                            profile(user).sum + amount,
+                            WideRowsJob.text(user, amount).hashCode()));
             return amount;
         });
     }
@@ -291,9 +296,9 @@ class ColdRowsPropertyTest {
     }
 
     private void checkPeakMemory() throws IOException {
-            String status = Files.readString(Path.of("/proc/" + node.pid() + "/status"));
-            long peakKib = Long.parseLong(status.replaceAll("(?s).*VmHWM:\\s*(\\d+).*", "$1"));
-            assertThat(peakKib << 10).as("the peak memory").isLessThan(PROCESS_BYTES);
+        String status = Files.readString(Path.of("/proc/" + node.pid() + "/status"));
+        long peakKib = Long.parseLong(status.replaceAll("(?s).*VmHWM:\\s*(\\d+).*", "$1"));
+        assertThat(peakKib << 10).as("the peak memory").isLessThan(PROCESS_BYTES);
     }
 
     /** A failure names one key, and not all rows. */
@@ -338,7 +343,8 @@ class ColdRowsPropertyTest {
                 var lines = JsonMapper.shared().readerFor(JsonNode.class).<JsonNode>readValues(in)) {
             lines.forEachRemaining(line -> {
                 var profile = new Profile(
-                        line.at("/row/sum").asLong(), line.at("/row/text").asString().hashCode());
+                        line.at("/row/sum").asLong(),
+                        line.at("/row/text").asString().hashCode());
                 assertThat(rows.put(line.get("key").asString(), profile)).isNull();
             });
         }
@@ -350,7 +356,10 @@ class ColdRowsPropertyTest {
     }
 
     private List<Long> fallingSums() {
-        return model.values().stream().map(Profile::sum).sorted(Comparator.reverseOrder()).toList();
+        return model.values().stream()
+                .map(Profile::sum)
+                .sorted(Comparator.reverseOrder())
+                .toList();
     }
 
     private Profile profile(String user) {
