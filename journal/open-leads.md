@@ -25,6 +25,7 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 
 ## Seen once
 
+- With the named Kafka broker frozen, a reader took 31 s to catch up, and a sink 59 s. Whether reads were marked stale throughout was not checked.
 - A backup that met a pause, a resume and a node's death failed with "a job was being deployed".
 - A `job rollback` during a restart of all nodes had not returned after 45 s. After a minute of starved cores, batch time was 98 s behind.
 - When a mended jar replays to another digest, `status` advises `accept-replay`, where the manual says to deploy another jar.

@@ -61,7 +61,7 @@ A model collected every caveat, unexplained failure and untried lead from the ma
 | C4 | An epoch fetches too many cold rows | Fixed. Outputs, letters and waiting records still never go to disk. | `ColdWorkTest` |
 | C5 | A backup marks live rows as expired | Fixed. | `DeployDuringBackupTest` |
 | C6 | A new `isolation.level` stops a topic | Did not happen with three real brokers, in either direction. If the last record read was an aborted one, `status` notes that nothing proves the log to be the same. A change during an open transaction was not tried. | |
-| C7 | A frozen broker stalls readers | Not tried. | |
+| C7 | A frozen broker stalls readers | Open, as a delay. In one run with three brokers, of which the named one was frozen, Kafka had new leaders within 16 s. The reader caught up after 31 s, and the sink after 59 s. The counts of records were right. | |
 | C8 | `resend` holds all letters in memory | Real, and fixed but for a sink's letters. Backups still fail openly after five lost snapshots (read). | |
 | C9 | Repeated deploys fill the heap | Real for thread locals, and fixed. Threads are a lead. | `StaticFieldsTest` |
 | C10 | Unchecked loads | No read out of bounds found (read). Events, imports, updates and conditions are held to their declarations first, and keys and rows have size limits. Whole-word accesses pass a value's end by at most 64 bytes, and each allocation has a tail of 512 or more. Not audited: spilling, the shuffle's sorts, `KeyIndex`, `TimeHeap`, and races with freed memory. `Columns` trusts the lineage that it reads. | `Decoding`, `FieldChecks`, `Memory` |
