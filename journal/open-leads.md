@@ -4,7 +4,6 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 
 ## Possible loss or wrong answers, only read
 
-- `missing` carries over from the step of a Kafka rename in which the job reads both names. Records with the old name that still wait when that name is dropped then count as 0.
 - Two restores of one backup repeat records in Kafka if both sinks are given a start before either has written. A restored sink without the right to the original transactional id cannot stop the first cluster's sink. Brokers before 3.1 can hide that a topic was made anew.
 - Two rival pumps may make a follower look fresh for an epoch.
 - A table that had the name of one of `main`'s `SOURCE_time` tables before the upgrade stays hidden.
@@ -12,10 +11,12 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - Records in backups of 0.7.0, and `Row.values()`, give a dropped output field's default.
 - A class that needs over a fifth of the heap fails for good if a greedy record first uses it.
 - An `export` by an account that may read only single tables does not say that a restore is unfinished. `erase` does not search other rows' fields, and says so.
+- `ingest` of another account's grown file advises another stream's name, which would apply the file twice. An edit of one of several skipped last lines discards the note of them all.
+- A feed that restarts just after it has closed the gate may let an update look up a part of a copy. A pending erasure skips a copy whose upstream has been removed meanwhile.
 
 ## Possible stops, only read
 
-- After a real gap in a Kafka partition, a sender whose clock has stuck within the gap holds the watermark there, if it sends at least every ten seconds.
+- A follower that fills up while its gate is closed holds back the timers that would free it. `erase` is refused for as long as a copy that the table's changes look up cannot load, and may fail after a restore was cut short.
 - If even the dead letters of saved updates' changes do not fit, nothing commits until an operator makes room.
 - Live input that outruns checkpoints is not held back, so its lineage has no bound. The balancer knows no disk sizes.
 - In a job without expiring rows, a quiet standby keeps the tombstones of deleted rows.
@@ -25,6 +26,10 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 
 ## Seen once
 
+- In one of two runs of timetable C, a backlog [drained so slowly](timetables-on-one-machine.md) that reads were stale for 32 s.
+- In three recorded histories under faults on crowded cores, health had not returned after 45 to 125 s. One was repeated on eight idle cores, with round trips of 20 ms. Reads were then fresh again, but nine partitions were still short of copies after 45 s.
+- In the case of [a bulk load that a join makes large](bugs/engine-shuffle-outgrows-memory.md), five nodes took 11.0 and 10.0 GB together, against 7.7 GB in one run of 0.7.0. None ran out of memory.
+- Setting a timer to 0 after a failed firing did not outdate its letter. A true resend to a dropped source got 400.
 - With the named Kafka broker frozen, a reader took 31 s to catch up, and a sink 59 s. Whether reads were marked stale throughout was not checked.
 - A backup that met a pause, a resume and a node's death failed with "a job was being deployed".
 - A `job rollback` during a restart of all nodes had not returned after 45 s. After a minute of starved cores, batch time was 98 s behind.

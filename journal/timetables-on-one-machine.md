@@ -32,4 +32,5 @@ The whole run is in PID, mount and network namespaces of its own, so nothing out
 | A | de9224c7 | passed |
 | C | de9224c7 | **Failed** `fresh again`. Reads were marked stale for 32 s, where 30 are allowed, while the load generator's backlog of 85 s drained. |
 | B | 78878974 | passed |
+| C | 78878974 | passed. The backlog of 77 s drained within seconds. Nothing was changed for the earlier failure, so its slow drain stays [a lead](open-leads.md). |
 | D | 78878974 | passed, in 11 minutes and 55 GB of disk. The longest time without a commit was 31 s. |

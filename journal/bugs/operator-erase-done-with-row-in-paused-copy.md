@@ -8,6 +8,6 @@ Found by a model testing the operator's tools. It came with 0.8.0's erasures tha
 
 **Fix.** A copy that has missed changes has not passed the erasure until it has been loaded anew. The missed records of a followed output never arrive, so they hold nothing up.
 
-**Cost.** The erasure stays pending for as long as the follower is paused, as the manual says.
+**Cost.** The erasure stays pending for as long as the follower is paused, as the manual says. That also goes for an erasure in a table of the upstream that nobody copies.
 
 **Test.** `FeedStartTest`, which fails without the fix.
