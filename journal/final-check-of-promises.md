@@ -11,7 +11,7 @@ So from the second history run on, scratch copies of the scripts started each no
 
 ## What is promised, and what judged it
 
-| promise | in the brief | rule on the record |
+| promise | in the requirements | rule on the record |
 | --- | --- | --- |
 | P1 | A saved update is on three machines, and survives any two failures. | The final rows hold every acknowledged write, after kills of all, power cuts, and two empty, old or damaged disks. |
 | P2 | Batches and updates are applied exactly once. | Each acknowledged write counts once, an unknown one at most once, and a refused one never. A retry gets the first answer. |

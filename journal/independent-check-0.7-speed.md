@@ -92,4 +92,4 @@ The old forms of the changed scripts were run on the new code. Those that gained
 ## Not checked
 
 Power cuts and unsynced data; slow or full disks; Kafka, named jobs, feeds, timers, deploys, backups and released clients; whether a query's rows are the true first ones;
-the default 4,096 partitions; clusters large enough to relay; and loads near the brief's, at which nodes gather requests for long. Nothing counted whether a standby or a borrowed copy gave an answer.
+the default 4,096 partitions; clusters large enough to relay; and loads near the target, at which nodes gather requests for long. Nothing counted whether a standby or a borrowed copy gave an answer.

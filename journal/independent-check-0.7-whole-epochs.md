@@ -91,4 +91,4 @@ At `128ea8d3`, with `-DscriptSeed` from 1 to 20. None of these failures is a bro
 ## Not checked
 
 Links with delay, so the bounds of the controller's clock were always tight, and `reveal-by-the-early-clock` was not tried on real nodes. The 120 epochs of the Java client's own ids under the quick beat.
-Power cuts; full, slow or damaged disks and spill files; Kafka, named jobs, feeds, timers, deploys and backups; 4,096 partitions; large clusters; and loads near the brief's.
+Power cuts; full, slow or damaged disks and spill files; Kafka, named jobs, feeds, timers, deploys and backups; 4,096 partitions; large clusters; and loads near the target.
