@@ -132,8 +132,8 @@ A model read these against the manual of 0.8.0, and ran nothing. An item that na
 | D39, D42, D43, D47 | Timed keys, the life of ids, partly loaded copies, a node that lacks a jar | The product now keeps the stronger statement: A2, A24, A5, A18. |
 | D13, D44 | Exceptions to the stale mark | A backfill now marks reads: A12. The rest is open: A13, A26. |
 | D45 | The README denied wrong answers | It now lists them, each with a test. |
-| D41, D46, D48, D51 | Resends from before an upgrade, erasures that need their keys, rolling restarts, rights for feeds | The pages now state the same rules. That a crashing job slows others, and blocks a drain, is a limit. |
-| D14, D15, D16, D40, D49, D50 | A sentence promises more than another passage allows | Unchanged, so that no promise is weaker. The cases are below. |
+| D48, D51 | Rolling restarts, rights for feeds, how `ingest` knows a file, keys from before an upgrade | The pages now state the same rules. That a crashing job slows others, and blocks a drain, is a limit. |
+| D14, D15, D16, D40, D41, D46, D49, D50 | A sentence promises more than another passage allows | Unchanged, so that no promise is weaker. The cases are below. |
 
 | the sentence | the exception, which the manual also states |
 | --- | --- |
@@ -143,6 +143,8 @@ A model read these against the manual of 0.8.0, and ran nothing. An item that na
 | A step of the clocks cannot hurry batch time by more than 5%. | Batch time makes small jumps by itself. |
 | Every event that gets a 2xx is in the rows. | It may be a dead letter. |
 | An acknowledged event of an ordered stream is never late. | Kafka's records and those of a client of 0.6.0 cannot be refused. |
+| Every node recognises an unchanged resend. | An old post may get 422 `uncompared`. It is still not applied twice. |
+| An erasure goes on by itself through failovers. | It may need its keys again, or a dead letter deleted. |
 | A 4xx changed nothing. | An add that overflows gets 412, and leaves a dead letter. |
 | `ingest` checks the whole input first. | A late batch is refused after earlier ones were applied. |
 | A Redis connection stays open after an error. | It is closed past the limit on unread replies. |

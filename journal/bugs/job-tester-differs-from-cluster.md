@@ -10,6 +10,6 @@ Found by a model that tried the manual's jobs.
 
 **Cost.** A test that removed a parameter by leaving it out must now name the parameter.
 
-**Left as it is.** The tester passes a filter or an emit that is not deterministic. Lineage holds the input of each round, so a cluster's replay does not depend on them either.
+**Later.** The tester also [fails a filter or an emit](testkit-passes-random-filters.md) that is not deterministic.
 
 **Test.** `LikeAClusterTest`.

@@ -20,7 +20,7 @@ Stopping the thread from outside may hit it in the middle of a row's write.
 
 **Elsewhere.** Filters, maps, merges, timers' folds and the steps after `changes()` had the same fault, as had named jobs. They share the fix.
 
-**Still open.** A crash in native code, an exit through reflection, and a heap that is filled by one long call into the JDK still end each process that gets the record.
+**Still open.** A crash in native code, an exit through a method handle, and a heap that is filled by one long call into the JDK [still end each process](jobs-main-crash-ends-nodes.md) that gets the record.
 Code that keeps its allocations in static fields makes dead letters once the heap is nearly full, and a replay on such a heap fails its node.
 
 **Tests.** `FatalCodeTest`, `GreedyJobTest` and `OutOfMemoryExitTest`. The last showed that the JVM's callback must be linked while there is still heap: otherwise it fails, and is called again without end.

@@ -11,6 +11,6 @@ An automatic deploy was rejected: it runs the job's code, may be refused, and ma
 
 **Cost.** None beyond one more job version.
 
-**Still open.** Until that next deploy, a backup does not know which fields are event timers. If the job takes the table's changes, `extract` takes a row that only such a timer keeps for expired.
+**Later.** Until that next deploy, a backup does not know which fields are event timers. That needed [a fix of its own](backup-unnamed-event-timer-taken-for-expired.md).
 
 **Test.** `EarlierExpiryTest.anEventTimerKeepsTheRowsThatTheEarlierReleaseStillHad`.
