@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param skipExpired whether to go on past offsets that Kafka has deleted, instead of stopping
  * @param readers the most threads that read this topic on one node
  * @param missing the fields that the records lack on purpose
- * @param renames those that deploys may have made among the source's fields
+ * @param renames those that deploys may have made among the source's fields, but for those that {@code missing} denies
  */
 public record SourceSettings(
         RecordFormat format,
@@ -143,6 +143,7 @@ public record SourceSettings(
         var format =
                 RecordFormat.parse(catalog.sources().get(number), number, DroppedFields.of(catalog, source), values);
         List<String> topics = topics(values);
+        Set<String> missing = missing(values, format.source());
         List<SourceSettings> all = new ArrayList<>();
         for (String topic : topics) {
             String own = values.get(START + "." + topic);
@@ -161,8 +162,8 @@ public record SourceSettings(
                     backfill == null ? Backfills.UNSET : Backfills.valueOf(backfill.toUpperCase(Locale.ROOT)),
                     expired.equals("skip"),
                     Math.ceilDiv(Integer.parseInt(readers), topics.size()),
-                    missing(values, format.source()),
-                    Rename.allIn(catalog, format.source()),
+                    missing,
+                    renames(catalog, format.source(), missing),
                     passedOn));
         }
         return all;
@@ -176,6 +177,15 @@ public record SourceSettings(
                     source.fields().stream().anyMatch(field -> field.name().equals(name)),
                     MISSING + " names '" + name + "', which is no field of the source");
         return Set.copyOf(names);
+    }
+
+    /** A rename puts both names into {@code missing}, where they outlast it. So only the added name alone denies a rename. */
+    private static List<Rename> renames(Catalog catalog, Catalog.Source source, Set<String> missing) {
+        List<Catalog.Field> fields = source.fields();
+        return Rename.allIn(catalog, source).stream()
+                .filter(rename -> missing.contains(fields.get(rename.dropped()).name())
+                        || !missing.contains(fields.get(rename.successor()).name()))
+                .toList();
     }
 
     private static List<String> topics(Map<String, String> values) {
@@ -231,12 +241,28 @@ public record SourceSettings(
 
     /** The cause of a dead letter. */
     public String misnamedAdvice(List<String> lacking) {
-        return "If a field is misnamed, mend the job. If it is missing on purpose, and is to have its default, deploy with %s=%s"
-                .formatted(
-                        format.parameter(MISSING),
-                        Stream.concat(missing.stream(), lacking.stream())
-                                .sorted()
-                                .collect(Collectors.joining(",")));
+        return "If a field is misnamed, mend the job. If it is missing on purpose, and is to have its default, deploy with "
+                + missingWith(lacking, List.of());
+    }
+
+    /** How to say that those are no renames. */
+    public String unrelatedAdvice(List<Rename> pairs) {
+        return "If the fields are unrelated, deploy with "
+                + missingWith(
+                        pairs.stream().map(pair -> nameOf(pair.successor())).toList(),
+                        pairs.stream().map(pair -> nameOf(pair.dropped())).toList());
+    }
+
+    private String missingWith(List<String> added, List<String> removed) {
+        return Stream.concat(missing.stream(), added.stream())
+                .filter(name -> !removed.contains(name))
+                .distinct()
+                .sorted()
+                .collect(Collectors.joining(",", format.parameter(MISSING) + "=", ""));
+    }
+
+    public String nameOf(int field) {
+        return source().fields().get(field).name();
     }
 
     /** Whether both are one source that asks the same of the same brokers. */

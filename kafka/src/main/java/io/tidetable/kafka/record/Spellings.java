@@ -38,19 +38,22 @@ public final class Spellings implements RecordDecoder.Watch {
         for (String name : shape.unread()) {
             int number = fieldSpeltBy(name);
             if (number < 0 || !shape.lacking().get(number)) continue;
-            throw refusal(settings.source().fields().get(number).name(), name);
+            throw refusal(number, name, settings.misnamedAdvice(List.of(settings.nameOf(number))));
         }
         for (Rename rename : settings.renames()) {
-            if (!shape.lacking().get(rename.successor())) continue;
-            String old = settings.source().fields().get(rename.dropped()).name();
-            String field = settings.source().fields().get(rename.successor()).name();
-            if (shape.unread().contains(old) && !settings.missing().contains(field)) throw refusal(field, old);
+            String old = settings.nameOf(rename.dropped());
+            if (shape.lacking().get(rename.successor()) && shape.unread().contains(old))
+                throw refusal(
+                        rename.successor(),
+                        old,
+                        "If that field was renamed, deploy a job that reads both names. "
+                                + settings.unrelatedAdvice(List.of(rename)));
         }
     }
 
-    private RefusedException refusal(String field, String otherName) {
+    private RefusedException refusal(int field, String otherName, String advice) {
         return RefusedException.invalid("the record lacks the field '%s', and the job does not read its '%s'. %s"
-                .formatted(field, otherName, settings.misnamedAdvice(List.of(field))));
+                .formatted(settings.nameOf(field), otherName, advice));
     }
 
     private int fieldSpeltBy(String name) {

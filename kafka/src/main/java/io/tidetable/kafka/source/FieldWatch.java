@@ -103,7 +103,13 @@ final class FieldWatch implements RecordDecoder.Watch {
         if (knownFields < fields) seeFirst(shape);
         for (int field = inRun.nextSetBit(0); field >= 0; field = inRun.nextSetBit(field + 1))
             if (!lacking.get(field)) endRun(field);
-        if (shape.unread().isEmpty() || !lacking.intersects(watched)) return;
+        if (shape.unread().isEmpty() || lacking.isEmpty()) return;
+        if (lacking.intersects(watched)) extendRuns(record, shape);
+        spellings.see(record, shape);
+    }
+
+    private void extendRuns(ConsumerRecord<?, ?> record, RecordShape shape) {
+        BitSet lacking = shape.lacking();
         long unread = 0;
         for (String name : shape.unread()) unread |= bitOf(name);
         for (int field = lacking.nextSetBit(0); field >= 0; field = lacking.nextSetBit(field + 1)) {
@@ -113,7 +119,6 @@ final class FieldWatch implements RecordDecoder.Watch {
             of.strangers |= unread & ~of.outlasted;
             inRun.set(field);
         }
-        spellings.see(record, shape);
     }
 
     /** The partition's first record, or the first since a deploy has added fields. A field that has yet to come has outlasted nothing. */

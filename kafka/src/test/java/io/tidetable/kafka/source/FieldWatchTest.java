@@ -143,6 +143,15 @@ class FieldWatchTest {
         assertThat(deadLetters).isEqualTo(3);
     }
 
+    @Test
+    void soDoesOneWhileBothNamesAreStillInMissing() {
+        renameToAmount("unit_price,amount");
+        for (String sound : List.of(BOTH, RENAMED, WITHOUT, CANCELLED)) read(1, sound);
+        assertThat(deadLetters).isZero();
+        assertThat(read(3, WHOLE)).isEmpty();
+        assertThat(deadLetters).isEqualTo(3);
+    }
+
     private void renameToAmount(String missing) {
         var source =
                 FieldSampleTest.source(List.of("id", "unit_price", "amount")).source();
