@@ -1,11 +1,24 @@
 # Dropping an unused field makes dead letters of sound Kafka records
 
-Found by a model testing the fixes of 0.8.0. It is open.
+Found by a model testing the fixes of 0.8.0. A part of it is open.
 
-**How it shows.** All records have `agent`, and one in ten has `coupon`, which a deploy has added. A later deploy drops `agent`. Nine records in ten then become dead letters.
+**Showed:** all records had `agent`, and one in ten had `coupon`, which a deploy had added. A later deploy dropped `agent`. Nine records in ten then became dead letters, and nothing had warned of that.
 
-**Cause.** It came with the fix for records that a rename zeroed. `Rename.allIn` pairs a dropped field with every field that a deploy has added after it, since a rename in three steps looks just so. Records that carry both names would show that the two are unrelated, but nothing remembers those.
+**Cause:** it came with the fix for [records that a rename zeroed](kafka-waiting-records-zeroed-by-rename.md). `Rename.allIn` pairs a dropped field with every field that a deploy has added after it.
 
-**Why that fix stays.** A dead letter can be resent, and a record that counted as 0 cannot.
+**Why no rule can tell:** a rename from `dollars` to `cents`, in which one producer in ten sends both names and the rest only the old one, has the same deploys and the same kinds of record. Types and values do not help, since the manual asks for a new name when a type changes. A rule that applied these records would count those as 0, and only a dead letter can be resent.
 
-**Test.** `bugs/kafka-dropping-unused-field-makes-letters`, which is expected to fail.
+**Fix:** the deploy asks the operator, before any record becomes a letter. `RenameSample` reads the topic's newest records.
+
+| the newest records | what they may be | the deploy |
+| --- | --- | --- |
+| Some have both names, a later one only the old, and none only the new. | unrelated fields, or a rename that no producer has finished | is refused, and gives the `missing` that says "unrelated" |
+| Some have only the new name. | a rename by the manual, or two optional fields | is accepted |
+| Those with only the old name all came before those with both. | a rename in which producers send both | is accepted |
+| None has the new name. | a rename with stopped producers, or a very rare field | is accepted |
+
+**Cost:** a deploy that drops an unrelated field needs one more parameter. A rename in which producers send both names is refused while the newest records show a producer that does not.
+
+**Left:** unrelated fields in the last three rows still give dead letters. So do those of a rollback, of a deploy that cannot reach the brokers, and of a field that was dropped under 0.7.0.
+
+**Test:** `RenameSampleTest`, whose first test failed before the fix. Its `expectedToFail` test shows what is left.

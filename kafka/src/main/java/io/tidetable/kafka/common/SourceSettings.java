@@ -245,17 +245,19 @@ public record SourceSettings(
                 + missingWith(lacking, List.of());
     }
 
-    /** How to say that those are no renames. */
+    /** How to say that those are no renames. A dropped field's other successors leave with it, lest their renames be denied too. */
     public String unrelatedAdvice(List<Rename> pairs) {
+        List<String> leaving = renames.stream()
+                .filter(rename -> pairs.stream().anyMatch(pair -> pair.dropped() == rename.dropped()))
+                .flatMap(rename -> Stream.of(nameOf(rename.dropped()), nameOf(rename.successor())))
+                .toList();
         return "If the fields are unrelated, deploy with "
                 + missingWith(
-                        pairs.stream().map(pair -> nameOf(pair.successor())).toList(),
-                        pairs.stream().map(pair -> nameOf(pair.dropped())).toList());
+                        pairs.stream().map(pair -> nameOf(pair.successor())).toList(), leaving);
     }
 
-    private String missingWith(List<String> added, List<String> removed) {
-        return Stream.concat(missing.stream(), added.stream())
-                .filter(name -> !removed.contains(name))
+    private String missingWith(List<String> added, List<String> leaving) {
+        return Stream.concat(missing.stream().filter(name -> !leaving.contains(name)), added.stream())
                 .distinct()
                 .sorted()
                 .collect(Collectors.joining(",", format.parameter(MISSING) + "=", ""));
@@ -293,6 +295,14 @@ public record SourceSettings(
                         .forEach(names::remove);
         }
         return format.rawField() < 0 ? names : Set.of();
+    }
+
+    /** The renames for which a deploy of these settings would begin to make dead letters of the topic's records. */
+    public List<Rename> newRenames(Collection<SourceSettings> running) {
+        List<Rename> fresh = new ArrayList<>(renames);
+        for (SourceSettings other : running)
+            if (other.sourceNumber() == sourceNumber() && other.topic.equals(topic)) fresh.removeAll(other.renames);
+        return fresh;
     }
 
     /** The settings that decide whether the brokers can be reached. */

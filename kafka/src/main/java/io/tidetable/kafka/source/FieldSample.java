@@ -32,19 +32,26 @@ final class FieldSample {
     /**
      * Why the deploy must be refused, if it must. Blocks.
      *
-     * @param doubted the fields that must occur
+     * @param running the sources of the version that the deploy replaces
      * @param patience for each answer of the brokers, and for all of the records
      */
-    static Optional<String> objection(SourceSettings source, Set<String> doubted, Duration patience) {
-        if (doubted.isEmpty()) return Optional.empty();
+    static Optional<String> objection(SourceSettings source, List<SourceSettings> running, Duration patience) {
+        if (source.newFields(running).isEmpty() && source.newRenames(running).isEmpty()) return Optional.empty();
         try {
-            return judge(source, doubted, newest(source, patience));
+            return judge(source, running, newest(source, patience));
         } catch (KafkaException e) {
             return Optional.empty();
         }
     }
 
     static Optional<String> judge(
+            SourceSettings source, List<SourceSettings> running, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
+        return misnamed(source, source.newFields(running), records)
+                .or(() -> RenameSample.judge(source, source.newRenames(running), records));
+    }
+
+    /** @param doubted the fields that must occur */
+    private static Optional<String> misnamed(
             SourceSettings source, Set<String> doubted, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
         var census = new FieldCensus(source.format());
         var decoder = new RecordDecoder(source.format(), census);

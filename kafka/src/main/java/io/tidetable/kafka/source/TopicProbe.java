@@ -69,9 +69,7 @@ record TopicProbe(Job job, List<SourceSettings> running, Function<String, Former
                     });
                 if (!rollsBack)
                     objections.ask(
-                            source,
-                            source::explain,
-                            () -> FieldSample.objection(source, source.newFields(running), Objections.SILENCE));
+                            source, source::explain, () -> FieldSample.objection(source, running, Objections.SILENCE));
             }
             objections.requireNone();
         }

@@ -64,7 +64,7 @@ class FieldSampleTest {
     private static Optional<String> judge(String... values) {
         return FieldSample.judge(
                 SOURCE,
-                SOURCE.newFields(List.of()),
+                List.of(),
                 Stream.of(values)
                         .map(value -> new ConsumerRecord<ByteBuffer, ByteBuffer>(
                                 "orders", 0, 0, null, ByteBuffer.wrap(value.getBytes(UTF_8))))

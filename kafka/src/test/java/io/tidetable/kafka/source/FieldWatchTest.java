@@ -153,16 +153,22 @@ class FieldWatchTest {
     }
 
     private void renameToAmount(String missing) {
-        var source =
-                FieldSampleTest.source(List.of("id", "unit_price", "amount")).source();
-        Catalog catalog = DroppedFields.noted(
-                        new Catalog(2, List.of(), List.of(source)), "events", Set.of("id", "amount"))
+        settings = withoutUnitPrice(missing);
+    }
+
+    /** A source that has gained the field amount and maybe more, and has dropped unit_price. */
+    static SourceSettings withoutUnitPrice(String missing, String... more) {
+        List<String> names = new ArrayList<>(List.of("id", "unit_price", "amount"));
+        names.addAll(List.of(more));
+        var source = FieldSampleTest.source(names).source();
+        names.remove("unit_price");
+        Catalog catalog = DroppedFields.noted(new Catalog(2, List.of(), List.of(source)), "events", Set.copyOf(names))
                 .declaring(draft -> draft.firstWidths.put("events", 2));
         var parameters = List.of(
                 new JobSpec.Parameter("kafka.events.topic", "orders"),
                 new JobSpec.Parameter("kafka.events.missing", missing),
                 new JobSpec.Parameter("kafka.events.bootstrap.servers", "127.0.0.1:1"));
-        settings = SourceSettings.parseAll(parameters, catalog).getFirst();
+        return SourceSettings.parseAll(parameters, catalog).getFirst();
     }
 
     /** Such a partition has no history. */
