@@ -8,4 +8,6 @@ Found by a model testing the fixes of 0.8.0. It is open.
 
 **Why that fix stays.** It keeps a letter that could have been resent, where the old rule deleted one whose value was lost.
 
-**Test.** `bugs/letters-false-or-zero-blocks-resend`, which is expected to fail.
+**What a fix needs.** A letter that was made after the drop can safely be sent, because its event has passed the check for renames. But the catalog does not say since when a field has been dropped, so that needs a new stored format. A letter from before the drop has the same bytes whether its sender gave the default or left the field out, so no rule can judge it. Going by the fields' types would lose values, since the manual asks for a new name when a type changes.
+
+**Test.** `RenamedFieldTest` and `bugs/letters-false-or-zero-blocks-resend`, which are expected to fail.

@@ -118,6 +118,19 @@ class RenamedFieldTest {
         }
     }
 
+    /** Such a letter has the same bytes as one with only the old name, from the time when the job read both. */
+    @Test
+    void expectedToFailALetterThatWasMadeAfterTheDropMayGiveTheNewFieldAsZero() {
+        try (Rig rig = new Rig(spending(Kind.SOUND, "fee"), 2, 1)) {
+            rig.deploy(spending(Kind.SOUND, "fee", "tip"));
+            rig.deploy(spending(Kind.FOLD_THROWS, "tip"));
+            rig.send("orders", Packing.pack("a", 1L, 9L, 0L)).commit();
+            rig.deploy(spending(Kind.SOUND, "tip"));
+            var letters = rig.scan(Catalog.DEAD_LETTERS, resend(rig).commit());
+            assertThatThrownBy(() -> assertThat(letters).isEmpty()).isInstanceOf(AssertionError.class);
+        }
+    }
+
     @Test
     void itIsRefusedWhereRecordsMayWaitForEventTime() {
         try (Rig rig = new Rig(spending(Kind.IN_EVENT_TIME, "amount"), 2, 1)) {
