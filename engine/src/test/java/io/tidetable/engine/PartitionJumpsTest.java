@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Kafka partitions with real gaps and wrong dates. The watermark has its default waits, and each epoch takes a second. */
@@ -107,7 +108,7 @@ class PartitionJumpsTest {
                 .toList();
         if (random.nextBoolean())
             rig.holds = partitions.stream()
-                    .map(each -> EpochRun.StreamHash.of(rig.catalog.sourceIndex("events"), each.name))
+                    .map(each -> hashOf(each.name))
                     .toList();
         List<Long> due = new ArrayList<>();
         boolean awaitsInput = false;
@@ -136,6 +137,150 @@ class PartitionJumpsTest {
                 partitions.stream().mapToLong(each -> each.rightTime).max().orElseThrow() + MINUTE;
         assertThat(watermarkAfter(WAIT_SECONDS + 1)).isEqualTo(newest - LATENESS);
         assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed)).isEmpty();
+    }
+
+    /** How the times of a topic's records go on from one second to the next. All partitions share them, give or take the lateness. */
+    private enum Pace {
+        LIVE(1000),
+        REPLAY(MINUTE),
+        /** Every record of a sparse partition is a jump. */
+        FAST_REPLAY(5 * MINUTE);
+
+        final long stepMillis;
+
+        Pace(long stepMillis) {
+            this.stepMillis = stepMillis;
+        }
+    }
+
+    /**
+     * After a gap, up to eight partitions get rightly dated records, from one a second to one in half a minute each. In half of the seeds
+     * a few records of the dense partitions come from a device whose clock is off.
+     */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theWatermarkKeepsUpWithRightTimesAndNeverPassesThem(int seed) {
+        var random = new SplittableRandom(seed);
+        Pace pace = Pace.values()[seed % 3];
+        int partitions = random.nextInt(1, 9);
+        int[] periods = random.ints(partitions, 0, 4)
+                .map(kind -> kind == 0 ? 1 : random.nextInt(2, 30))
+                .toArray();
+        int[] phases = random.ints(partitions, 0, 30).toArray();
+        boolean withDevice = random.nextBoolean();
+        boolean inTransactions = random.nextInt(4) == 0;
+        long deviceError = random.nextLong(20 * MINUTE, 3 * HOUR) * (random.nextInt(3) == 0 ? 1 : -1);
+        long now = pace == Pace.LIVE ? PRESENT : NOON;
+        for (int number = 0; number < partitions; number++) read("partition" + number, now - 2 * HOUR);
+        watermarkAfter(WAIT_SECONDS + 2);
+        List<Long> due = new ArrayList<>();
+        long newest = 0;
+        for (int second = 0; second < 2 * SECONDS; second++) {
+            now = pace == Pace.LIVE ? Rig.time(rig.opened) : now + pace.stepMillis;
+            if (pace != Pace.LIVE && random.nextInt(50) == 0) now += random.nextLong(15 * MINUTE, HOUR);
+            rig.holds = new ArrayList<>();
+            for (int number = 0; number < partitions; number++) {
+                int beat = second + phases[number];
+                // An open transaction is a backlog. One of the partitions has one before each of its records.
+                if (inTransactions && number == 0 && (beat + 1) % periods[number] == 0)
+                    rig.holds.add(hashOf("partition" + number));
+                if (beat % periods[number] > 0) continue;
+                boolean wrong = withDevice && periods[number] == 1 && beat % 6 == 0;
+                long at = wrong ? now + deviceError : now - random.nextLong(LATENESS);
+                read("partition" + number, at);
+                if (!wrong) newest = Math.max(newest, at);
+            }
+            due.add(newest);
+            int lag = withDevice ? 9 * WAIT_SECONDS : 6 * WAIT_SECONDS;
+            long least = second < lag ? 0 : due.get(second - lag) - 2 * LATENESS;
+            long watermark = watermarkAfter(1);
+            long next = pace == Pace.LIVE ? Rig.time(rig.opened) : now + pace.stepMillis;
+            assertThat(watermark).as("second %d, after %s", second, reads).isBetween(least, next - LATENESS);
+            if (random.nextInt(40) == 0) rig.recoverAll();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, false", "8, true", "100, false"})
+    void sparsePartitionsThatTakeTurnsDoNotFreezeTheWatermarkAfterAGap(int partitions, boolean inTransactions) {
+        for (int number = 0; number < partitions; number++) read("partition" + number, PRESENT - 20 * MINUTE);
+        watermarkAfter(WAIT_SECONDS + 2);
+        for (int turn = 0; turn < 20; turn++) {
+            String partition = "partition" + turn % partitions;
+            if (inTransactions)
+                rig.holds = List.of(hashOf(partition));
+            rig.commit();
+            rig.holds = List.of();
+            read(partition, Rig.time(rig.opened)).commit();
+        }
+        assertThat(watermarkAfter(0)).isGreaterThan(PRESENT);
+    }
+
+    @Test
+    void aPartitionThatStartsWithAWrongDateIsWaitedFor() {
+        for (int second = 0; second < 30; second++) {
+            read("fast", NOON + 8 * HOUR + second * MINUTE);
+            if (second == 8) read("slow", NOON + 6 * HOUR);
+            if (second > 14) read("slow", NOON);
+            rig.commit();
+        }
+        assertThat(watermarkAfter(0)).isEqualTo(NOON - LATENESS);
+    }
+
+    @Test
+    void alsoIfItHasHadABacklogForLong() {
+        rig.holds = List.of(hashOf("slow"));
+        for (int second = 0; second < 40; second++) {
+            read("fast", NOON + 8 * HOUR + second * MINUTE);
+            if (second == 20) read("slow", NOON + 6 * HOUR);
+            if (second > 25) read("slow", NOON);
+            rig.commit();
+        }
+        assertThat(watermarkAfter(0)).isEqualTo(NOON - LATENESS);
+    }
+
+    @Test
+    void aSlowClockWithinAGapDoesNotHoldTheWatermark() {
+        assertThat(watermarkWithSlowClockInEvery(6)).isGreaterThan(PRESENT);
+    }
+
+    /** The same records could be a right feed that is an hour behind, and a sender that stamps them with the present. */
+    @Test
+    void expectedToFailNorDoesOneThatGivesHalfOfThePartitionsRecords() {
+        long watermark = watermarkWithSlowClockInEvery(2);
+        assertThatThrownBy(() -> assertThat(watermark).isGreaterThan(PRESENT)).isInstanceOf(AssertionError.class);
+    }
+
+    private long watermarkWithSlowClockInEvery(int records) {
+        read("only", PRESENT - 2 * HOUR);
+        watermarkAfter(WAIT_SECONDS + 2);
+        for (int second = 1; second <= SECONDS; second++)
+            read("only", Rig.time(rig.opened) - (second % records == 0 ? HOUR : 0))
+                    .commit();
+        return watermarkAfter(0);
+    }
+
+    @Test
+    void aReplayInFewLargeReadsOutweighsASenderThatStampsThePresent() {
+        long at = NOON;
+        for (int second = 0; second < SECONDS; second++) {
+            if (second % 4 == 0) at += MINUTE;
+            if (second % 4 == 0) read("only", LongStream.range(at - 20, at).toArray());
+            else if (second > WAIT_SECONDS + 3) read("only", Rig.time(rig.opened));
+            rig.commit();
+        }
+        assertThat(watermarkAfter(0)).isEqualTo(at - 1 - LATENESS);
+    }
+
+    @Test
+    void burstsOfWrongDatesAreIgnoredIfThePartitionReturnsFromEach() {
+        for (int second = 0; second < 2 * SECONDS; second++) {
+            boolean burst = second > WAIT_SECONDS + 3 && second % 25 < 8;
+            if (burst) read("only", LongStream.range(0, 50).map(i -> NOON + 6 * HOUR + i).toArray());
+            else read("only", NOON + second * MINUTE);
+            rig.commit();
+        }
+        assertThat(watermarkAfter(0)).isEqualTo(NOON + (2 * SECONDS - 1) * MINUTE - LATENESS);
     }
 
     @Test
@@ -206,6 +351,10 @@ class PartitionJumpsTest {
         read("only", NOON + 6 * HOUR, NOON + 6 * HOUR, NOON + 2 * MINUTE).commit();
         long watermark = watermarkAfter(30);
         assertThatThrownBy(() -> assertThat(watermark).isLessThan(NOON + HOUR)).isInstanceOf(AssertionError.class);
+    }
+
+    private EpochRun.StreamHash hashOf(String partition) {
+        return EpochRun.StreamHash.of(rig.catalog.sourceIndex("events"), partition);
     }
 
     private Rig read(String partition, long... times) {

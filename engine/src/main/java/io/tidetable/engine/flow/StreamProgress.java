@@ -135,6 +135,7 @@ public final class StreamProgress {
             times.truncate(0);
             for (long time : run) times.add(time);
             progress.accept(TimeReport.RUN.of(run[0]));
+            progress.accept(TimeReport.RUN_SIZE.of(run.length));
             long[] leaps = takeLastLeap(latenessMillis, 0);
             dropLeaps(latenessMillis);
             reportNewest(first, offer);

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -12,7 +13,8 @@ import java.util.function.Predicate;
 /**
  * The jumps of Kafka partitions that a {@link SourceWatermark} does not believe yet. There is one rule: a jump is measured from its
  * partition's own time, and counts once it has had a wait of its own in which the partition has not returned from it. Until then the
- * partition's later times belong to the jump, and count or are forgotten with it.
+ * partition's later times belong to the jump, and count or are forgotten with it. A return is final unless
+ * {@linkplain ContestedJumps later records outvote it}.
  *
  * <p>Only {@link TimeReport#RUN} and the later kinds of report make its entries, so older lineage replays as it ran.
  *
@@ -36,10 +38,12 @@ final class PartitionJumps {
 
     private final long latenessMillis;
     private final SequencedMap<Long, List<Jump>> byStream = new LinkedHashMap<>();
+    private final ContestedJumps contested;
     private long newestCounted;
 
-    PartitionJumps(long latenessMillis) {
+    PartitionJumps(long latenessMillis, ContestedJumps contested) {
         this.latenessMillis = latenessMillis;
+        this.contested = contested;
     }
 
     static Entry run(long stream, long firstTime, Tense tense) {
@@ -89,6 +93,8 @@ final class PartitionJumps {
     private void begin(Jump run, List<Jump> jumps, long believed) {
         // Such a time breaks the lateness whether or not the jumps are real, so it says nothing about them.
         if (run.time == 0 || run.time < believed - latenessMillis) return;
+        Optional<Jump> returnedFrom = jumps.stream().filter(jump -> run.time < jump.time - latenessMillis).findFirst();
+        contested.onRun(run.stream, run.time, returnedFrom);
         while (!jumps.isEmpty()
                 && (run.time < jumps.getLast().time - latenessMillis
                         || !isJump(run, jumps.subList(0, jumps.size() - 1), believed))) jumps.removeLast();
@@ -116,6 +122,18 @@ final class PartitionJumps {
         believed.removeIf(jump -> jump.newest == 0);
         believed.sort(Comparator.comparingLong(Jump::time));
         return believed;
+    }
+
+    /** Forgets the partition's earlier jumps, which that one has overtaken. */
+    void onWon(Jump winner) {
+        byStream.computeIfPresent(winner.stream, (_, jumps) -> {
+            jumps.removeIf(jump -> jump.time < winner.time - latenessMillis);
+            return jumps.isEmpty() ? null : jumps;
+        });
+    }
+
+    Optional<Jump> firstOf(long stream) {
+        return Optional.ofNullable(byStream.get(stream)).map(List::getFirst);
     }
 
     /** Whether no earlier jump of its partition is in doubt. */

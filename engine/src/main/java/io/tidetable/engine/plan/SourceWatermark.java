@@ -264,6 +264,10 @@ public final class SourceWatermark implements EventTime {
     }
 
     private void report(TimeReport kind, long stream, long reported, Row row, Context context) {
+        if (kind == TimeReport.RUN_SIZE) {
+            append(row, ContestedJumps.size(stream, reported));
+            return;
+        }
         long given = Math.min(reported, context.timeMillis());
         if (kind == TimeReport.RUN) {
             keepLeaders(row);
@@ -339,10 +343,9 @@ public final class SourceWatermark implements EventTime {
             else known.believe(leap);
         }
         // A partition cannot return from a jump before its reader is back from the outage.
-        List<Jump> real = known.jumps.takeBelieved(
+        List<Jump> real = known.believeJumps(
                 awaitsInput && !known.backlogs.isEmpty() ? 0 : Math.max(0, passed),
                 jump -> jump.ageMillis() >= waitMillis(jump, known, row));
-        real.forEach(known::believe);
         if (known.jumps.newestCounted() > row.get(newest)) row.set(newest, known.jumps.newestCounted());
         if (known.tookJumpBack) row.set(newest, known.newest());
         for (long leap : known.believed) if (leap > row.get(newest)) row.set(newest, leap);
@@ -352,7 +355,8 @@ public final class SourceWatermark implements EventTime {
                 .map(stream -> awaitsInput && stream.newest() > 0 ? stream : stream.silentFor(passed))
                 .filter(stream -> stream.silentMillis() < patienceMillis)
                 .collect(Collectors.toCollection(ArrayList::new));
-        long slowest = heard.stream().mapToLong(Entry::newest).min().orElse(row.get(newest));
+        known.contested.keepOnly(heard.stream().map(Entry::id).collect(Collectors.toSet()));
+        long slowest = known.joining.slowest(heard, known.jumps, known.backlogs, row.get(newest));
         slowest = Math.min(
                 slowest, known.leading.leftBehind(row.get(time), latenessMillis).orElse(slowest));
         if (slowest > latenessMillis) row.set(time, Math.max(row.get(time), slowest - latenessMillis));
@@ -360,6 +364,7 @@ public final class SourceWatermark implements EventTime {
         kept.addAll(known.leading.entries());
         heard.addAll(known.jumps.entries());
         heard.addAll(doubted);
+        heard.addAll(known.votesAndHolds());
         kept.addAll(heard);
         row.set(streams, pack(kept));
         if (!heard.isEmpty()) row.setTimer(tick, context.timeMillis());

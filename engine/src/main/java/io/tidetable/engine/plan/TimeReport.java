@@ -33,7 +33,10 @@ public enum TimeReport {
     RUN_TIME,
 
     /** The same, but it counts only if it is not in the future. */
-    RUN_OFFER;
+    RUN_OFFER,
+
+    /** In place of a time, how many records the partition's last run has. */
+    RUN_SIZE;
 
     private static final List<TimeReport> ALL = List.of(values());
     private static final long MAX_TIME = 1L << 50;

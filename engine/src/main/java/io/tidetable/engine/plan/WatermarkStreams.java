@@ -1,5 +1,6 @@
 package io.tidetable.engine.plan;
 
+import io.tidetable.engine.plan.PartitionJumps.Jump;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -9,6 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What an {@link SourceWatermark} knows of its streams. The clock's row has a list of entries, to which each report adds one, and
@@ -76,6 +79,8 @@ final class WatermarkStreams {
     final LeadingStreams leading = new LeadingStreams();
 
     final PartitionJumps jumps;
+    final ContestedJumps contested;
+    final JoiningPartitions joining = new JoiningPartitions();
     private final long latenessMillis;
     private final long watermark;
 
@@ -86,7 +91,8 @@ final class WatermarkStreams {
     WatermarkStreams(byte[] entries, long watermark, long latenessMillis, long backlogSilenceMillis) {
         this.watermark = watermark;
         this.latenessMillis = latenessMillis;
-        jumps = new PartitionJumps(latenessMillis);
+        contested = new ContestedJumps(latenessMillis);
+        jumps = new PartitionJumps(latenessMillis, contested);
         for (ByteBuffer in = ByteBuffer.wrap(entries); in.remaining() >= Entry.BYTES; ) {
             Entry entry = new Entry(in.getLong(), in.getLong(), in.getLong());
             if (LeadingStreams.owns(entry.silentMillis)) {
@@ -94,6 +100,11 @@ final class WatermarkStreams {
             } else if (PartitionJumps.owns(entry.silentMillis)) {
                 if (jumps.read(entry, timeOf(entry.id))) count(new Entry(entry.id, entry.newest, 0));
                 if (PartitionJumps.isTime(entry)) settleLeap(entry);
+            } else if (ContestedJumps.owns(entry.silentMillis)) {
+                contested.read(entry);
+                if (ContestedJumps.isSize(entry)) joining.onRun(entry.id);
+            } else if (JoiningPartitions.owns(entry.silentMillis)) {
+                joining.read(entry);
             } else if (entry.isLeap()) {
                 leaps.merge(entry.id, entry, Entry::andLeap);
             } else if (entry.silentMillis == FINISHED) {
@@ -126,7 +137,20 @@ final class WatermarkStreams {
         return Math.max(known == null ? 0 : known.newest, watermark > 0 ? watermark + latenessMillis : 0);
     }
 
-    void believe(PartitionJumps.Jump jump) {
+    /** At each tick: counts the partitions' jumps that have turned out to be real, and returns them. */
+    List<Jump> believeJumps(long passedMillis, Predicate<Jump> hasWaited) {
+        List<Jump> real = jumps.takeBelieved(passedMillis, hasWaited);
+        real.forEach(this::believe);
+        for (Jump winner : contested.takeWinners(passedMillis, hasWaited)) {
+            if (winner.newest() <= timeOf(winner.stream())) continue;
+            jumps.onWon(winner);
+            believe(winner);
+            real.add(winner);
+        }
+        return real;
+    }
+
+    private void believe(Jump jump) {
         Entry stream = streams.get(jump.stream());
         if (stream != null) count(new Entry(stream.id, jump.newest(), stream.silentMillis));
     }
@@ -143,8 +167,8 @@ final class WatermarkStreams {
 
     /** Of all streams that it remembers. */
     long newest() {
-        return all().stream()
-                .filter(entry -> !PartitionJumps.owns(entry.silentMillis))
+        return Stream.of(leading.entries(), streams.values(), leaps.values())
+                .flatMap(Collection::stream)
                 .mapToLong(Entry::newest)
                 .max()
                 .orElse(0);
@@ -155,16 +179,21 @@ final class WatermarkStreams {
         all.addAll(streams.values());
         all.addAll(jumps.entriesBeforeTick());
         all.addAll(leaps.values());
+        all.addAll(votesAndHolds());
         return all;
+    }
+
+    List<Entry> votesAndHolds() {
+        return Stream.concat(contested.entries().stream(), joining.entries().stream()).toList();
     }
 
     /**
      * As {@link #all}, but few enough to leave room in the row. If there are too many, the faster streams are joined into
-     * nameless groups, and the leaps are dropped. A group holds the clock where its slowest member did, and for as long as any
+     * nameless groups, and the leaps, votes and holds are dropped. A group holds the clock where its slowest member did, and for as long as any
      * member would have. So the clock may trail by its patience, and never passes a stream that it should wait for.
      */
     List<Entry> thinned() {
-        if (streams.size() + leaps.size() + jumps.entries().size() <= MAX_APART) return all();
+        if (streams.size() + leaps.size() + jumps.entries().size() + votesAndHolds().size() <= MAX_APART) return all();
         List<Entry> byTime = streams.values().stream()
                 .sorted(Comparator.comparingLong(Entry::newest))
                 .toList();

@@ -1,0 +1,125 @@
+package io.tidetable.engine.plan;
+
+import io.tidetable.engine.plan.PartitionJumps.Jump;
+import io.tidetable.engine.plan.WatermarkStreams.Entry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * The jumps that a Kafka partition has returned from. Either the jump was a wrong date, or the return came from a slow clock. The
+ * partition's next records decide: the jump counts after all if most of them lie beyond it, in each of three waits in a row.
+ *
+ * <p>Only {@link TimeReport#RUN_SIZE} starts a vote, so older lineage replays as it ran.
+ *
+ * <pre>in place of an entry's silence: ZERO + (the wait's age in milliseconds &lt;&lt; 6 | waits won &lt;&lt; 4 | the entry's kind &lt;&lt; 2 | tense)</pre>
+ */
+final class ContestedJumps {
+    private static final long ZERO = Long.MIN_VALUE + (1L << 61), END = ZERO + (1L << 60);
+
+    /** The size of the last run | a jump | its newest time | its lead. */
+    private static final int SIZE = 0, JUMP = 1, NEWEST = 2, LEAD = 3;
+
+    /** One burst of wrong dates that is shorter than a wait can win two. */
+    private static final int WAITS_TO_WIN = 3;
+
+    /** @param lead the records of this wait that lie beyond the jump, less those before it */
+    private record Vote(Jump jump, int won, long lead) {}
+
+    private record Run(long time, Optional<Jump> returnedFrom) {}
+
+    private final long latenessMillis;
+    private final Map<Long, Vote> votes = new LinkedHashMap<>();
+
+    /** Those whose size comes next. */
+    private final Map<Long, Run> runs = new HashMap<>();
+
+    ContestedJumps(long latenessMillis) {
+        this.latenessMillis = latenessMillis;
+    }
+
+    static Entry size(long stream, long records) {
+        return new Entry(stream, records, ZERO + (SIZE << 2));
+    }
+
+    static boolean isSize(Entry entry) {
+        return entry.equals(size(entry.id(), entry.newest()));
+    }
+
+    static boolean owns(long silentMillis) {
+        return silentMillis >= ZERO && silentMillis < END;
+    }
+
+    void onRun(long stream, long time, Optional<Jump> returnedFrom) {
+        runs.put(stream, new Run(time, returnedFrom));
+    }
+
+    void read(Entry entry) {
+        long stream = entry.id(), number = entry.newest(), bits = entry.silentMillis() - ZERO;
+        switch ((int) (bits >> 2 & 3)) {
+            case SIZE -> Optional.ofNullable(runs.remove(stream)).ifPresent(run -> count(stream, run, number));
+            case JUMP -> {
+                var jump = new Jump(stream, number, Tense.values()[(int) (bits & 3)], 0, bits >> 6);
+                votes.put(stream, new Vote(jump, (int) (bits >> 4 & 3), 0));
+            }
+            case NEWEST -> votes.computeIfPresent(stream, (_, vote) -> new Vote(vote.jump.with(number, 0), vote.won, 0));
+            default -> votes.computeIfPresent(stream, (_, vote) -> new Vote(vote.jump, vote.won, number));
+        }
+    }
+
+    private void count(long stream, Run run, long records) {
+        Vote vote = votes.get(stream);
+        if (vote == null) {
+            run.returnedFrom.ifPresent(
+                    jump -> votes.put(stream, new Vote(new Jump(stream, jump.time(), jump.tense(), 0, 0), 0, 0)));
+        } else if (run.time < vote.jump.time() - latenessMillis) {
+            votes.put(stream, new Vote(vote.jump, vote.won, vote.lead - records));
+        } else {
+            // The vote says nothing about later times, among which there may be wrong dates.
+            Jump reached = vote.jump.with(Math.min(run.time, vote.jump.time()), 0);
+            votes.put(stream, new Vote(reached, vote.won, vote.lead + records));
+        }
+    }
+
+    /** At each tick: ends the votes that are lost or won, and returns the jumps that have won. */
+    List<Jump> takeWinners(long passedMillis, Predicate<Jump> hasWaited) {
+        List<Jump> winners = new ArrayList<>();
+        for (Vote vote : List.copyOf(votes.values())) {
+            Jump jump = vote.jump.with(0, passedMillis);
+            if (!hasWaited.test(jump)) {
+                votes.put(jump.stream(), new Vote(jump, vote.won, vote.lead));
+            } else if (vote.lead > 0 && vote.won + 1 < WAITS_TO_WIN) {
+                votes.put(jump.stream(), new Vote(jump.with(0, -jump.ageMillis()), vote.won + 1, 0));
+            } else {
+                votes.remove(jump.stream());
+                if (vote.lead > 0) winners.add(jump);
+            }
+        }
+        return winners;
+    }
+
+    void keepOnly(Set<Long> streams) {
+        votes.keySet().retainAll(streams);
+    }
+
+    List<Entry> entries() {
+        List<Entry> all = new ArrayList<>();
+        for (Vote vote : votes.values()) {
+            all.add(entry(vote, JUMP, vote.jump.time()));
+            all.add(entry(vote, NEWEST, vote.jump.newest()));
+            all.add(entry(vote, LEAD, vote.lead));
+        }
+        return all;
+    }
+
+    private static Entry entry(Vote vote, int kind, long number) {
+        Jump jump = vote.jump;
+        long bits = jump.ageMillis() << 6 | (long) vote.won << 4 | (long) kind << 2 | jump.tense().ordinal();
+        return new Entry(jump.stream(), number, ZERO + bits);
+    }
+}
