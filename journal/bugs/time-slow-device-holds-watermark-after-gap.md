@@ -1,9 +1,17 @@
-# A slow clock holds the watermark after a gap
+# A slow clock held the watermark after a gap
 
-Found by a model testing the fixes of 0.8.0. It is open.
+Found by a model testing the fixes of 0.8.0. A part of it is open.
 
-**How it shows.** After two quiet hours, every sixth record of a partition is dated an hour back. The watermark stays an hour old.
+**Showed:** after two quiet hours, every sixth record of a partition was dated an hour back. The watermark stayed an hour old.
 
-**Cause, by reading.** It came with 3eac2308. `PartitionJumps` believes the record within the gap, and each such record takes back the jump to the present.
+**Cause:** it came with [the rule for a partition's jumps](time-wrong-date-behind-faster-partition.md). The record within the gap counted, and each further such record was a return from the jump to the present.
 
-**Test.** `bugs/time-slow-device-holds-watermark-after-gap`, which is expected to fail.
+**Fix:** a return starts a vote (`ContestedJumps`). The jump counts after all if most of the partition's records lie beyond it in each of three waits in a row. Read tasks now report the size of each run, as `RUN_SIZE`. Older lineage has no such report, and replays to the same digests.
+
+**Rejected:** counting reads in place of records, since a replay in a few large reads would lose to one sender that stamps the present. One vote over 30 seconds, which a single burst of wrong dates could win.
+
+**Left:** a slow sender that gives half of a partition's records or more still holds the watermark. A right feed that is an hour behind, with a sender that stamps the present, gives the same records. Waiting loses none of them, and following the newer dates would.
+
+**Cost:** the watermark needs about 40 seconds to get past the slow sender. Wrong dates that are most of a partition's records for 30 seconds are believed, although the partition keeps returning from them.
+
+**Test:** `PartitionJumpsTest.aSlowClockWithinAGapDoesNotHoldTheWatermark`, which failed before the fix. `expectedToFailNorDoesOneThatGivesHalfOfThePartitionsRecords` shows what is left.

@@ -135,7 +135,7 @@ class PartitionJumpsTest {
             read(partition.name, partition.nextRight(), partition.rightTime + MINUTE);
         long newest =
                 partitions.stream().mapToLong(each -> each.rightTime).max().orElseThrow() + MINUTE;
-        assertThat(watermarkAfter(WAIT_SECONDS + 1)).isEqualTo(newest - LATENESS);
+        assertThat(watermarkAfter(WAIT_SECONDS + 1)).as("after %s", reads).isEqualTo(newest - LATENESS);
         assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed)).isEmpty();
     }
 

@@ -22,14 +22,30 @@ import java.util.function.Predicate;
 final class ContestedJumps {
     private static final long ZERO = Long.MIN_VALUE + (1L << 61), END = ZERO + (1L << 60);
 
-    /** The size of the last run | a jump | its newest time | its lead. */
-    private static final int SIZE = 0, JUMP = 1, NEWEST = 2, LEAD = 3;
+    /** The size of the last run | a jump | the time that counts if it wins | its lead. */
+    private static final int SIZE = 0, JUMP = 1, REACHED = 2, LEAD = 3;
 
     /** One burst of wrong dates that is shorter than a wait can win two. */
     private static final int WAITS_TO_WIN = 3;
 
-    /** @param lead the records of this wait that lie beyond the jump, less those before it */
-    private record Vote(Jump jump, int won, long lead) {}
+    /**
+     * @param jump its {@code newest} is the oldest time that has voted for it, since there may be wrong dates among the later ones
+     * @param lead the records of this wait that lie beyond the jump, less those before it
+     */
+    private record Vote(Jump jump, int won, long lead) {
+        static Vote on(long stream, long time, Tense tense, long ageMillis, int won) {
+            return new Vote(new Jump(stream, time, tense, time, ageMillis), won, 0);
+        }
+
+        Vote plus(long records) {
+            return new Vote(jump, won, lead + records);
+        }
+
+        Vote downTo(long time) {
+            long reached = Math.min(jump.newest(), time);
+            return new Vote(new Jump(jump.stream(), jump.time(), jump.tense(), reached, jump.ageMillis()), won, lead);
+        }
+    }
 
     private record Run(long time, Optional<Jump> returnedFrom) {}
 
@@ -64,25 +80,22 @@ final class ContestedJumps {
         switch ((int) (bits >> 2 & 3)) {
             case SIZE -> Optional.ofNullable(runs.remove(stream)).ifPresent(run -> count(stream, run, number));
             case JUMP -> {
-                var jump = new Jump(stream, number, Tense.values()[(int) (bits & 3)], 0, bits >> 6);
-                votes.put(stream, new Vote(jump, (int) (bits >> 4 & 3), 0));
+                Tense tense = Tense.values()[(int) (bits & 3)];
+                votes.put(stream, Vote.on(stream, number, tense, bits >> 6, (int) (bits >> 4 & 3)));
             }
-            case NEWEST -> votes.computeIfPresent(stream, (_, vote) -> new Vote(vote.jump.with(number, 0), vote.won, 0));
-            default -> votes.computeIfPresent(stream, (_, vote) -> new Vote(vote.jump, vote.won, number));
+            case REACHED -> votes.computeIfPresent(stream, (_, vote) -> vote.downTo(number));
+            default -> votes.computeIfPresent(stream, (_, vote) -> vote.plus(number));
         }
     }
 
     private void count(long stream, Run run, long records) {
         Vote vote = votes.get(stream);
         if (vote == null) {
-            run.returnedFrom.ifPresent(
-                    jump -> votes.put(stream, new Vote(new Jump(stream, jump.time(), jump.tense(), 0, 0), 0, 0)));
+            run.returnedFrom.ifPresent(jump -> votes.put(stream, Vote.on(stream, jump.time(), jump.tense(), 0, 0)));
         } else if (run.time < vote.jump.time() - latenessMillis) {
-            votes.put(stream, new Vote(vote.jump, vote.won, vote.lead - records));
+            votes.put(stream, vote.plus(-records));
         } else {
-            // The vote says nothing about later times, among which there may be wrong dates.
-            Jump reached = vote.jump.with(Math.min(run.time, vote.jump.time()), 0);
-            votes.put(stream, new Vote(reached, vote.won, vote.lead + records));
+            votes.put(stream, vote.plus(records).downTo(run.time));
         }
     }
 
@@ -111,7 +124,7 @@ final class ContestedJumps {
         List<Entry> all = new ArrayList<>();
         for (Vote vote : votes.values()) {
             all.add(entry(vote, JUMP, vote.jump.time()));
-            all.add(entry(vote, NEWEST, vote.jump.newest()));
+            all.add(entry(vote, REACHED, vote.jump.newest()));
             all.add(entry(vote, LEAD, vote.lead));
         }
         return all;
