@@ -107,9 +107,7 @@ class PartitionJumpsTest {
                 .mapToObj(number -> new Partition(number, random))
                 .toList();
         if (random.nextBoolean())
-            rig.holds = partitions.stream()
-                    .map(each -> hashOf(each.name))
-                    .toList();
+            rig.holds = partitions.stream().map(each -> hashOf(each.name)).toList();
         List<Long> due = new ArrayList<>();
         boolean awaitsInput = false;
         for (int second = 0; second < SECONDS; second++) {
@@ -207,8 +205,7 @@ class PartitionJumpsTest {
         watermarkAfter(WAIT_SECONDS + 2);
         for (int turn = 0; turn < 20; turn++) {
             String partition = "partition" + turn % partitions;
-            if (inTransactions)
-                rig.holds = List.of(hashOf(partition));
+            if (inTransactions) rig.holds = List.of(hashOf(partition));
             rig.commit();
             rig.holds = List.of();
             read(partition, Rig.time(rig.opened)).commit();
@@ -276,7 +273,10 @@ class PartitionJumpsTest {
     void burstsOfWrongDatesAreIgnoredIfThePartitionReturnsFromEach() {
         for (int second = 0; second < 2 * SECONDS; second++) {
             boolean burst = second > WAIT_SECONDS + 3 && second % 25 < 8;
-            if (burst) read("only", LongStream.range(0, 50).map(i -> NOON + 6 * HOUR + i).toArray());
+            if (burst)
+                read(
+                        "only",
+                        LongStream.range(0, 50).map(i -> NOON + 6 * HOUR + i).toArray());
             else read("only", NOON + second * MINUTE);
             rig.commit();
         }

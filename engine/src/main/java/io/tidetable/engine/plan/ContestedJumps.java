@@ -132,7 +132,10 @@ final class ContestedJumps {
 
     private static Entry entry(Vote vote, int kind, long number) {
         Jump jump = vote.jump;
-        long bits = jump.ageMillis() << 6 | (long) vote.won << 4 | (long) kind << 2 | jump.tense().ordinal();
+        long bits = jump.ageMillis() << 6
+                | (long) vote.won << 4
+                | (long) kind << 2
+                | jump.tense().ordinal();
         return new Entry(jump.stream(), number, ZERO + bits);
     }
 }

@@ -93,7 +93,9 @@ final class PartitionJumps {
     private void begin(Jump run, List<Jump> jumps, long believed) {
         // Such a time breaks the lateness whether or not the jumps are real, so it says nothing about them.
         if (run.time == 0 || run.time < believed - latenessMillis) return;
-        Optional<Jump> returnedFrom = jumps.stream().filter(jump -> run.time < jump.time - latenessMillis).findFirst();
+        Optional<Jump> returnedFrom = jumps.stream()
+                .filter(jump -> run.time < jump.time - latenessMillis)
+                .findFirst();
         contested.onRun(run.stream, run.time, returnedFrom);
         while (!jumps.isEmpty()
                 && (run.time < jumps.getLast().time - latenessMillis

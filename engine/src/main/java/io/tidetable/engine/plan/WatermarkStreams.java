@@ -184,7 +184,8 @@ final class WatermarkStreams {
     }
 
     List<Entry> votesAndHolds() {
-        return Stream.concat(contested.entries().stream(), joining.entries().stream()).toList();
+        return Stream.concat(contested.entries().stream(), joining.entries().stream())
+                .toList();
     }
 
     /**
@@ -193,7 +194,11 @@ final class WatermarkStreams {
      * member would have. So the clock may trail by its patience, and never passes a stream that it should wait for.
      */
     List<Entry> thinned() {
-        if (streams.size() + leaps.size() + jumps.entries().size() + votesAndHolds().size() <= MAX_APART) return all();
+        if (streams.size()
+                        + leaps.size()
+                        + jumps.entries().size()
+                        + votesAndHolds().size()
+                <= MAX_APART) return all();
         List<Entry> byTime = streams.values().stream()
                 .sorted(Comparator.comparingLong(Entry::newest))
                 .toList();
