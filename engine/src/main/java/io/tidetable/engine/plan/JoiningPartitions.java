@@ -2,12 +2,12 @@ package io.tidetable.engine.plan;
 
 import io.tidetable.engine.plan.WatermarkStreams.Entry;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The Kafka partitions that are new or were forgotten, and whose only times are {@linkplain PartitionJumps jumps in doubt}. Each holds
@@ -45,21 +45,25 @@ final class JoiningPartitions {
      * @param newest of all times that count so far
      */
     long slowest(Collection<Entry> heard, PartitionJumps jumps, Set<Long> backlogs, long newest) {
-        Map<Long, Long> firstJumps = new HashMap<>();
-        for (Entry stream : heard) {
-            if (stream.newest() == 0)
-                jumps.firstOf(stream.id()).ifPresent(jump -> firstJumps.put(stream.id(), jump.time()));
-        }
-        holds.keySet().retainAll(firstJumps.keySet());
-        Set<Long> joined = new HashSet<>(holds.keySet());
-        joined.removeIf(stream -> holds.get(stream) == NOT_YET && backlogs.contains(stream));
+        holds.keySet()
+                .retainAll(heard.stream()
+                        .filter(stream ->
+                                stream.newest() == 0 && jumps.streamsInDoubt().contains(stream.id()))
+                        .map(Entry::id)
+                        .collect(Collectors.toSet()));
+        Set<Long> joined = new HashSet<>();
+        holds.forEach((stream, hold) -> {
+            if (hold != NOT_YET || !backlogs.contains(stream)) joined.add(stream);
+        });
         long others = heard.stream()
                 .filter(stream -> !joined.contains(stream.id()))
                 .mapToLong(Entry::newest)
                 .min()
                 .orElse(newest);
-        for (long stream : joined)
-            holds.compute(stream, (_, hold) -> Math.min(hold == NOT_YET ? others : hold, firstJumps.get(stream)));
+        for (long stream : joined) {
+            long jumpTime = jumps.firstOf(stream).orElseThrow().time();
+            holds.computeIfPresent(stream, (_, hold) -> Math.min(hold == NOT_YET ? others : hold, jumpTime));
+        }
         return holds.values().stream().reduce(others, Math::min);
     }
 
