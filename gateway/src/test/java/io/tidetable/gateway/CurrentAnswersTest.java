@@ -7,6 +7,8 @@ import io.tidetable.net.auth.Accounts;
 import io.tidetable.net.auth.Right;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.jobs.JobDirectory;
@@ -17,6 +19,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -46,6 +49,25 @@ class CurrentAnswersTest {
                 new Catalog(2, FakeNode.CATALOG.tables(), List.of(new Catalog.Source("events", fields, true)));
 
         assertThat(gateway.post(EVENTS, WITH_COUPON).status()).isEqualTo(200);
+    }
+
+    /** Until a deploy has ended, the node that takes a post may know of it before the one that gives the map. */
+    @Test
+    void aPostThatMeetsADeployWaitsForItsCatalog() {
+        assertThat(gateway.post(EVENTS, "{\"viewer\": \"a\"}").status()).isEqualTo(200);
+        AtomicInteger oldMaps = new AtomicInteger(3);
+        gateway.node.interceptor = request -> {
+            if (request instanceof Request.GetMap && oldMaps.getAndDecrement() == 0)
+                gateway.node.catalog = new Catalog(2, FakeNode.CATALOG.tables(), FakeNode.CATALOG.sources());
+            return request instanceof Request.Produce batch
+                            && batch.options().packing().catalogVersion() == 1
+                    ? new Reply.Refused(batch.id(), Refusal.INVALID, "changed", RefusalDetail.JOB_CHANGED)
+                    : null;
+        };
+
+        assertThat(gateway.post(EVENTS.replace("offset=0", "offset=1"), "{\"viewer\": \"b\"}")
+                        .status())
+                .isEqualTo(200);
     }
 
     @Test

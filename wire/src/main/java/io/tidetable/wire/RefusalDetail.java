@@ -8,5 +8,7 @@ public enum RefusalDetail {
     /** A {@link Refusal#INVALID} for a batch whose source has more fields than its {@code sourceWidth}. */
     SOURCE_GREW,
     /** A {@link Refusal#BUSY} that lasts until an operator resumes the job. */
-    JOB_PAUSED
+    JOB_PAUSED,
+    /** A {@link Refusal#INVALID} for a batch that a port has checked by the rules of an earlier job. Only ports get it. */
+    JOB_CHANGED
 }

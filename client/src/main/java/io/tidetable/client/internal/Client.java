@@ -270,7 +270,7 @@ public final class Client implements Tidetable {
         try {
             dispatcher.view().topology().requireSource(batch.source());
             if (!jobId().isMain() && batch.count() > 0) jobs.mixEpochs();
-            return dispatcher.submit(new SendCall(dispatcher, StreamBatch.of(stream, from, to, batch, state, false)));
+            return new SendCall(dispatcher, StreamBatch.of(stream, from, to, batch, state, false)).submit();
         } catch (RefusedException e) {
             return CompletableFuture.failedFuture(e);
         }

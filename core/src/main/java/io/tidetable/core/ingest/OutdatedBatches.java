@@ -42,10 +42,13 @@ final class OutdatedBatches {
                     "a deploy has added a field since these events were packed",
                     RefusalDetail.SOURCE_GREW));
         int checkedBy = batch.options().packing().catalogVersion();
-        return (checkedBy > 0 && checkedBy < catalog.version()
-                        ? Optional.of("the job has changed since these events were checked")
-                        : misreading(batch, catalog))
-                .map(problem -> new Reply.Refused(batch.id(), Refusal.INVALID, problem));
+        if (checkedBy > 0 && checkedBy < catalog.version())
+            return Optional.of(new Reply.Refused(
+                    batch.id(),
+                    Refusal.INVALID,
+                    "the job has changed since these events were checked",
+                    RefusalDetail.JOB_CHANGED));
+        return misreading(batch, catalog).map(problem -> new Reply.Refused(batch.id(), Refusal.INVALID, problem));
     }
 
     /** By its name, since the catalog keeps the import source of a dropped table live. */

@@ -27,6 +27,14 @@ public final class MapCall extends NodeCall<Reply> {
                 dispatcher, answer -> answer instanceof Reply.ClusterMap map && !map.cutOff() && map.epoch() >= epoch);
     }
 
+    /** A map with a deploy that some node knows of already. Others may lack it until the deploy has ended. */
+    public static MapCall after(Dispatcher dispatcher, int catalogVersion) {
+        return new MapCall(
+                dispatcher,
+                answer ->
+                        answer instanceof Reply.ClusterMap map && map.catalog().version() > catalogVersion);
+    }
+
     @Override
     public String route(long now) {
         askedNanos = now;

@@ -1,14 +1,18 @@
 package io.tidetable.client.internal.produce;
 
 import io.tidetable.client.ConflictException;
+import io.tidetable.client.Futures;
 import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.OverlapException;
+import io.tidetable.client.RefusedException;
 import io.tidetable.client.internal.net.Call;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.client.internal.net.Links;
+import io.tidetable.client.internal.net.MapCall;
 import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one batch. A stream's batches go to one node while it is well, so that they can follow one another closely. */
@@ -20,6 +24,19 @@ public class SendCall extends Call<Reply.Committed> {
     public SendCall(Dispatcher dispatcher, StreamBatch batch) {
         super(dispatcher);
         this.batch = batch;
+    }
+
+    /** A port hears that the job has changed only once it has the catalog by which to check its events again. */
+    public CompletableFuture<Reply.Committed> submit() {
+        return dispatcher
+                .submit(this)
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof RefusedException refused
+                                && refused.detail() == RefusalDetail.JOB_CHANGED
+                        ? dispatcher
+                                .submit(MapCall.after(
+                                        dispatcher, batch.options().packing().catalogVersion()))
+                                .thenCompose(map -> CompletableFuture.failedFuture(failure))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     @Override

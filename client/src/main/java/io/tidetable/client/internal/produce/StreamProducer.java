@@ -31,6 +31,9 @@ public final class StreamProducer implements Producer {
     private final Semaphore room;
     private final Consumer<Producer> onClose;
     private CompletableFuture<Long> last = CompletableFuture.completedFuture(0L);
+    /** The caller's copy of {@link #last}, which ends a moment after it, or earlier if the caller cancels it. */
+    private CompletableFuture<Long> lastGiven = last;
+
     private long nextOffset;
     private volatile boolean closed;
     private volatile boolean toldOfFailure;
@@ -78,7 +81,8 @@ public final class StreamProducer implements Producer {
         nextOffset = to;
         if (closed) committed.completeExceptionally(dispatcher.closedRefusal());
         else dispatcher.loop().execute(() -> pipeline.add(packed, committed, givenNanos));
-        return last.copy();
+        lastGiven = last.copy();
+        return lastGiven;
     }
 
     /**
@@ -106,7 +110,7 @@ public final class StreamProducer implements Producer {
     @Override
     public void flush() {
         try {
-            dispatcher.await(() -> last);
+            dispatcher.await(() -> lastGiven.exceptionally(failure -> 0L).thenCompose(epoch -> last));
         } catch (TidetableException e) {
             TidetableException failure = pipeline.failure();
             toldOfFailure |= failure != null;
