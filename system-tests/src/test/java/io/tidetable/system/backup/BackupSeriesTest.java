@@ -11,6 +11,7 @@ import io.tidetable.tools.backup.BackupParts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -239,6 +240,19 @@ class BackupSeriesTest extends LedgerCluster {
         assertWhole(moved);
         assertWhole(year);
         assertWhole(renamed);
+    }
+
+    @Test
+    void aBackupKeepsItsRowsInASubfolderThatIsADestinationToo() throws IOException {
+        Path place = folder.resolve("nested");
+        Path first = backUp(place);
+        Path monthly = Files.createDirectory(place.resolve("monthly"));
+        Path movedBefore = Files.move(first, monthly.resolve(first.getFileName()));
+        Path own = Files.move(backUp(monthly), monthly.resolve("own"));
+        Path movedAfter = Files.move(backUp(place, "--full"), monthly.resolve("may"));
+        Path newest = backUp(monthly);
+        backUp(place, "--keep=1", "--full");
+        for (Path backup : List.of(movedBefore, movedAfter, own, newest)) assertWhole(backup);
     }
 
     @Test

@@ -75,9 +75,14 @@ public record BackupAddress(BackupPlace place, Optional<String> backup) {
     private BackupAddress withItsData() throws IOException {
         store().requireReachable();
         if (backup.isEmpty() || !store().folder(backup.get()).has(BackupManifest.FILE)) return this;
-        for (var at = Optional.of(this); at.isPresent(); at = at.get().inPlaceAbove())
-            if (new BackupSeries(at.get().store()).hasData()) return at.get();
-        return this;
+        List<BackupAddress> withOtherData = new ArrayList<>();
+        for (var at = Optional.of(this); at.isPresent(); at = at.get().inPlaceAbove()) {
+            var series = new BackupSeries(at.get().store());
+            if (!series.hasData()) continue;
+            if (series.hasDataOf(at.get().backup.orElseThrow())) return at.get();
+            withOtherData.add(at.get());
+        }
+        return withOtherData.isEmpty() ? this : withOtherData.getFirst();
     }
 
     private Optional<BackupAddress> inPlaceAbove() throws IOException {

@@ -153,6 +153,19 @@ record BackupSeries(BackupStore store) {
         return entriesIn(store).contains(DATA_LINK);
     }
 
+    /** The backups that have written to this place's data folder. */
+    NavigableSet<String> namesWithData() throws IOException {
+        return namesIn(store.folder(DATA));
+    }
+
+    /** Whether the data folder is the one of the finished backup at that path, as far as its files are left. */
+    boolean hasDataOf(String backup) throws IOException {
+        if (namesWithData().contains(backup)) return true;
+        List<String> files = FinishedBackup.read(store.folder(backup)).dataFiles();
+        for (String file : files) if (store.has(file)) return true;
+        return files.isEmpty();
+    }
+
     /** The other places that have written backups to this one's data folder, and still use that. */
     List<BackupStore> otherPlaces() throws IOException {
         Optional<Path> place = store.localPath();
@@ -171,7 +184,7 @@ record BackupSeries(BackupStore store) {
     /** Those, and the backups that have only data. */
     NavigableSet<String> begun() throws IOException {
         NavigableSet<String> names = names();
-        names.addAll(namesIn(store.folder(DATA)));
+        names.addAll(namesWithData());
         return names;
     }
 

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The finished backups that use a place's data folder, and that {@code --keep} leaves alone: those that someone has renamed,
@@ -39,15 +40,17 @@ final class KeptBackups {
         return false;
     }
 
-    /** It enters neither a link, which may lead in a circle, nor a folder that is a place of its own. */
+    /** It enters no link, which may lead in a circle. In a folder that is a place too, it passes over the backups taken there. */
     private void search(BackupStore above, String entry) throws IOException {
         String name = nameOf(entry);
         BackupStore folder = above.folder(name);
         if (name.equals(BackupSeries.DATA_LINK) || entry.equals(LOST_AND_FOUND) || linksToDeletedNeighbour(folder))
             return;
         if (folder.has(BackupManifest.FILE)) folders.add(folder);
-        else if (entry.endsWith("/") && !BackupSeries.isName(name) && !new BackupSeries(folder).hasData())
-            for (String inner : folder.list()) search(folder, inner);
+        else if (entry.endsWith("/") && !BackupSeries.isName(name)) {
+            Set<String> takenThere = new BackupSeries(folder).namesWithData();
+            for (String inner : folder.list()) if (!takenThere.contains(nameOf(inner))) search(folder, inner);
+        }
     }
 
     /** Any other link that leads nowhere may lead to a disk that is not mounted. */

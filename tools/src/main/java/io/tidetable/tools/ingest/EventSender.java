@@ -14,7 +14,6 @@ import io.tidetable.tools.text.Progress;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.batch.StreamState;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -104,8 +103,7 @@ public record EventSender(Tidetable client, NewEvents events, boolean acceptsLat
                         committed.set(mark.to());
                         progress.add(mark.to() - mark.from());
                     });
-            try (StreamWriter writer =
-                    new StreamWriter(client, options, BatchKind.EVENTS, Integer.MAX_VALUE, from - first)) {
+            try (StreamWriter writer = new StreamWriter(client, options, spool.source(), from - first)) {
                 writer.mostSourceFields(width);
                 AtomicLong offset = new AtomicLong(first);
                 spool.forEach(spool.records(), (bytes, at, length) -> {

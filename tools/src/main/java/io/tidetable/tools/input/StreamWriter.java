@@ -4,6 +4,7 @@ import io.tidetable.client.EventBatch;
 import io.tidetable.client.OverlapException;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
+import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.batch.StreamState;
@@ -17,15 +18,24 @@ public final class StreamWriter implements AutoCloseable {
     private long toSkip;
     private CompletableFuture<Long> lastSent = CompletableFuture.completedFuture(0L);
 
+    /** For rows, and for events that are only compared. */
     public StreamWriter(Tidetable client, ProducerOptions options, BatchKind kind, int batchBytes) {
-        this(client, options, kind, batchBytes, options.firstOffset());
-    }
-
-    /** @param toSkip how many of the first records are committed already */
-    public StreamWriter(Tidetable client, ProducerOptions options, BatchKind kind, int batchBytes, long toSkip) {
         this.batchBytes = batchBytes;
         producer = client.producer(options.asBulk());
         batch = new EventBatch(producer.newBatch().source(), kind);
+        toSkip = options.firstOffset();
+    }
+
+    /**
+     * For new events, which go out only on {@link #send}.
+     *
+     * @param packedBy the events' own schema, from which the nodes tell whether a later deploy would misread them
+     * @param toSkip how many of the first events are committed already
+     */
+    public StreamWriter(Tidetable client, ProducerOptions options, Schema packedBy, long toSkip) {
+        batchBytes = Integer.MAX_VALUE;
+        producer = client.producer(options.asBulk());
+        batch = new EventBatch(packedBy);
         this.toSkip = toSkip;
     }
 

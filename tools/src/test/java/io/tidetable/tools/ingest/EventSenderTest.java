@@ -14,6 +14,8 @@ import io.tidetable.tools.input.Extent;
 import io.tidetable.tools.input.Fingerprint;
 import io.tidetable.tools.input.Remarks;
 import io.tidetable.tools.input.Spool;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.RefusalDetail;
 import io.tidetable.wire.Reply;
@@ -39,6 +41,7 @@ class EventSenderTest {
     private static final int RECORDS = 20;
 
     private final List<Scripted> producers = new ArrayList<>();
+    private final List<Integer> widths = new ArrayList<>();
     private final List<Byte> committed = new ArrayList<>();
 
     @Test
@@ -58,6 +61,13 @@ class EventSenderTest {
     void theRestOfTheFileIsNotFedToAProducerThatHasFailed() throws IOException {
         send(RUNS_AHEAD);
         assertThat(producers.getFirst().nextOffset()).isLessThanOrEqualTo(3);
+    }
+
+    /** The nodes judge by a batch's schema whether its sender knew of a renamed field or a new choice. */
+    @Test
+    void aBatchNamesTheFieldsThatItWasPackedByAndNotThoseOfALaterDeploy() throws IOException {
+        send();
+        assertThat(widths).containsOnly(0);
     }
 
     private void send(String... causes) throws IOException {
@@ -120,6 +130,7 @@ class EventSenderTest {
 
         @Override
         public CompletableFuture<Long> send(EventBatch batch, long to, StreamState state) {
+            widths.add(batch.source().fields().size());
             if (failure != null) last.completeExceptionally(failure);
             last = new CompletableFuture<>();
             if (failure == null || next == options.firstOffset()) {
@@ -143,7 +154,8 @@ class EventSenderTest {
 
         @Override
         public EventBatch newBatch() {
-            return new EventBatch(SOURCE);
+            var added = new Catalog.Field("added", FieldType.INTEGER, 0, List.of(), Long.MIN_VALUE, false);
+            return new EventBatch(new Schema(SOURCE.name(), SOURCE.number(), List.of(added)));
         }
 
         @Override
