@@ -31,6 +31,8 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a follower may do while one of its feeds has sent only a part. The script plays the feeds. */
 class FeedGateTest extends Script {
@@ -42,6 +44,7 @@ class FeedGateTest extends Script {
     private static final int WITH_STAFF = 5;
     private static final int WITH_DAYS = 9;
     private static final int EMPTY = 11;
+    private static final int WITH_AUDITS = 13;
 
     private int updates;
 
@@ -91,6 +94,24 @@ class FeedGateTest extends Script {
                 .inEventTime(plays.eventTime(at, Duration.ofMillis(1)).waitForStreams(Duration.ZERO), at)
                 .fold("see", seen, (_, row, _) -> row.add(count, 1));
 
+        if (job.intParameter("version", 1) == WITH_AUDITS) {
+            var audits = job.source("audits");
+            var torn = job.table("torn");
+            var times = torn.integer("times");
+            BiConsumer<Flow, StringField> lookTwice = (flow, key) -> flow.keyBy(key)
+                    .lookUp("absent" + ++stages[0], members, (record, row, context) -> {
+                        if (!row.exists()) context.emit(record);
+                    })
+                    .keyBy(key)
+                    .lookUp("present" + stages[0], members, (record, row, context) -> {
+                        if (row.exists()) context.emit(record);
+                    })
+                    .keyBy(key)
+                    .fold("tear" + stages[0], torn, (_, row, _) -> row.add(times, 1));
+            lookTwice.accept(audits, audits.key("key"));
+            lookTwice.accept(plays, viewer);
+        }
+
         if (job.intParameter("version", 1) != WITH_STAFF) return;
         var staff = job.copyOf("their_staff", "staff");
         staff.integer("level");
@@ -120,6 +141,28 @@ class FeedGateTest extends Script {
         assertThat(List.of(play.getFirst(), ban.getFirst())).allMatch(Reply.Committed.class::isInstance);
         assertThat(has("missed", "ann")).isFalse();
         assertThat(has("bans", "ann")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"auditor", "visitor", Feed.STREAM})
+    void twoLookUpsOfOneEventFindOneUpstreamEpoch(String stream) {
+        assertThat(answer(leader(), deploy(WITH_AUDITS))).isInstanceOf(Reply.Done.class);
+        load();
+        feed(PLAYS, true, "ann", 2);
+        int audits = state.job().catalog().sourceIndex("audits");
+        byte[] audit = Packed.sized(Packed.sized("eve".getBytes(StandardCharsets.UTF_8)));
+        List<Reply> event = ask(
+                follower(),
+                stream.equals(Feed.STREAM)
+                        ? batch(PLAYS, true, "eve", 2)
+                        : new Request.Produce(0, 0, audits, stream, 0, 1, 1, audit, 0, StreamState.NONE));
+        List<Reply> member = ask(follower(), batch(MEMBERS, true, "eve", 1));
+        within(10, () -> !event.isEmpty() && !member.isEmpty());
+
+        assertThat(((Reply.Committed) event.getFirst()).epoch())
+                .isEqualTo(((Reply.Committed) member.getFirst()).epoch());
+        assertThat(has("torn", "eve")).isFalse();
+        assertThat(has("missed", "eve")).isFalse();
     }
 
     @Test

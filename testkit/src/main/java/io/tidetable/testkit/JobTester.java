@@ -101,7 +101,7 @@ public final class JobTester implements AutoCloseable {
         return this;
     }
 
-    /** Has the next epoch set a row of a {@linkplain io.tidetable.api.JobBuilder#copyOf copy}, as its feed would. */
+    /** Has the next epoch set a row of a {@linkplain io.tidetable.api.JobBuilder#copyOf copy} before its events, as its feed would. */
     public JobTester feed(String copy, String key, Map<String, ?> fields) {
         Map<String, Object> change = new HashMap<>(fields);
         change.put("key", key);

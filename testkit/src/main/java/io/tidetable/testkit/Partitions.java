@@ -65,6 +65,8 @@ final class Partitions {
     void runAndReplay(Program program, Catalog catalog, long timeMillis) {
         this.timeMillis = timeMillis;
         epoch++;
+        // As in a cluster, the feeds of copies come first (R4).
+        batches.sort(Comparator.comparing(batch -> !catalog.fillsCopy(batch.source)));
         // Routing goes by the last epoch's time, so all of it comes before the first run.
         List<List<byte[]>> routed = List.of(route(program), route(program), route(program));
         Map<String, List<Long>> trial = tryOut(program, catalog, routed.get(0));

@@ -30,6 +30,31 @@ class JobTesterTest {
     }
 
     @Test
+    void aCopyIsFedBeforeTheEpochsEventsLookItUp() {
+        Job following = job -> {
+            Source events = job.source("events");
+            StringField key = events.key("key");
+            Table copy = job.copyOf("accounts", "copy");
+            IntegerField balance = copy.integer("balance");
+            Table sums = job.table("sums");
+            IntegerField sum = sums.integer("sum");
+            events.keyBy(key)
+                    .lookUp("find", copy, (event, row, context) -> {
+                        if (row.get(balance) == 5) context.emit(event);
+                    })
+                    .keyBy(key)
+                    .fold("count", sums, (_, row, _) -> row.add(sum, 1));
+        };
+        try (JobTester job = new JobTester(following)) {
+            job.send("events", Map.of("key", "a"))
+                    .feed("copy", "a", Map.of("balance", 5))
+                    .send("events", Map.of("key", "a"))
+                    .runEpoch();
+            assertThat(job.row("sums", "a").getLong("sum")).isEqualTo(2);
+        }
+    }
+
+    @Test
     void showsDeadLettersWhenARowIsMissing() {
         try (JobTester job = new JobTester(adding(() -> Long.parseLong("many")))) {
             job.send("events", Map.of("key", "a")).runEpoch();

@@ -148,6 +148,13 @@ public record Catalog(
                 .toList();
     }
 
+    /** Whether the source of that number is the feed of a copy. */
+    public boolean fillsCopy(int source) {
+        return source >= 0
+                && source < sources.size()
+                && sources.get(source).name().startsWith(Feed.PREFIX);
+    }
+
     /** Whether the current job keeps a watermark for the source of that number. */
     public boolean hasEventTime(int source) {
         int tick = sourceIndex(TIMER_PREFIX + sources.get(source).name() + TICK_SUFFIX);

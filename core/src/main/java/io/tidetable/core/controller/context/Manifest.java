@@ -51,7 +51,7 @@ public record Manifest(
 
     public static Manifest admitting(
             Map<Peer, ToController.Report> reports, ClusterState state, Predicate<ToController.Range> admissible) {
-        Map<StreamId, List<Offer>> offers = new TreeMap<>();
+        Map<StreamId, List<Offer>> offers = new TreeMap<>(foldingOrder(state));
         Map<Peer, Long> leftBehind = new HashMap<>();
         reports.forEach((reader, report) -> {
             leftBehind.put(reader, report.age().backlogNanos());
@@ -108,6 +108,13 @@ public record Manifest(
                     stream.getKey(), spans, streamState, time, batches, owner.equals(position.owner()) ? "" : owner));
         }
         return new Manifest(attempts, ranges, consumed, events, leftBehind, leftOut, discarded);
+    }
+
+    /** R4: the feeds of copies come first, so that all look-ups of an epoch find the same rows, whatever their round. */
+    private static Comparator<StreamId> foldingOrder(ClusterState state) {
+        return Comparator.comparing((StreamId stream) ->
+                        !(stream.isFeed() && state.job().catalog().fillsCopy(stream.source())))
+                .thenComparing(Comparator.naturalOrder());
     }
 
     /**

@@ -4,7 +4,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.jobs.Feed;
 
-/** A stream of one source. R4 folds streams in this order. */
+/** A stream of one source. R4 folds streams in this order, after the feeds of copies. */
 public record StreamId(int source, String name) implements Comparable<StreamId> {
     /**
      * Whether its batches free memory, and so are taken at the memory limit too. Dead letters that are sent again leave memory as
