@@ -59,18 +59,18 @@ public final class Eraser {
     }
 
     /** Waits until the job's feeds have passed those erasures of the same keys, in the jobs that it follows. */
-    Upstreams awaitFeeds(List<KeyHolder.UpstreamErasure> all) {
+    Upstreams awaitFeeds(List<KeyHolder.UpstreamErasure> all, List<RowKey> rows) {
         return new Upstreams(
                 all,
                 all.stream()
-                        .filter(erasure -> !awaitFeeds(erasure, client.job(erasure.jobName())))
+                        .filter(erasure -> !awaitFeeds(erasure, client.job(erasure.jobName()), rows))
                         .toList());
     }
 
     /** Returns whether the upstream's waiting records had been folded by then. */
-    private boolean awaitFeeds(KeyHolder.UpstreamErasure erasure, Tidetable upstream) {
+    private boolean awaitFeeds(KeyHolder.UpstreamErasure erasure, Tidetable upstream, List<RowKey> rows) {
         boolean folded = hasFolded(erasure, upstream);
-        FedRows.awaitFed(client, upstream, upstream.session().sync());
+        FedRows.awaitFed(client, upstream, upstream.session().sync(), rows);
         return folded;
     }
 
@@ -179,7 +179,7 @@ public final class Eraser {
         if (!client.withSnapshot(snapshot -> new KeyHolders(snapshot, rows).waitingRecords(waiting.throughMillis()))
                 .isEmpty()) return false;
         for (KeyHolder.UpstreamErasure earlier : waiting.upstreams())
-            if (!FedRows.isFedOnce(earlier, client, upstream -> hasFolded(earlier, upstream))) return false;
+            if (!FedRows.isFedOnce(earlier, client, rows, upstream -> hasFolded(earlier, upstream))) return false;
         // A letter that has been resent may wait in any stage, and so may a record that has been fed.
         int round = letters.any() || !waiting.upstreams().isEmpty() ? 1 : waiting.round() + 1;
         Deletions.Done done = deletions.erase(
@@ -229,6 +229,7 @@ public final class Eraser {
                 && FedRows.isFedOnce(
                         upstream,
                         client,
+                        List.of(),
                         job -> job.erasure(upstream.number()).waitsFor().isEmpty())) return Optional.empty();
         if (holder instanceof KeyHolder.RequestIds ids && oldestIdStamp > ids.throughEpoch()) return Optional.empty();
         if (!(holder instanceof KeyHolder.OutputRecords output) || isKept(output)) return Optional.of(holder);

@@ -82,7 +82,7 @@ public final class JointEraser {
             if (own.isEmpty()) continue;
             if (owners.stream().allMatch(owner -> outages.of(owner).isPresent())) break;
             try {
-                Optional<Upstreams> upstreams = awaitUpstreams(job, parts);
+                Optional<Upstreams> upstreams = awaitUpstreams(job, own, parts);
                 // Named rows go at once. They go again when the feeds, which may bring them back, have caught up.
                 if (upstreams.isPresent() || owners.contains(job.name()))
                     begin(job, own, upstreams.orElse(Upstreams.NONE), true, parts)
@@ -161,7 +161,7 @@ public final class JointEraser {
         for (Listed job : upstreamFirst()) {
             if (!joint.awaited().contains(job.number())) continue;
             boolean wasHeard = job.partsAmong(parts).size() > 1;
-            awaitUpstreams(job, parts)
+            awaitUpstreams(job, rows.in(job.name()), parts)
                     .flatMap(upstreams -> begin(job, rows.in(job.name()), upstreams, wasHeard, parts))
                     .ifPresent(part -> parts.remove(Part.awaited(job.number())));
         }
@@ -178,7 +178,7 @@ public final class JointEraser {
     }
 
     /** Waits until the job's feeds have passed the erasures of its upstreams, and returns those erasures. Empty if they do not get so far. */
-    private Optional<Upstreams> awaitUpstreams(Listed job, List<Part> parts) {
+    private Optional<Upstreams> awaitUpstreams(Listed job, List<RowKey> rows, List<Part> parts) {
         if (outages.of(job.name()).isPresent()) return Optional.empty();
         List<KeyHolder.UpstreamErasure> upstreams = new ArrayList<>();
         for (Listed upstream : upstreamFirst()) {
@@ -189,7 +189,7 @@ public final class JointEraser {
             }
         }
         return outages.attempt(job.name(), () -> eraser(job))
-                .flatMap(eraser -> stalledFeeds.attempt(job.name(), () -> eraser.awaitFeeds(upstreams)));
+                .flatMap(eraser -> stalledFeeds.attempt(job.name(), () -> eraser.awaitFeeds(upstreams, rows)));
     }
 
     /** A job that has been removed has no part any more, since its files go whole. */

@@ -18,12 +18,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Searches a snapshot for the waiting records, the outputs' records and the new dead letters that name the keys of some erased rows. */
+/** Searches a snapshot for the waiting records, the outputs' records, the new dead letters and the other rows that name the keys of some erased rows. */
 final class KeyHolders {
     private static final int SCAN_THREADS = 4;
     private static final int HELD_HEADER_BYTES = Long.BYTES + Integer.BYTES;
@@ -100,6 +101,16 @@ final class KeyHolders {
                         table, newestEpoch.get(), inherited, KeyHolder.NewLetters.noneAfter(snapshot.epoch())));
         }
         return found;
+    }
+
+    /** Whether any row of the table but those names a key, in its own key or in a field. */
+    boolean anyRow(String table, Set<RowKey> except) {
+        if (catalog.tableIndex(table) < 0) return false;
+        var found = new AtomicBoolean();
+        snapshot.scan(table, SCAN_THREADS, page -> page.forEach((key, row) -> {
+            if (mentions.inRow(key, row) && !except.contains(new RowKey(table, key))) found.set(true);
+        }));
+        return found.get();
     }
 
     /** The dead letters that name a key, and were made after that epoch. */

@@ -52,6 +52,10 @@ final class KeyMentions {
         return inFields(fields, record, this::asWord);
     }
 
+    boolean inRow(byte[] key, Row row) {
+        return asWord(key) || inRecord(row.schema().fields(), row.packed());
+    }
+
     private boolean inFields(List<Catalog.Field> fields, byte[] record, Predicate<byte[]> inText) {
         PackedReader in = new PackedReader(record, 0, record.length);
         try {
