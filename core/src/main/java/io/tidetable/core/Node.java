@@ -45,7 +45,8 @@ public final class Node {
     private List<Early> early = new ArrayList<>();
     private volatile @Nullable Roles roles;
     private volatile boolean drivesErasures;
-    private List<JointErasure> settledErasures = List.of();
+    private List<JointErasure> seenErasures = List.of();
+    private boolean anyErasureAwaits;
     private volatile @Nullable ClusterOutline outline;
 
     public Node(NodeConfig config, Ports ports) {
@@ -152,10 +153,10 @@ public final class Node {
     /** Thousands are kept, so they are searched only when they have changed. */
     private boolean hasAwaitingErasure() {
         NamedJobs jobs = context.state().namedJobs();
-        boolean any = !settledErasures.equals(jobs.erasures())
-                && jobs.awaitingErasures().findAny().isPresent();
-        if (!any) settledErasures = jobs.erasures();
-        return any;
+        if (!seenErasures.equals(jobs.erasures()))
+            anyErasureAwaits = jobs.awaitingErasures().findAny().isPresent();
+        seenErasures = jobs.erasures();
+        return anyErasureAwaits;
     }
 
     /** Takes any request but a hello, on any thread. A read that need not wait is answered before this returns. */

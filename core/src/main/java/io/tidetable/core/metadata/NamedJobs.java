@@ -41,9 +41,9 @@ public record NamedJobs(JobDirectory directory, List<Founding> foundings, List<J
         return erasures.stream().filter(erasure -> erasure.number() == number).findFirst();
     }
 
-    /** The erasures that some job is yet to begin. */
+    /** The erasures that some job is yet to begin, or may have to begin again. */
     public Stream<JointErasure> awaitingErasures() {
-        return erasures.stream().filter(erasure -> !erasure.awaited().isEmpty());
+        return erasures.stream().filter(JointErasure::isOpen);
     }
 
     NamedJobs with(Decision.AddJob add) {

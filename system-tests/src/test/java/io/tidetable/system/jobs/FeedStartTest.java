@@ -33,6 +33,8 @@ class FeedStartTest {
             teams.run("job", "deploy", jar).json();
             teams.run("job", "deploy", jar, "--name", "down", "--partitions", 8, "--param", "follows=nothing")
                     .json();
+            teams.run("job", "deploy", jar, "--name", "last", "--partitions", 8, "--param", "counts=relayed").json();
+            anErasureRunsAgainInAJobThatBeginsToFollow(teams);
             anErasureWaitsForACopyThatHasMissedItsDelete(teams);
             teams.run("job", "pause", "down").json();
             try (Tidetable client = teams.connect()) {
@@ -66,6 +68,26 @@ class FeedStartTest {
         }
     }
 
+    private static void anErasureRunsAgainInAJobThatBeginsToFollow(Teams teams) throws IOException {
+        try (Tidetable client = teams.connect()) {
+            mark(client, "erased");
+            mark(client, "kept");
+            await().atMost(Teams.PATIENCE)
+                    .until(() -> Teams.sums(client, "last").keySet().containsAll(List.of("erased", "kept")));
+            client.erase(List.of(RowKey.of("last", "erased")));
+
+            teams.run("job", "deploy", "--name", "last", "--param", "counts=relayed,marked").json();
+
+            await().atMost(Teams.PATIENCE).untilAsserted(() -> assertThat(Teams.sums(client, "last"))
+                    .containsEntry("kept", 2L)
+                    .doesNotContainKey("erased"));
+        }
+    }
+
+    private static void mark(Tidetable client, String key) {
+        client.session().update(Update.of("marks", key).set("sum", 1));
+    }
+
     private static void anErasureWaitsForACopyThatHasMissedItsDelete(Teams teams) throws IOException {
         try (Tidetable client = teams.connect()) {
             RowKey note = RowKey.of("notes", "ann");
@@ -75,6 +97,11 @@ class FeedStartTest {
 
             long erasure = client.erase(List.of(note)).number();
             assertThat(client.erasure(erasure).waitsFor()).anyMatch(cause -> cause.contains("paused or behind"));
+
+            long ofOtherKey = client.erase(List.of(RowKey.of("notes", "bob"))).number();
+            assertThat(client.erasure(ofOtherKey).waitsFor())
+                    .as("neither the copy nor its table names that key")
+                    .noneMatch(cause -> cause.contains("paused or behind"));
 
             teams.run("job", "resume", "down").json();
             await().atMost(Teams.PATIENCE)

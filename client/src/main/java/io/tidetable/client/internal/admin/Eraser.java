@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -114,6 +115,15 @@ public final class Eraser {
     public Erasure.Progress progress(long number) {
         Reply.PurgeProgress left = left(number);
         return new Erasure.Progress(left.partitions(), left.nodes(), words(left.holders()), left.needsKeys());
+    }
+
+    /** Whether that output has records that name a key of the erasure, or may get some from records that wait. */
+    Predicate<String> outputsWithKeys(long number) {
+        List<KeyHolder> holders = left(number).holders();
+        return output -> holders.stream()
+                .anyMatch(holder -> holder instanceof KeyHolder.WaitingRecords
+                        || (holder instanceof KeyHolder.OutputRecords records
+                                && records.table().equals(Outputs.PREFIX + output)));
     }
 
     private Reply.PurgeProgress left(long number) {

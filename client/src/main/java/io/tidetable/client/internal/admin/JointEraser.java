@@ -19,7 +19,6 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.erasure.KeyHolder;
 import io.tidetable.wire.jobs.JobDirectory;
-import io.tidetable.wire.jobs.JobNames;
 import io.tidetable.wire.jobs.JointErasure;
 import io.tidetable.wire.jobs.JointErasure.Part;
 import io.tidetable.wire.jobs.NamedJob;
@@ -37,27 +36,15 @@ import java.util.stream.Stream;
 
 /**
  * Runs an erasure in every job. One that has none of the rows may still have the keys in its history, from its events or its feeds.
- * A job that cannot begin its part is awaited, and the controller of main begins that part later. An instance serves one call.
+ * A job that cannot begin its part is awaited, and the controller of main begins that part later. So is a job that begins
+ * to follow an output with the keys: see {@link OutputWatch}. An instance serves one call.
  */
 public final class JointEraser {
     private static final String AWAITED = "a job that does not serve, or whose feeds are paused or behind";
 
-    private record Listed(JobId id, JobNames names) {
-        String name() {
-            return id.name();
-        }
-
-        long number() {
-            return id.number();
-        }
-
-        List<Part> partsAmong(List<Part> parts) {
-            return parts.stream().filter(part -> part.job() == number()).toList();
-        }
-    }
-
     private final JobOutages outages = new JobOutages();
     private final JobOutages stalledFeeds = new JobOutages();
+    private final OutputWatch watch;
     private final Tidetable asker;
     private final JobClients jobs;
     private final Function<Tidetable, Dispatcher> dispatchers;
@@ -66,6 +53,7 @@ public final class JointEraser {
         this.asker = asker;
         this.jobs = jobs;
         this.dispatchers = dispatchers;
+        watch = new OutputWatch(jobs, outages, job -> asker.job(job.name()), this::eraser);
     }
 
     public Erasure erase(List<RowKey> named) {
@@ -76,18 +64,21 @@ public final class JointEraser {
         rows.requireOriginals();
         Set<String> owners = rows.owners();
         List<Part> parts = new ArrayList<>();
+        List<Part> outputs = new ArrayList<>();
         Map<JobId, Erasure> begun = new LinkedHashMap<>();
-        for (Listed job : upstreamFirst()) {
+        for (ListedJob job : upstreamFirst()) {
             List<RowKey> own = rows.in(job.name());
             if (own.isEmpty()) continue;
             if (owners.stream().allMatch(owner -> outages.of(owner).isPresent())) break;
             try {
+                outputs.addAll(watch.followedBy(job));
                 Optional<Upstreams> upstreams = awaitUpstreams(job, own, parts);
                 // Named rows go at once. They go again when the feeds, which may bring them back, have caught up.
                 if (upstreams.isPresent() || owners.contains(job.name()))
                     begin(job, own, upstreams.orElse(Upstreams.NONE), true, parts)
-                            .ifPresent(part -> begun.put(job.id, part));
-                if (upstreams.isEmpty() || !begun.containsKey(job.id)) parts.add(Part.awaited(job.number()));
+                            .ifPresent(part -> begun.put(job.id(), part));
+                if (upstreams.isEmpty() || !begun.containsKey(job.id())) parts.add(Part.awaited(job.number()));
+                outputs.addAll(watch.watchedIn(job, parts));
             } catch (RefusedException e) {
                 throw stopped(job.name(), e, begun.keySet());
             }
@@ -100,6 +91,7 @@ public final class JointEraser {
             return joined(parts.get(0).erasure(), begun, parts);
         long number = ThreadLocalRandom.current().nextLong(JointErasure.FIRST_NUMBER, 2 * JointErasure.FIRST_NUMBER);
         List<RowKey> shared = acrossJobs(named);
+        if (!shared.isEmpty() && outputs.stream().anyMatch(Part::isWatched)) parts.addAll(outputs);
         record(new JointErasure(number, parts, shared.size()), shared);
         return joined(number, begun, parts);
     }
@@ -111,7 +103,7 @@ public final class JointEraser {
         Set<String> nodes = new TreeSet<>();
         Set<String> waitsFor = new LinkedHashSet<>();
         boolean needsKeys = joint.needsKeys();
-        for (Listed job : upstreamFirst()) {
+        for (ListedJob job : upstreamFirst()) {
             for (Part part : job.partsAmong(joint.erasure().parts())) {
                 Erasure.Progress progress = Optional.of(part)
                         .filter(not(Part::isAwaited))
@@ -120,10 +112,12 @@ public final class JointEraser {
                         .orElse(new Erasure.Progress(0, List.of(), List.of(AWAITED), false));
                 partitions += progress.partitions();
                 nodes.addAll(progress.nodes());
-                waitsFor.addAll(inJob(job.id, progress.waitsFor()));
+                waitsFor.addAll(inJob(job.id(), progress.waitsFor()));
                 needsKeys |= progress.needsKeys();
             }
         }
+        for (ListedJob job : watch.newFollowers(joint.erasure().parts(), upstreamFirst()))
+            waitsFor.addAll(inJob(job.id(), List.of(AWAITED)));
         return new Erasure.Progress(partitions, List.copyOf(nodes), List.copyOf(waitsFor), needsKeys);
     }
 
@@ -138,7 +132,7 @@ public final class JointEraser {
             Eraser.requireRows(number, joint.erasure().namedRows(), acrossJobs(named));
             advance(joint.erasure(), acrossJobs(named), true);
         }
-        for (Listed job : upstreamFirst())
+        for (ListedJob job : upstreamFirst())
             for (Part part : job.partsAmong(joint.erasure().parts()))
                 if (!part.isAwaited())
                     outages.attempt(job.name(), () -> eraser(job).progress(part.erasure()))
@@ -158,8 +152,9 @@ public final class JointEraser {
         var rows = ErasedRows.later(named, asker, jobs, outages);
         List<Part> parts = new ArrayList<>(joint.parts());
         parts.removeIf(part -> part.isAwaited() && jobs.directory().wasRemoved(part.job()));
-        for (Listed job : upstreamFirst()) {
-            if (!joint.awaited().contains(job.number())) continue;
+        if (parts.stream().anyMatch(Part::isWatched)) watch.update(parts, this::upstreamFirst);
+        for (ListedJob job : upstreamFirst()) {
+            if (named.isEmpty() || !parts.contains(Part.awaited(job.number()))) continue;
             boolean wasHeard = job.partsAmong(parts).size() > 1;
             awaitUpstreams(job, rows.in(job.name()), parts)
                     .flatMap(upstreams -> begin(job, rows.in(job.name()), upstreams, wasHeard, parts))
@@ -171,18 +166,18 @@ public final class JointEraser {
 
     /** Adds the job's new part to those. Empty if the job does not serve. */
     private Optional<Erasure> begin(
-            Listed job, List<RowKey> rows, Upstreams upstreams, boolean isHeard, List<Part> parts) {
+            ListedJob job, List<RowKey> rows, Upstreams upstreams, boolean isHeard, List<Part> parts) {
         Optional<Erasure> begun = outages.attempt(job.name(), () -> eraser(job).erase(rows, upstreams, isHeard));
         begun.ifPresent(erasure -> parts.add(new Part(job.number(), erasure.number())));
         return begun;
     }
 
     /** Waits until the job's feeds have passed the erasures of its upstreams, and returns those erasures. Empty if they do not get so far. */
-    private Optional<Upstreams> awaitUpstreams(Listed job, List<RowKey> rows, List<Part> parts) {
+    private Optional<Upstreams> awaitUpstreams(ListedJob job, List<RowKey> rows, List<Part> parts) {
         if (outages.of(job.name()).isPresent()) return Optional.empty();
         List<KeyHolder.UpstreamErasure> upstreams = new ArrayList<>();
-        for (Listed upstream : upstreamFirst()) {
-            if (!job.names.follows(upstream.names)) continue;
+        for (ListedJob upstream : upstreamFirst()) {
+            if (!job.names().follows(upstream.names())) continue;
             for (Part part : upstream.partsAmong(parts)) {
                 if (part.isAwaited()) return Optional.empty();
                 upstreams.add(new KeyHolder.UpstreamErasure(upstream.number(), upstream.name(), part.erasure()));
@@ -193,13 +188,13 @@ public final class JointEraser {
     }
 
     /** A job that has been removed has no part any more, since its files go whole. */
-    private List<Listed> upstreamFirst() {
-        List<Listed> all = new ArrayList<>(List.of(
-                new Listed(jobs.main().jobId(), jobs.main().map().catalog().names())));
+    private List<ListedJob> upstreamFirst() {
+        List<ListedJob> all = new ArrayList<>(List.of(
+                new ListedJob(jobs.main().jobId(), jobs.main().map().catalog().names())));
         for (NamedJob job : jobs.directory().jobs())
-            if (!job.isStarting()) all.add(new Listed(new JobId(job.number(), job.name()), job.names()));
+            if (!job.isStarting()) all.add(new ListedJob(new JobId(job.number(), job.name()), job.names()));
         // Maps of different ages can show a cycle, whose jobs the sorting leaves out.
-        return Stream.concat(JobDirectory.upstreamFirst(all, Listed::names).stream(), all.stream())
+        return Stream.concat(JobDirectory.upstreamFirst(all, ListedJob::names).stream(), all.stream())
                 .distinct()
                 .toList();
     }
@@ -221,7 +216,7 @@ public final class JointEraser {
     }
 
     private void record(JointErasure joint, List<RowKey> named) {
-        var rows = Eraser.toKeep(joint.awaited().isEmpty() ? List.of() : named);
+        var rows = Eraser.toKeep(joint.isOpen() ? named : List.of());
         eraser(jobs.main()).ask(Reply.Done.class, id -> new AdminRequest.RecordJointErasure(id, joint, rows));
     }
 
@@ -242,8 +237,8 @@ public final class JointEraser {
             keptLetters.addAll(inJob(job, erasure.keptLetters()));
             waitsFor.addAll(inJob(job, erasure.waitsFor()));
         });
-        for (Listed job : upstreamFirst())
-            if (parts.contains(Part.awaited(job.number()))) waitsFor.addAll(inJob(job.id, List.of(AWAITED)));
+        for (ListedJob job : upstreamFirst())
+            if (parts.contains(Part.awaited(job.number()))) waitsFor.addAll(inJob(job.id(), List.of(AWAITED)));
         return new Erasure(
                 number,
                 begun.values().stream().mapToInt(Erasure::rows).sum(),
@@ -261,7 +256,7 @@ public final class JointEraser {
                         .toList();
     }
 
-    private Eraser eraser(Listed job) {
+    private Eraser eraser(ListedJob job) {
         return eraser(asker.job(job.name()));
     }
 

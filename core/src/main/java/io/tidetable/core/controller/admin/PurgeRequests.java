@@ -25,8 +25,8 @@ final class PurgeRequests {
     private final ClusterState state;
 
     /**
-     * By number, the rows of the erasures that wait for records in event time, or for a job. The control
-     * log cannot be purged, so they are in memory only, and a new controller needs them from the caller again.
+     * By number, the rows of the erasures that wait for records in event time or for a job, or that watch an output.
+     * The control log cannot be purged, so they are in memory only, and a new controller needs them from the caller again.
      */
     private final Map<Long, List<ErasureState.Row>> rows = new HashMap<>();
 
@@ -63,15 +63,25 @@ final class PurgeRequests {
                 .erasure(request.erasure().number())
                 .map(request.erasure()::mergedWith)
                 .orElse(request.erasure());
-        remember(next.number(), next.awaited().isEmpty() ? List.of() : request.rows());
+        remember(next.number(), next.isOpen() ? request.rows() : List.of());
         call.propose(new Decision.RecordJointErasure(request.erasure()));
     }
 
     private void remember(long number, List<ErasureState.Row> given) {
         rows.remove(number);
-        long bytes =
-                rows.values().stream().mapToLong(ErasureState.Row::bytesOf).sum() + ErasureState.Row.bytesOf(given);
-        if (!given.isEmpty() && bytes <= ErasureState.MAX_ROW_BYTES) rows.put(number, given);
+        if (given.isEmpty()) return;
+        // An erasure that only watches outputs will hardly need its rows.
+        if (!hasRoomFor(given))
+            state.namedJobs()
+                    .awaitingErasures()
+                    .filter(joint -> joint.awaited().isEmpty())
+                    .forEach(joint -> rows.remove(joint.number()));
+        if (hasRoomFor(given)) rows.put(number, given);
+    }
+
+    private boolean hasRoomFor(List<ErasureState.Row> given) {
+        long bytes = rows.values().stream().mapToLong(ErasureState.Row::bytesOf).sum();
+        return bytes + ErasureState.Row.bytesOf(given) <= ErasureState.MAX_ROW_BYTES;
     }
 
     Reply pending(Request.GetErasures get) {
