@@ -1,21 +1,25 @@
 # A follower repeats the records of a job that was restored alone
 
-Found by a model testing the operator's tools. It is open.
+Found by a model testing the operator's tools. It is fixed for input that the job fetches itself, and open for input that is sent again.
 
-**How it shows.** Of three jobs in a chain, the middle one is restored. It reads its own feed again from the backup's position, and makes its records anew. Once the operator has accepted the gap, the last job counts those a second time.
+**How it showed.** Of three jobs in a chain, the middle one was restored. It read its own feed again from the backup's position, and made its records anew. Once the operator had accepted the gap, the last job counted those a second time.
 
 **Cause.** A record has no identity beyond its epoch and place, and the restored job has other epochs. So the follower cannot tell which records it has had.
 
-**What was done.** `status` used to speak only of missed records. It now says that records may repeat, and that restoring both jobs avoids it.
+**No choice of records is right.** The restored job may read an old event and a new one in one epoch, and combine them into one record that adds 2. The follower has had the old event, and needs 1. It is wrong whether it applies that record or skips it. Only a restore of both jobs gives the right answer.
 
-**Designs that fail.** These were worked through on paper, and none was built.
+**Fix.** What `status` offers no longer repeats such records. If the upstream reads feeds or Kafka, and the follower has had records beyond the backup's, `status` waits until the upstream is fresh. It then offers a `skip` that names that epoch, and says that new records before it are left out too (`RepeatedRecords`). The plain value still takes every record.
 
-- Skip as many records in each shard as the follower has had. If the lost input is not sent again, that drops new records in silence. The number of records also depends on where epochs end, as with `changes()` and combined writes.
-- Skip records whose bytes the follower has had. In the script, the event that is read again and a new event with the same key give equal records. The follower must drop the first and apply the second.
-- Go on at the upstream's present epoch. That loses all new records since the restore, and a producer may still resend later.
+**Cost.** With the offered value, the follower misses the records of the input that arrived while the upstream was gone. The epoch is the first in which the feed sees the upstream fresh, so it is later if the follower was paused or restarted meanwhile.
 
-**What a fix needs.** Only the input tells those cases apart. The follower would have to commit the offsets of all the upstream's streams with its cursor, and the restored job would have to end an epoch at just those offsets.
+**Test.** `FeedStartTest`, which counted an event twice without the fix.
 
-The manual's promise that no record is applied twice had been narrowed to the restored records. It is back in the words of 0.7.0.
+## Still open: input that comes again later
 
-**Test.** `bugs/operator-restored-upstream-repeats-records`, which is expected to fail.
+A producer may send its lost events again at any time, also after the follower has gone on. Records that wait in event time may also be folded after the job is fresh. No epoch bounds those repeats. These designs were worked through on paper:
+
+- Skip as many records in each shard as the follower has had. If the lost input is not sent again, that drops new records in silence. The number of records also depends on where epochs end.
+- Skip records whose bytes the follower has had. An event that is sent again and a new event with the same key give equal records.
+- Commit the offsets of all the upstream's streams with the follower's cursor, and have the restored job end an epoch at just those offsets. One producer that never sends again would then hold up the new input of all others.
+
+`bugs/operator-restored-upstream-repeats-records` shows it, and is expected to fail.
