@@ -15,11 +15,11 @@ Holding the updates until the load ends was rejected, since the next batch must 
 
 ## Still open: those dead letters
 
-`FeedGateTest.expectedToFailNorDoesItsChangeBecomeADeadLetterIfTheRunningJobHangs` shows it. A model worked these fixes through against the code, and built none of them.
+`FeedGateTest.expectedToFailNorDoesItsChangeBecomeADeadLetterIfTheRunningJobHangs` shows it. A model worked these fixes through against the code. Only the first was built.
 
 | fix | objection |
 | --- | --- |
-| The deploy waits without limit, or is refused. | A deploy or rollback is the way out of a job that hangs, crawls, crashes or does not load. |
+| The deploy waits without limit, or is refused. | A deploy or rollback is the way out of a job that hangs, crawls, crashes or does not load. With the limit taken out of `LastUpdates`, the test's deploy had not replaced the hanging job after 60 s, and no epoch committed. |
 | The running job applies the updates in an epoch without input. | Only a restart ends a hung epoch. If the controller's node restarts, the deploy is forgotten, and the same event hangs again. |
-| The cluster resends the letters itself once the copy has loaded. | An operator's `resend` or `import` of the same letters would then apply them twice. |
+| The cluster resends the letters itself once the copy has loaded. | An operator's `resend` or `import` of the same letters would then apply them twice. And the gate opens first, so a later change of the same row could overtake its letter in silence. |
 | The changes wait in a hidden table, as records in event time do. | This is the fix to build. It changes the catalog, and erasure, backups and later deploys must all know that table. |
