@@ -155,7 +155,9 @@ final class FeedPump implements AutoCloseable {
                 : read(upstream, OutputCursor.afterRestored(), 1).first(0).next();
         if (awaitsRestore) requireSkip(AWAITS_RESTORE, stream.offset());
         else if (inOtherUpstream.isEmpty()) requireSkip(MISSED, stream.offset());
-        else cursor = acceptedStart(upstream, OutputCursor.parse(inOtherUpstream.get().cursor()), cursor, stream.offset());
+        else
+            cursor = acceptedStart(
+                    upstream, OutputCursor.parse(inOtherUpstream.get().cursor()), cursor, stream.offset());
         if (!cursor.equals(OutputCursor.oldest())) stream.send(new FeedPosition(origin, cursor.toString(), true));
         return cursor;
     }
@@ -165,7 +167,8 @@ final class FeedPump implements AutoCloseable {
         Matcher withEpoch = Pattern.compile(gap + "@(\\d{1,18})").matcher(task.skip);
         if (withEpoch.matches()) return OutputCursor.fromEpoch(Long.parseLong(withEpoch.group(1)) + 1);
         if (task.skip.equals(Long.toString(gap))) return first;
-        if (!RepeatedRecords.areLikely(upstream, had, read(upstream, first, 1).first(0).next()))
+        if (!RepeatedRecords.areLikely(
+                upstream, had, read(upstream, first, 1).first(0).next()))
             throw gap(MISSED + MAY_REPEAT, Long.toString(gap));
         long epoch = repeats.lastEpoch(upstream, feed)
                 .orElseThrow(() -> new Stuck(REPEATS + ", or wait until that job has caught up"));

@@ -33,7 +33,8 @@ class FeedStartTest {
             teams.run("job", "deploy", jar).json();
             teams.run("job", "deploy", jar, "--name", "down", "--partitions", 8, "--param", "follows=nothing")
                     .json();
-            teams.run("job", "deploy", jar, "--name", "last", "--partitions", 8, "--param", "counts=relayed").json();
+            teams.run("job", "deploy", jar, "--name", "last", "--partitions", 8, "--param", "counts=relayed")
+                    .json();
             theOfferedSkipRepeatsNoRecordOfARestoredJob(teams, folder.resolve("middle"));
             anErasureRunsAgainInAJobThatBeginsToFollow(teams);
             anErasureWaitsForACopyThatHasMissedItsDelete(teams);
@@ -72,17 +73,21 @@ class FeedStartTest {
     private static void theOfferedSkipRepeatsNoRecordOfARestoredJob(Teams teams, Path backups) throws IOException {
         try (Tidetable client = teams.connect()) {
             mark(client, "early");
-            await().atMost(Teams.PATIENCE).until(() -> Teams.sums(client, "last").containsKey("early"));
+            await().atMost(Teams.PATIENCE)
+                    .until(() -> Teams.sums(client, "last").containsKey("early"));
             teams.run("backup", backups, "--job", "down").json();
             mark(client, "late");
-            await().atMost(Teams.PATIENCE).until(() -> Teams.sums(client, "last").containsKey("late"));
+            await().atMost(Teams.PATIENCE)
+                    .until(() -> Teams.sums(client, "last").containsKey("late"));
             teams.run("job", "remove", "down").json();
             teams.run("restore", backups, "--job", "down").json();
 
-            teams.run("job", "deploy", "--name", "last", "--param", teams.awaitSkipAdvice("relayed")).json();
+            teams.run("job", "deploy", "--name", "last", "--param", teams.awaitSkipAdvice("relayed"))
+                    .json();
 
             mark(client, "after");
-            await().atMost(Teams.PATIENCE).until(() -> Teams.sums(client, "last").containsKey("after"));
+            await().atMost(Teams.PATIENCE)
+                    .until(() -> Teams.sums(client, "last").containsKey("after"));
             assertThat(Teams.sums(client, "last")).isEqualTo(Map.of("early", 1L, "late", 1L, "after", 1L));
         }
     }
@@ -95,11 +100,13 @@ class FeedStartTest {
                     .until(() -> Teams.sums(client, "last").keySet().containsAll(List.of("erased", "kept")));
             client.erase(List.of(RowKey.of("last", "erased")));
 
-            teams.run("job", "deploy", "--name", "last", "--param", "counts=relayed,marked").json();
+            teams.run("job", "deploy", "--name", "last", "--param", "counts=relayed,marked")
+                    .json();
 
-            await().atMost(Teams.PATIENCE).untilAsserted(() -> assertThat(Teams.sums(client, "last"))
-                    .containsEntry("kept", 2L)
-                    .doesNotContainKey("erased"));
+            await().atMost(Teams.PATIENCE)
+                    .untilAsserted(() -> assertThat(Teams.sums(client, "last"))
+                            .containsEntry("kept", 2L)
+                            .doesNotContainKey("erased"));
         }
     }
 

@@ -56,7 +56,9 @@ public record JointErasure(
         }
 
         private static long numberOf(String output) {
-            return UUID.nameUUIDFromBytes(output.getBytes(StandardCharsets.UTF_8)).getMostSignificantBits() | Long.MIN_VALUE;
+            return UUID.nameUUIDFromBytes(output.getBytes(StandardCharsets.UTF_8))
+                            .getMostSignificantBits()
+                    | Long.MIN_VALUE;
         }
     }
 

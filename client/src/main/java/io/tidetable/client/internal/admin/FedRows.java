@@ -67,7 +67,8 @@ final class FedRows {
             while (upstream.hasTable(Outputs.PREFIX + feed.output())) {
                 Optional<OutputPage> passed = pageAfter(epoch, feed, follower, upstream);
                 if (passed.isPresent()) {
-                    // The missed records of an output never arrive. But a copy keeps its old rows until it is loaded anew.
+                    // The missed records of an output never arrive. But a copy keeps its old rows until it is loaded
+                    // anew.
                     if (passed.get().missed().isEmpty() || !feed.fillsCopy()) break;
                     needsReload = needsReload || reloadTouches(rows, feed, follower, upstream);
                     if (!needsReload) break;
@@ -82,7 +83,8 @@ final class FedRows {
     }
 
     /** Whether the erasure's job passes the test or has gone, and the follower has all that the job has sent. */
-    static boolean isFedOnce(KeyHolder.UpstreamErasure erasure, Tidetable follower, List<RowKey> rows, Predicate<Tidetable> test) {
+    static boolean isFedOnce(
+            KeyHolder.UpstreamErasure erasure, Tidetable follower, List<RowKey> rows, Predicate<Tidetable> test) {
         try {
             Tidetable main = follower.job(JobDirectory.MAIN);
             Futures.await(main.refresh());

@@ -107,9 +107,12 @@ final class KeyHolders {
     boolean anyRow(String table, Set<RowKey> except) {
         if (catalog.tableIndex(table) < 0) return false;
         var found = new AtomicBoolean();
-        snapshot.scan(table, SCAN_THREADS, page -> page.forEach((key, row) -> {
-            if (mentions.inRow(key, row) && !except.contains(new RowKey(table, key))) found.set(true);
-        }));
+        snapshot.scan(
+                table,
+                SCAN_THREADS,
+                page -> page.forEach((key, row) -> {
+                    if (mentions.inRow(key, row) && !except.contains(new RowKey(table, key))) found.set(true);
+                }));
         return found.get();
     }
 

@@ -22,10 +22,15 @@ import java.util.stream.Stream;
  * its keys, and runs again in each job that begins to follow one, and in that job's followers. A new copy takes no old records.
  */
 record OutputWatch(
-        JobClients jobs, JobOutages outages, Function<ListedJob, Tidetable> clients, Function<ListedJob, Eraser> erasers) {
+        JobClients jobs,
+        JobOutages outages,
+        Function<ListedJob, Tidetable> clients,
+        Function<ListedJob, Eraser> erasers) {
     /** The job's feeds. Ask before its part begins. */
     List<Part> followedBy(ListedJob job) {
-        return outputsFollowedBy(job).orElse(job.names().deployed() ? job.names().follows() : List.of()).stream()
+        return outputsFollowedBy(job)
+                .orElse(job.names().deployed() ? job.names().follows() : List.of())
+                .stream()
                 .map(output -> Part.followed(output, job.number()))
                 .toList();
     }
@@ -37,7 +42,8 @@ record OutputWatch(
         for (Part part : job.partsAmong(parts))
             holds = holds.or(Optional.of(part)
                     .filter(not(Part::isAwaited))
-                    .flatMap(own -> outages.attempt(job.name(), () -> erasers.apply(job).outputsWithKeys(own.erasure())))
+                    .flatMap(own ->
+                            outages.attempt(job.name(), () -> erasers.apply(job).outputsWithKeys(own.erasure())))
                     .orElse(output -> true));
         return job.names().outputs().stream().filter(holds).map(Part::watched).toList();
     }
@@ -50,7 +56,9 @@ record OutputWatch(
                 .filter(job -> anyIsNew(job.names().follows(), job, parts));
         Stream<ListedJob> running = all.stream()
                 .filter(job -> anyIsNew(job.names().follows(), job, parts))
-                .filter(job -> outputsFollowedBy(job).map(outputs -> anyIsNew(outputs, job, parts)).orElse(true));
+                .filter(job -> outputsFollowedBy(job)
+                        .map(outputs -> anyIsNew(outputs, job, parts))
+                        .orElse(true));
         return Stream.concat(starting, running).toList();
     }
 
