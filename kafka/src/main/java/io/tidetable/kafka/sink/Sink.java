@@ -93,7 +93,8 @@ final class Sink implements AutoCloseable {
                                     pages,
                                     pageSize,
                                     backlog,
-                                    streams),
+                                    writer.letters(),
+                                    writer.earlierLetters()),
                             new SinkResends(cluster, settings.output()));
                 } catch (RuntimeException e) {
                     pageSize.onFailed();

@@ -4,8 +4,10 @@ import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,15 +27,20 @@ final class SinkPump {
     private final PageSize pageSize;
     private final SinkBacklog backlog;
     private final Refusals refusals;
+    private final EarlierLetters earlierLetters;
     private SinkProgress progress;
+    private @Nullable Refused unkept;
     private String undeletedLetter;
     private boolean hasLeftBackup;
     private long writtenNanos = System.nanoTime() - RENEWAL.toNanos();
 
+    /** A record whose letter may or may not have committed. It must not be offered to the brokers again. */
+    private record Refused(OutputPage alone, String topicId, String cause) {}
+
     /** Takes the records that the brokers refuse. */
     interface Refusals {
         /**
-         * Returns once the record is safe. A writer that fails after this call makes its successor call again.
+         * Returns once the record is safe. A call that has failed may be repeated, and makes no second letter.
          *
          * @param alone a page with just that record
          * @param topicId each topic that refuses the record needs a letter of its own
@@ -52,7 +59,9 @@ final class SinkPump {
             SinkPages pages,
             PageSize pageSize,
             SinkBacklog backlog,
-            Refusals refusals) {
+            Refusals refusals,
+            EarlierLetters earlierLetters) {
+        this.earlierLetters = earlierLetters;
         this.refusals = refusals;
         this.topicId = topicId;
         this.transactions = transactions;
@@ -76,10 +85,18 @@ final class SinkPump {
 
     /** Tests a letter's cause for whether this sink's topic made the letter. Another topic may have had the record from the output. */
     Predicate<String> ownRefusals() {
-        String topic = "topic " + transactions.settings().topic();
-        String id = topicId.get();
+        return refusalsOf(transactions.settings().topic(), topicId.get());
+    }
+
+    static Predicate<String> refusalsOf(String topicName, String id) {
+        String topic = "topic " + topicName;
         // The letters of 0.7.0 name no id.
         return cause -> cause.startsWith(topic + " refused ") || cause.startsWith(topic + " (id " + id + ") refused ");
+    }
+
+    /** A resend must wait for this. It deletes the letter, and a successor would then write the record from the output too. */
+    boolean hasPassedItsLetters() {
+        return !earlierLetters.anyIsAheadOf(progress.cursor());
     }
 
     void forgetResent() {
@@ -89,6 +106,7 @@ final class SinkPump {
 
     void step() {
         forgetResent();
+        keepRefused();
         SinkQueue.Held next = queue.first(pageSize.records());
         OutputPage page = next.page();
         boolean due = System.nanoTime() - writtenNanos >= RENEWAL.toNanos()
@@ -109,6 +127,12 @@ final class SinkPump {
      * record, so a record counts as refused only once it has been sent alone.
      */
     private boolean write(OutputPage page) {
+        OptionalInt withLetter = earlierLetters.firstIn(page);
+        if (withLetter.isPresent()) {
+            if (withLetter.getAsInt() == 0) passOver(page.first(1));
+            else write(page.first(withLetter.getAsInt()));
+            return false;
+        }
         SinkProgress after = progress.after(page);
         SinkTransactions.Refusal refusal =
                 transactions.write(page.records(), after).orElse(null);
@@ -116,22 +140,39 @@ final class SinkPump {
         else if (page.records().size() > 1) write(page.first(Math.max(1, refusal.index())));
         else {
             String id = topicId.get();
-            OutputRecord record = page.records().getFirst();
-            String cause = cause(
-                    transactions.settings().topic(),
-                    id,
-                    record,
-                    transactions.settings().explain(refusal.cause()));
-            refusals.keep(page, id, cause);
-            LOG.error("{} has made a dead letter, since {}", transactions.settings(), cause);
-            moveOn(page, transactions.save(after.withLetterOf(record)));
+            String why = transactions.settings().explain(refusal.cause());
+            unkept = new Refused(page, id, cause(transactions.settings().topic(), id, page, why));
+            keepRefused();
         }
         return refusal == null;
     }
 
-    /** That of the record's dead letter. */
-    static String cause(String topic, String topicId, OutputRecord record, String why) {
-        return "topic %s (id %s) refused a record of epoch %d: %s".formatted(topic, topicId, record.epoch(), why);
+    private void keepRefused() {
+        Refused refused = unkept;
+        if (refused == null) return;
+        refusals.keep(refused.alone, refused.topicId, refused.cause);
+        LOG.error("{} has made a dead letter, since {}", transactions.settings(), refused.cause);
+        passOver(refused.alone);
+        unkept = null;
+    }
+
+    /** @param alone a page with just one record, which has its letter */
+    private void passOver(OutputPage alone) {
+        moveOn(
+                alone,
+                transactions.save(
+                        progress.after(alone).withLetterOf(alone.records().getFirst())));
+    }
+
+    /** That of the dead letter of the page's only record. */
+    static String cause(String topic, String topicId, OutputPage alone, String why) {
+        return "topic %s (id %s) refused a record of epoch %d (place %s): %s"
+                .formatted(
+                        topic,
+                        topicId,
+                        alone.records().getFirst().epoch(),
+                        RecordPlace.of(alone).getFirst(),
+                        why);
     }
 
     private void moveOn(OutputPage page, SinkProgress after) {

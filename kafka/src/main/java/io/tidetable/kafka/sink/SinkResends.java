@@ -35,7 +35,7 @@ public record SinkResends(Tidetable cluster, String output) {
 
     private static final Duration PATIENCE = Duration.ofMinutes(1), POLL = Duration.ofMillis(200);
 
-    private record Letter(String key, long timeMillis, RefusedRecord record) {}
+    record Letter(String key, long timeMillis, String cause, RefusedRecord record) {}
 
     /**
      * Asks the sinks of those letters' sources, and waits for them. An output that has no sink is left out.
@@ -64,7 +64,7 @@ public record SinkResends(Tidetable cluster, String output) {
         positions.ask(
                 cluster.source(Catalog.LETTER_SOURCE).number(), SinkState.resendStream(output), position::complete);
         long request = Futures.await(position).nextOffset();
-        if (request % 2 == 0) return;
+        if (request % 2 == 0 || !pump.hasPassedItsLetters()) return;
         pump.forgetResent();
         List<Letter> letters = letters();
         Predicate<String> isOwn = pump.ownRefusals();
@@ -79,10 +79,15 @@ public record SinkResends(Tidetable cluster, String output) {
         advance(request);
     }
 
-    /** The records that the sink's dead letters hold by now. */
-    List<RefusedRecord> records() {
+    /** The dead letters that the sink has by now. */
+    List<Letter> current() {
         cluster.session().sync();
-        return letters().stream().map(Letter::record).toList();
+        return letters();
+    }
+
+    /** The records that those hold. */
+    List<RefusedRecord> records() {
+        return current().stream().map(Letter::record).toList();
     }
 
     private OutputRecord recordOf(Row letter) {
@@ -103,6 +108,7 @@ public record SinkResends(Tidetable cluster, String output) {
                             found.add(new Letter(
                                     new String(key, StandardCharsets.UTF_8),
                                     row.getLong("time"),
+                                    row.getString("cause"),
                                     RefusedRecord.of(recordOf(row))));
                     }));
             return found.stream()

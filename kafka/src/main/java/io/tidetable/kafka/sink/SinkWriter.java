@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One producer's turn at writing an output to its topic. A new writer first fences all earlier ones, which ends their
- * {@link SinkTransactions}, and only then reads the cursor that those have committed.
+ * {@link SinkTransactions} and {@link SinkLetters}, and only then reads the cursor and the letters that those have committed.
  * So it goes on exactly where the topic ends, and after any failure the thing to do is to make a new writer.
  */
 final class SinkWriter implements AutoCloseable {
@@ -44,7 +45,9 @@ final class SinkWriter implements AutoCloseable {
     private final KafkaProducer<byte[], byte[]> producer;
     private final SinkTransactions transactions;
     private final Inheritance inheritance;
+    private final SinkLetters letters;
     private final SinkProgress start;
+    private final EarlierLetters earlierLetters;
 
     SinkWriter(SinkSettings settings, SinkStreams streams, KnownBrokers brokers) {
         this.settings = settings;
@@ -66,10 +69,13 @@ final class SinkWriter implements AutoCloseable {
         transactions = new SinkTransactions(settings, producer, group, predecessor);
         try {
             producer.initTransactions();
-
+            // The transaction that follows fails if a later writer has begun, so the last to fence Kafka also fences
+            // the letters last.
+            letters = new SinkLetters(cluster, settings.output());
             try (var consumer = consumer(reaching, id)) {
                 start = resume(consumer);
             }
+            earlierLetters = findEarlierLetters();
         } catch (RuntimeException e) {
             producer.close(Duration.ZERO);
             throw e;
@@ -138,15 +144,22 @@ final class SinkWriter implements AutoCloseable {
         return found;
     }
 
+    private EarlierLetters findEarlierLetters() {
+        boolean mayHaveAny =
+                letters.newest().isPresent() || !inheritance.predecessors().isEmpty();
+        List<SinkResends.Letter> all = mayHaveAny ? new SinkResends(cluster, settings.output()).current() : List.of();
+        if (all.isEmpty()) return new EarlierLetters(all, Optional.empty());
+        Predicate<String> isOwn = SinkPump.refusalsOf(settings.topic(), topicId());
+        return new EarlierLetters(
+                all.stream().filter(letter -> isOwn.test(letter.cause())).toList(), letters.newest());
+    }
+
     private void keepRefusedSinceBackup() {
-        var letters = new SinkResends(cluster, settings.output());
-        for (OutputPage alone : inheritance.refusedSinceBackup(settings.topic(), this::progressOf, letters::records)) {
+        var kept = new SinkResends(cluster, settings.output());
+        for (OutputPage alone : inheritance.refusedSinceBackup(settings.topic(), this::progressOf, kept::records)) {
             String id = topicId();
             String why = "the cluster that was backed up sent it after the backup";
-            streams.keep(
-                    alone,
-                    id,
-                    SinkPump.cause(settings.topic(), id, alone.records().getFirst(), why));
+            letters.keep(alone, id, SinkPump.cause(settings.topic(), id, alone, why));
         }
     }
 
@@ -209,6 +222,14 @@ final class SinkWriter implements AutoCloseable {
     /** Where the topic ended when this writer was made. */
     SinkProgress start() {
         return start;
+    }
+
+    SinkLetters letters() {
+        return letters;
+    }
+
+    EarlierLetters earlierLetters() {
+        return earlierLetters;
     }
 
     SinkTransactions transactions() {

@@ -13,8 +13,10 @@ import io.tidetable.wire.catalog.Predecessor;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
@@ -46,8 +48,11 @@ class SinkPumpTest {
     private final FakeLog log = new FakeLog();
     private final PageSize pageSize = new PageSize();
     private final List<String> letters = new ArrayList<>();
+    private final Map<String, OutputRecord> recordsOfLetters = new HashMap<>();
+    private Optional<RecordPlace> newestLetter = Optional.empty();
     private boolean refusing = true;
     private boolean lettersFail;
+    private boolean letterAnswersAreLost;
     private String topicId = "first";
 
     /** Refuses each record whose key is X. */
@@ -78,8 +83,10 @@ class SinkPumpTest {
         assertThat(written()).isEqualTo("ab" + many + "d");
         assertThat(letters)
                 .containsExactly(
-                        "X: topic out (id first) refused a record of epoch 2: too large",
-                        "X: topic out (id first) refused a record of epoch 5: too large");
+                        "X: topic out (id first) refused a record of epoch 2 (place 1s%dn1): too large"
+                                .formatted(shardOfX()),
+                        "X: topic out (id first) refused a record of epoch 5 (place 1s%dn2): too large"
+                                .formatted(shardOfX()));
         assertThat(committed().missedRecords()).isEqualTo(2);
     }
 
@@ -108,6 +115,92 @@ class SinkPumpTest {
         run(pump(committed().cursor()));
 
         assertThat(written()).isEqualTo("abXc");
+        assertThat(committed().missedRecords()).isZero();
+    }
+
+    @Test
+    void aRecordWhoseLetterIsAheadOfTheCursorIsNotWrittenByTheNextWriterThoughItsTwinIs() {
+        stopBehindALetter();
+
+        assertOnlyTheResendWritesIt(pump(committed()));
+    }
+
+    @Test
+    void norByTheWriterThatGotNoAnswerToItsLetter() {
+        assertOnlyTheResendWritesIt(stopBehindALetter());
+    }
+
+    @Test
+    void norInARestoredClusterWhichHasTheLetterButNotItsStream() {
+        stopBehindALetter();
+        newestLetter = Optional.empty();
+
+        assertOnlyTheResendWritesIt(pump(committed()));
+    }
+
+    @Test
+    void norIfTheLetterIsOfAReleaseThatNamedNoPlace() {
+        stopBehindALetterWithoutPlace();
+
+        assertOnlyTheResendWritesIt(pump(committed()));
+    }
+
+    @Test
+    void expectedToFailNorIfSuchALetterIsRestored() {
+        stopBehindALetterWithoutPlace();
+        newestLetter = Optional.empty();
+
+        assertThatThrownBy(() -> assertOnlyTheResendWritesIt(pump(committed())))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("aXXb");
+    }
+
+    @Test
+    void butItIsWrittenIfAnOperatorHasDeletedThatLetter() {
+        stopBehindALetter();
+        letters.clear();
+
+        run(pump(committed()));
+
+        assertThat(written()).isEqualTo("aXXb");
+    }
+
+    @Test
+    void aResendWaitsUntilTheCursorHasPassedThatRecord() {
+        stopBehindALetter();
+        SinkPump next = pump(committed());
+        assertThat(next.hasPassedItsLetters()).isFalse();
+
+        next.step();
+
+        assertThat(next.hasPassedItsLetters()).isTrue();
+    }
+
+    /** The first of two equal records has its letter, the cursor is before it, and the limit has been raised since. */
+    private SinkPump stopBehindALetter() {
+        log.add("a", "XX", "b");
+        SinkPump pump = pump(log.inheritance().oldest().orElseThrow());
+        letterAnswersAreLost = true;
+        assertThatThrownBy(() -> run(pump)).hasMessage("no answer");
+        letterAnswersAreLost = false;
+        refusing = false;
+        return pump;
+    }
+
+    private void stopBehindALetterWithoutPlace() {
+        stopBehindALetter();
+        String released = "X: topic out refused a record of epoch 2: too large";
+        recordsOfLetters.put(released, recordsOfLetters.get(letters.set(0, released)));
+    }
+
+    private void assertOnlyTheResendWritesIt(SinkPump pump) {
+        run(pump);
+        assertThat(written()).isEqualTo("aXb");
+        assertThat(letters).hasSize(1);
+        assertThat(committed().missedRecords()).isOne();
+
+        pump.resend(letters.getFirst(), Objects.requireNonNull(recordsOfLetters.get(letters.getFirst())));
+        assertThat(written()).isEqualTo("aXbX");
         assertThat(committed().missedRecords()).isZero();
     }
 
@@ -341,7 +434,10 @@ class SinkPumpTest {
                     @Override
                     public void keep(OutputPage alone, String id, String cause) {
                         if (lettersFail) throw new IllegalStateException("no quorum");
-                        letters.add(alone.records().getFirst().key() + ": " + cause);
+                        String letter = alone.records().getFirst().key() + ": " + cause;
+                        if (recordsOfLetters.put(letter, alone.records().getFirst()) == null) letters.add(letter);
+                        newestLetter = Optional.of(RecordPlace.of(alone).getFirst());
+                        if (letterAnswersAreLost) throw new IllegalStateException("no answer");
                     }
 
                     @Override
@@ -349,7 +445,23 @@ class SinkPumpTest {
                         if (lettersFail) throw new IllegalStateException("no quorum");
                         letters.remove(letter);
                     }
-                });
+                },
+                new EarlierLetters(letters.stream().map(this::letter).toList(), newestLetter));
+    }
+
+    private SinkResends.Letter letter(String text) {
+        return new SinkResends.Letter(
+                text, 0, text, RefusedRecord.of(Objects.requireNonNull(recordsOfLetters.get(text))));
+    }
+
+    private static int shardOfX() {
+        var alone = new FakeLog();
+        alone.add("X");
+        return alone.inheritance()
+                .read(alone.inheritance().oldest().orElseThrow(), 1)
+                .records()
+                .getFirst()
+                .shard();
     }
 
     /** More steps than any test needs. */

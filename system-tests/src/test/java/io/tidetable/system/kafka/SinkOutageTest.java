@@ -87,6 +87,22 @@ class SinkOutageTest extends KafkaFixture {
     }
 
     @Test
+    void aLimitThatIsRaisedWhileRecordsAreRefusedDoublesNone() throws Exception {
+        nameSink("max.request.size", "300");
+        Futures.await(send(30, "z".repeat(200)));
+        soon().until(() -> !deadLetters().isEmpty());
+
+        nameSinkAgain("max.request.size", "3000");
+        soon().until(() -> keptRecords().isEmpty());
+        Run.on(cluster, "dead-letters", "resend", "--stage", "(sink)").json();
+
+        assertThat(deadLetters()).isEmpty();
+        assertThat(KafkaSinkTest.consume(topic, sent).stream().map(Activity.Seen::number))
+                .containsExactlyInAnyOrderElementsOf(
+                        LongStream.range(0, sent).boxed().toList());
+    }
+
+    @Test
     void anErasureWaitsForTheLetterOfARecordThatIsRefusedWhileItIsPending() throws Exception {
         nameSink("max.request.size", "300");
         String video = "forgotten" + "y".repeat(200);
