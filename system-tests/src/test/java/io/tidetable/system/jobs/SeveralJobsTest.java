@@ -1,5 +1,7 @@
 package io.tidetable.system.jobs;
 
+import io.tidetable.tools.backup.BackupAddress;
+import io.tidetable.tools.backup.JobBackup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -338,6 +340,14 @@ class SeveralJobsTest {
         assertThat(call(0, "/v1/sources/events/events?stream=t&offset=0&job=blue", event, login)
                         .statusCode())
                 .isEqualTo(403);
+    }
+
+    @Test
+    void theBackupOfOneJobHasItsResources() throws IOException {
+        teams.run("backup", folder.resolve("only-red"), "--shared", "--job", "red").json();
+        List<JobBackup> saved = BackupAddress.ofFolder(folder.resolve("only-red")).read();
+        assertThat(JobBackup.named("red", saved).resources())
+                .isEqualTo(client.map().jobs().named("red").orElseThrow().resources());
     }
 
     @Test

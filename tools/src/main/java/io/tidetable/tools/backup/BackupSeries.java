@@ -34,7 +34,7 @@ record BackupSeries(BackupStore store) {
 
     /** The files that a backup writes under its name. No others are ever deleted there. */
     private static final Pattern OWN_FILE = Pattern.compile(
-            "[^/]+/(jobs/[^/]+/)?((backup|catalog|checksums|jobs|parts)\\.json|job\\.jar|unfed-[^/]+\\.gz|\\.draft\\d+)");
+            "[^/]+/(jobs/[^/]+/)?((backup|catalog|checksums|jobs|parts|resources)\\.json|job\\.jar|unfed-[^/]+\\.gz|\\.draft\\d+)");
 
     /** The same for its data folder. */
     private static final Pattern DATA_FILE = Pattern.compile(

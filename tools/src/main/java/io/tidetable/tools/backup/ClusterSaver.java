@@ -37,9 +37,10 @@ public record ClusterSaver(ClientOptions options, Crew crew) {
 
     /**
      * @param top the job main, or the only one that is saved
+     * @param alone the top job, if it is a named one
      * @param full whether all rows are written, also those that the last backup has
      */
-    public Result save(Tidetable top, List<NamedJob> named, boolean full) throws IOException {
+    public Result save(Tidetable top, Optional<NamedJob> alone, List<NamedJob> named, boolean full) throws IOException {
         BackupStore store = crew.store();
         store.requireReachable();
         var series = new BackupSeries(store);
@@ -81,6 +82,7 @@ public record ClusterSaver(ClientOptions options, Crew crew) {
             entries.add(new BackupJobs.Entry(job.name(), job.resources(), own.id()));
         }
         new BackupJobs(entries).write(folder);
+        if (alone.isPresent()) JobBackup.writeResources(folder, alone.get().resources());
         series.finish(name, manifest);
         Predicate<BackupPart.Layer> isOwn = layer -> layer.name().startsWith(BackupSeries.dataFolder(name));
         return new Result(

@@ -1,5 +1,6 @@
 package io.tidetable.tools.backup;
 
+import tools.jackson.databind.json.JsonMapper;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
@@ -15,6 +16,19 @@ import java.util.List;
  * @param folder has the job's manifest, and the files that the manifest checks
  */
 public record JobBackup(String name, JobResources resources, BackupStore folder, BackupManifest manifest) {
+    /** Only the backup of one named job has it. {@link BackupJobs} has the resources in a cluster's backup. */
+    private static final String RESOURCES = "resources.json";
+
+    static void writeResources(BackupStore backup, JobResources resources) throws IOException {
+        backup.write(RESOURCES, JsonMapper.shared().writeValueAsBytes(resources));
+    }
+
+    private static JobResources readResources(BackupStore backup) throws IOException {
+        return backup.has(RESOURCES)
+                ? JsonMapper.shared().readValue(backup.read(RESOURCES), JobResources.class)
+                : JobResources.DEFAULTS;
+    }
+
     /**
      * The jobs of the backup in that folder. The first is called main, also in a backup of one named job.
      *
@@ -22,7 +36,8 @@ public record JobBackup(String name, JobResources resources, BackupStore folder,
      */
     public static List<JobBackup> allIn(BackupStore backup) throws IOException {
         List<JobBackup> jobs = new ArrayList<>();
-        jobs.add(new JobBackup(JobDirectory.MAIN, JobResources.DEFAULTS, backup, BackupManifest.read(backup)));
+        BackupManifest top = BackupManifest.read(backup);
+        jobs.add(new JobBackup(JobDirectory.MAIN, readResources(backup), backup, top));
         for (BackupJobs.Entry job : BackupJobs.read(backup).jobs())
             jobs.add(new JobBackup(
                     job.name(), job.resources(), BackupJobs.folderOf(backup, job.name()), job.manifest(backup)));
