@@ -62,7 +62,11 @@ public final class BackupCommand extends DataCommand {
                 .filter(job -> onlyJob == null && !job.isStarting())
                 .toList();
         var saver = new ClusterSaver(cluster.clientOptions(), BackupLocation.crew(address, shared, this::remark));
-        ClusterSaver.Result backup = saver.save(onlyJob == null ? client : client.job(onlyJob), Optional.ofNullable(onlyJob).flatMap(client.map().jobs()::named), named, full);
+        ClusterSaver.Result backup = saver.save(
+                onlyJob == null ? client : client.job(onlyJob),
+                Optional.ofNullable(onlyJob).flatMap(client.map().jobs()::named),
+                named,
+                full);
         saver.prune(backup, keep);
         if (folder.isPresent())
             DataFolder.inMemory(folder.get()).ifPresent(danger -> remark(danger + ": copy the backup to a disk"));

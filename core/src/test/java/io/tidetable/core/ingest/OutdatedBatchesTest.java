@@ -44,12 +44,24 @@ class OutdatedBatchesTest {
         assertThat(refusal(CATALOG, packing, NEW, OPTIONAL, BOTH)).isEmpty();
     }
 
-    @Test
-    void aWordIsNoMisnamedNumberIfTheSenderMayHaveGivenThatNumberAsZero() {
+    private static Catalog withNumberForText() {
         var text = new Catalog.Field("old", FieldType.STRING, 20, List.of(), Long.MIN_VALUE, false);
         var source = new Catalog.Source("plays", List.of(text, FIELDS.getLast()), true);
-        Catalog retyped = DroppedFields.noted(new Catalog(2, List.of(), List.of(source)), "plays", Set.of("new"))
+        return DroppedFields.noted(new Catalog(2, List.of(), List.of(source)), "plays", Set.of("new"))
                 .declaring(draft -> draft.firstWidths.put("plays", 1));
+    }
+
+    @Test
+    void expectedToFailAnEarlierClientsWordIsRefusedOnceANumberHasReplacedIt() {
+        byte[] high = {5, 4, 'h', 'i', 'g', 'h'};
+        assertThatThrownBy(() -> assertThat(refusal(withNumberForText(), Packing.UNKNOWN, high))
+                        .isPresent())
+                .isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void aWordIsNoMisnamedNumberIfTheSenderMayHaveGivenThatNumberAsZero() {
+        Catalog retyped = withNumberForText();
         byte[] word = {3, 2, 'd', 'e'};
         byte[] number = {3, 2, '$', '5'};
 

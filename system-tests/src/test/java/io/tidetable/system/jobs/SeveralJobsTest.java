@@ -1,7 +1,5 @@
 package io.tidetable.system.jobs;
 
-import io.tidetable.tools.backup.BackupAddress;
-import io.tidetable.tools.backup.JobBackup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -16,6 +14,8 @@ import io.tidetable.net.auth.AccountsFile;
 import io.tidetable.net.auth.Grant;
 import io.tidetable.net.transport.Address;
 import io.tidetable.system.support.TeamJob;
+import io.tidetable.tools.backup.BackupAddress;
+import io.tidetable.tools.backup.JobBackup;
 import io.tidetable.tools.cluster.ClusterFolder;
 import io.tidetable.tools.cluster.LocalNode;
 import io.tidetable.wire.Reply;
@@ -344,8 +344,10 @@ class SeveralJobsTest {
 
     @Test
     void theBackupOfOneJobHasItsResources() throws IOException {
-        teams.run("backup", folder.resolve("only-red"), "--shared", "--job", "red").json();
-        List<JobBackup> saved = BackupAddress.ofFolder(folder.resolve("only-red")).read();
+        teams.run("backup", folder.resolve("only-red"), "--shared", "--job", "red")
+                .json();
+        List<JobBackup> saved =
+                BackupAddress.ofFolder(folder.resolve("only-red")).read();
         assertThat(JobBackup.named("red", saved).resources())
                 .isEqualTo(client.map().jobs().named("red").orElseThrow().resources());
     }

@@ -1,6 +1,5 @@
 package io.tidetable.tools.backup;
 
-import tools.jackson.databind.json.JsonMapper;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
@@ -9,6 +8,7 @@ import io.tidetable.wire.jobs.JobResources;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * One job's share of a finished backup.
