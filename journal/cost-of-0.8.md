@@ -1,5 +1,19 @@
 # What the fixes of 0.8.0 cost
 
+## With nearly all fixes, at 1x
+
+The command and the kind of machine are those of the next section. No run had a wrong answer or a stale read. The first run of 0.7.0 missed the update limit, and the other five held the service levels.
+
+| | 1a965caa (0.7.0) | ae8bc8c2 |
+| --- | --- | --- |
+| read p99, ms | 9.86, 2.90, 2.64 | 4.45, 2.75, 2.77 |
+| update p99, ms | 22.8, 9.1, 8.3 | 12.9, 9.3, 9.0 |
+| freshness p99, ms | 680, 643, 627 | 647, 643, 635 |
+| CPU seconds of nodes and generator | 1,544, 1,466, 1,426 | 1,448, 1,444, 1,474 |
+| seconds for which the cores waited for their host | 119, 76, 8 | 15, 6, 8 |
+
+Each median of the new build lies within the old build's range. That range is wide, so a cost of a few percent would not show.
+
 ## With the heap's guard, at 1x
 
     taskset -c 16-31 bin/tidetable scenario viral --server-cores 0-15 --scale 1 --warmup 45 --seconds 25

@@ -1,20 +1,20 @@
 # A follower repeats the records of a job that was restored alone
 
-Found by a model testing the operator's tools. It is fixed for input that the job fetches itself, and open for input that is sent again.
+Found by a model testing the operator's tools. It is open.
 
-**How it showed.** Of three jobs in a chain, the middle one was restored. It read its own feed again from the backup's position, and made its records anew. Once the operator had accepted the gap, the last job counted those a second time.
+**How it shows.** Of three jobs in a chain, the middle one was restored. It read its own feed again from the backup's position, and made its records anew. Once the operator had accepted the gap, the last job counted those a second time.
 
 **Cause.** A record has no identity beyond its epoch and place, and the restored job has other epochs. So the follower cannot tell which records it has had.
 
 **No choice of records is right.** The restored job may read an old event and a new one in one epoch, and combine them into one record that adds 2. The follower has had the old event, and needs 1. It is wrong whether it applies that record or skips it. Only a restore of both jobs gives the right answer.
 
-**Fix.** What `status` offers no longer repeats such records. If the upstream reads feeds or Kafka, and the follower has had records beyond the backup's, `status` waits until the upstream is fresh. It then offers a `skip` that names that epoch, and says that new records before it are left out too (`RepeatedRecords`). The plain value still takes every record.
+`status` warns of the repeats when it offers the `skip`.
 
-**Cost.** With the offered value, the follower misses the records of the input that arrived while the upstream was gone. The epoch is the first in which the feed sees the upstream fresh, so it is later if the follower was paused or restarted meanwhile.
+## The attempt that was undone
 
-**Test.** `FeedStartTest`, which counted an event twice without the fix.
+If the upstream read feeds or Kafka, `status` waited until it was fresh, and then offered a `skip` that left out all records up to that epoch (commit 9cb67b38). That ended the repeats in the first case, though its test still counted one in a full run of the tests. And it [dropped records that the follower never had](operator-offered-skip-drops-new-records.md), which is worse.
 
-## Still open: input that comes again later
+## Input that comes again later
 
 A producer may send its lost events again at any time, also after the follower has gone on. Records that wait in event time may also be folded after the job is fresh. No epoch bounds those repeats. These designs were worked through on paper:
 

@@ -26,8 +26,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Runs one feed on a thread of its own, until it is closed. After any failure it starts again from the committed position. */
 final class FeedPump implements AutoCloseable {
@@ -36,10 +34,6 @@ final class FeedPump implements AutoCloseable {
     private static final String OLDEST = OutputCursor.oldest().toString();
     private static final int POLLS_PER_INTERVAL = 4;
     private static final Duration RETRY = Duration.ofSeconds(1);
-    private static final String MISSED = "it has missed records that the output no longer has";
-    private static final String REPEATS =
-            "its job was restored or made anew, and makes records again that this feed has had."
-                    + " Restore both jobs from one backup";
     private static final String MAY_REPEAT =
             ", since its job was restored or made anew. If that job reads some of its input a second time,"
                     + " the feed will also repeat the records of that input, unless you restore both jobs from one backup";
@@ -66,7 +60,6 @@ final class FeedPump implements AutoCloseable {
     private final Task task;
     private final Feed feed;
     private final FeedLag lag;
-    private final RepeatedRecords repeats = new RepeatedRecords();
     private final List<Tidetable> clients = new ArrayList<>();
     private volatile Optional<String> problem = Optional.empty();
     private volatile boolean closed;
@@ -144,37 +137,20 @@ final class FeedPump implements AutoCloseable {
     }
 
     private OutputCursor oldest(FeedStream stream, Tidetable upstream, FeedPosition.Origin origin) {
-        Optional<FeedPosition> inOtherUpstream =
-                stream.start().filter(at -> at.origin().cluster() != origin.cluster());
+        boolean isOtherUpstream = stream.start()
+                .filter(at -> at.origin().cluster() != origin.cluster())
+                .isPresent();
         boolean awaitsRestore =
                 stream.start().filter(at -> at.cursor().isEmpty()).isPresent();
+        String missed = "it has missed records that the output no longer has" + (isOtherUpstream ? MAY_REPEAT : "");
+        requireSkip(awaitsRestore ? AWAITS_RESTORE : missed, stream.offset());
+        if (!isOtherUpstream || hasOwnFirstEpoch(upstream)) return OutputCursor.oldest();
         // The follower may have had a backup's records from the upstream that was backed up. Their restore may be yet
         // to come.
-        OutputCursor cursor = inOtherUpstream.isEmpty() || hasOwnFirstEpoch(upstream)
-                ? OutputCursor.oldest()
-                : read(upstream, OutputCursor.afterRestored(), 1).first(0).next();
-        if (awaitsRestore) requireSkip(AWAITS_RESTORE, stream.offset());
-        else if (inOtherUpstream.isEmpty()) requireSkip(MISSED, stream.offset());
-        else
-            cursor = acceptedStart(
-                    upstream, OutputCursor.parse(inOtherUpstream.get().cursor()), cursor, stream.offset());
-        if (!cursor.equals(OutputCursor.oldest())) stream.send(new FeedPosition(origin, cursor.toString(), true));
+        OutputCursor cursor =
+                read(upstream, OutputCursor.afterRestored(), 1).first(0).next();
+        stream.send(new FeedPosition(origin, cursor.toString(), true));
         return cursor;
-    }
-
-    /** Where the operator lets the feed go on in a job that was restored or made anew, and whose own records begin at {@code first}. */
-    private OutputCursor acceptedStart(Tidetable upstream, OutputCursor had, OutputCursor first, long gap) {
-        Matcher withEpoch = Pattern.compile(gap + "@(\\d{1,18})").matcher(task.skip);
-        if (withEpoch.matches()) return OutputCursor.fromEpoch(Long.parseLong(withEpoch.group(1)) + 1);
-        if (task.skip.equals(Long.toString(gap))) return first;
-        if (!RepeatedRecords.areLikely(
-                upstream, had, read(upstream, first, 1).first(0).next()))
-            throw gap(MISSED + MAY_REPEAT, Long.toString(gap));
-        long epoch = repeats.lastEpoch(upstream, feed)
-                .orElseThrow(() -> new Stuck(REPEATS + ", or wait until that job has caught up"));
-        throw gap(
-                REPEATS + ". Its records up to epoch " + epoch + " are a mix of such repeats and new ones",
-                gap + "@" + epoch);
     }
 
     /** Whether the upstream's job has itself made records in the epoch that a restore gives to those of a backup. */
@@ -269,11 +245,8 @@ final class FeedPump implements AutoCloseable {
 
     /** @param gap a number that no other gap has, so that the operator's word holds for this one alone */
     private void requireSkip(String loss, long gap) {
-        if (!task.skip.equals(Long.toString(gap))) throw gap(loss, Long.toString(gap));
-    }
-
-    private Stuck gap(String loss, String skip) {
-        return new Stuck(loss + ". To go on without them, deploy with --param " + feed.skipParameter() + "=" + skip);
+        if (!task.skip.equals(Long.toString(gap)))
+            throw new Stuck(loss + ". To go on without them, deploy with --param " + feed.skipParameter() + "=" + gap);
     }
 
     private FeedPosition send(WholeEpochs.Cut cut, FeedPosition before, FeedStream stream) {

@@ -35,7 +35,6 @@ class FeedStartTest {
                     .json();
             teams.run("job", "deploy", jar, "--name", "last", "--partitions", 8, "--param", "counts=relayed")
                     .json();
-            theOfferedSkipRepeatsNoRecordOfARestoredJob(teams, folder.resolve("middle"));
             anErasureRunsAgainInAJobThatBeginsToFollow(teams);
             anErasureWaitsForACopyThatHasMissedItsDelete(teams);
             teams.run("job", "pause", "down").json();
@@ -67,28 +66,6 @@ class FeedStartTest {
                 await().atMost(Teams.PATIENCE)
                         .until(() -> Teams.sums(client, "heard"), Map.of("before", 1L, "during", 1L)::equals);
             }
-        }
-    }
-
-    private static void theOfferedSkipRepeatsNoRecordOfARestoredJob(Teams teams, Path backups) throws IOException {
-        try (Tidetable client = teams.connect()) {
-            mark(client, "early");
-            await().atMost(Teams.PATIENCE)
-                    .until(() -> Teams.sums(client, "last").containsKey("early"));
-            teams.run("backup", backups, "--job", "down").json();
-            mark(client, "late");
-            await().atMost(Teams.PATIENCE)
-                    .until(() -> Teams.sums(client, "last").containsKey("late"));
-            teams.run("job", "remove", "down").json();
-            teams.run("restore", backups, "--job", "down").json();
-
-            teams.run("job", "deploy", "--name", "last", "--param", teams.awaitSkipAdvice("relayed"))
-                    .json();
-
-            mark(client, "after");
-            await().atMost(Teams.PATIENCE)
-                    .until(() -> Teams.sums(client, "last").containsKey("after"));
-            assertThat(Teams.sums(client, "last")).isEqualTo(Map.of("early", 1L, "late", 1L, "after", 1L));
         }
     }
 

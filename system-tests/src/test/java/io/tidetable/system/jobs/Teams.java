@@ -93,7 +93,7 @@ record Teams(LocalCluster cluster, Path jar) implements AutoCloseable {
 
     /** The parameter by which status says that the feed of that output may go on. */
     String awaitSkipAdvice(String output) {
-        Pattern advice = Pattern.compile("feed\\." + output + "\\.skip=[\\d@]+");
+        Pattern advice = Pattern.compile("feed\\." + output + "\\.skip=\\d+");
         return await().atMost(PATIENCE)
                 .until(() -> advice.matcher(run("status").out()).results().findFirst(), Optional::isPresent)
                 .orElseThrow()
