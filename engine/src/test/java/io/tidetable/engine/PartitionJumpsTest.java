@@ -15,6 +15,7 @@ import io.tidetable.wire.batch.KafkaEntry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -198,6 +199,82 @@ class PartitionJumpsTest {
         }
     }
 
+    /** How a gateway orders a batch that it has collected from many devices. */
+    private enum Order {
+        OLDEST_FIRST,
+        NEWEST_FIRST,
+        SHUFFLED;
+
+        long[] of(LongStream times, SplittableRandom random) {
+            List<Long> batch = new ArrayList<>(times.sorted().boxed().toList());
+            if (this == NEWEST_FIRST) Collections.reverse(batch);
+            if (this == SHUFFLED) Collections.shuffle(batch, random);
+            return batch.stream().mapToLong(Long::longValue).toArray();
+        }
+    }
+
+    /**
+     * Each read is a batch of right records, stragglers and dates that lie ahead. Wrong dates may be most of every other batch, but are
+     * never most of a wait. Only the seeds without dates ahead have a real gap, in which the stragglers then lie.
+     */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aMinorityOfWrongDatesNeitherMovesNorHoldsTheWatermarkInWhateverOrderItComes(int seed) {
+        var random = new SplittableRandom(seed);
+        Order order = Order.values()[seed % 3];
+        long now = random.nextBoolean() ? NOON : PRESENT - 12 * HOUR;
+        long step = random.nextBoolean() ? 1000 : MINUTE;
+        long slowBy = random.nextBoolean() ? 2 * MINUTE : HOUR;
+        int stragglers = random.nextInt(3);
+        long[] errors = random.longs(random.nextInt(5), HOUR, 9 * HOUR).toArray();
+        boolean stampsPresent = random.nextBoolean();
+        read("only", now - MINUTE, now).commit();
+        watermarkAfter(WAIT_SECONDS + 2);
+        if (errors.length == 0) now += 2 * HOUR;
+        List<Long> due = new ArrayList<>();
+        for (int second = 0; second < 2 * SECONDS; second++) {
+            long at = now += step;
+            int ahead = errors.length == 0 ? 0 : second % 2 == 0 ? 8 + stragglers : seed % 2 * errors.length;
+            LongStream wrong = IntStream.range(0, ahead)
+                    .mapToLong(i -> stampsPresent ? Rig.time(rig.opened) : at + errors[i % errors.length]);
+            LongStream others = LongStream.concat(
+                    LongStream.range(0, stragglers).map(i -> at - slowBy - i),
+                    LongStream.range(0, second % 2 == 0 ? 6 : 6 + ahead + 2 * stragglers)
+                            .map(i -> at - i));
+            read("only", order.of(LongStream.concat(wrong, others), random));
+            due.add(at);
+            int lag = (errors.length == 0 ? 9 : 2) * WAIT_SECONDS;
+            long least = second < lag ? 0 : due.get(second - lag) - LATENESS;
+            assertThat(watermarkAfter(1))
+                    .as("second %d, after %s", second, reads)
+                    .isBetween(least, at - LATENESS);
+            if (random.nextInt(40) == 0) rig.recoverAll();
+        }
+    }
+
+    @Test
+    void rightRecordsThatFollowWrongDatesInAReadVoteAgainstThem() {
+        read("only", NOON, NOON + MINUTE).commit();
+        long right = NOON + MINUTE, wrong = NOON + 2 * HOUR;
+        for (int second = 0; second < SECONDS; second += 2) {
+            read("only", wrong, wrong, wrong, wrong, right, right, right).commit();
+            read("only", right, right, right).commit();
+        }
+        assertThat(watermarkAfter(0)).isEqualTo(right - LATENESS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 9", "2, 1"})
+    void stragglersAtTheStartOfEachReadDoNotHideAReturn(int stragglers, int rightRecords) {
+        read("only", NOON, NOON + MINUTE).commit();
+        read("only", NOON + 2 * HOUR).commit();
+        long[] batch = LongStream.range(-stragglers, rightRecords)
+                .map(i -> i < 0 ? NOON - MINUTE : NOON + MINUTE)
+                .toArray();
+        for (int second = 0; second < SECONDS; second++) read("only", batch).commit();
+        assertThat(watermarkAfter(0)).isEqualTo(NOON + MINUTE - LATENESS);
+    }
+
     @ParameterizedTest
     @CsvSource({"8, false", "8, true", "100, false"})
     void sparsePartitionsThatTakeTurnsDoNotFreezeTheWatermarkAfterAGap(int partitions, boolean inTransactions) {
@@ -245,6 +322,21 @@ class PartitionJumpsTest {
     @Test
     void expectedToFailNorDoesOneThatGivesHalfOfThePartitionsRecords() {
         long watermark = watermarkWithSlowClockInEvery(2);
+        assertThatThrownBy(() -> assertThat(watermark).isGreaterThan(PRESENT)).isInstanceOf(AssertionError.class);
+    }
+
+    /** The same records could be a right feed that is an hour behind, with bursts of wrong dates. */
+    @Test
+    void expectedToFailNorDoesARareOneIfTheRightRecordsComeInBatchesOverAWaitApart() {
+        read("only", PRESENT - 2 * HOUR);
+        watermarkAfter(WAIT_SECONDS + 2);
+        for (int second = 0; second < 2 * SECONDS; second++) {
+            long now = Rig.time(rig.opened);
+            if (second % 5 == 0) read("only", now - HOUR);
+            if (second % 20 == 1) read("only", LongStream.range(now - 100, now).toArray());
+            rig.commit();
+        }
+        long watermark = watermarkAfter(0);
         assertThatThrownBy(() -> assertThat(watermark).isGreaterThan(PRESENT)).isInstanceOf(AssertionError.class);
     }
 
