@@ -11,7 +11,7 @@ The rule uses new kinds of report. The code for the earlier kinds stays, so that
 
 **Rejected:** taking back a time that has already counted whenever its partition returns. One sender without a clock would then hold the watermark for good.
 
-**Left:** if most records of one read are wrongly dated, a right one after them looks like a straggler. The wrong date counts unless another read returns within the wait. A source's first records count at once if they are about the present, or cover more than the lateness.
+**Left:** if most records of one read are wrongly dated, a right one after them looks like a straggler. The wrong date counts unless another read returns within the wait. Right records that are followed by a majority of stragglers are no return either. A source's first records count at once if they are about the present, or cover more than the lateness.
 
 **Cost:** the watermark now waits after every real gap in a partition, also within a read, behind other partitions, or up to the present. So it trails a replay with many gaps by ten to twenty seconds. After such a gap, a sender that keeps giving the older times holds the watermark there, until [most records outvote it](time-slow-device-holds-watermark-after-gap.md).
 

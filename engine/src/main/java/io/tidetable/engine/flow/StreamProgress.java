@@ -14,6 +14,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -103,7 +105,6 @@ public final class StreamProgress {
         long latenessMillis = own.row().latenessMillis();
         long jumpMillis = Math.max(latenessMillis, SourceWatermark.JUMP_MILLIS);
         LongConsumer progress = number -> shuffle.send(stage, fill(report, stream, number));
-        dropJumps(latenessMillis, jumpMillis);
         if (input.kind() == BatchKind.KAFKA_RECORDS && own.row().waits())
             reportRuns(progress, latenessMillis, jumpMillis);
         else
@@ -116,6 +117,7 @@ public final class StreamProgress {
     }
 
     private void reportWhole(LongConsumer first, LongConsumer progress, long latenessMillis, long jumpMillis) {
+        dropJumps(latenessMillis, jumpMillis);
         int jump = jumps(jumpMillis).getLast();
         long lone = loneTime(jump, latenessMillis);
         if (jump == 0) first.accept(TimeReport.LONE.of(lone));
@@ -127,36 +129,48 @@ public final class StreamProgress {
         for (long leap : leaps) progress.accept(TimeReport.LEAP.of(leap));
     }
 
-    /** Many senders share a Kafka partition, so only later records tell whether a jump is real. The watermark gets the runs between the jumps. */
+    /**
+     * Many senders share a Kafka partition, so only later records tell whether a jump is real. The watermark gets the runs between the
+     * jumps, and then the votes of all records, also of those that are in no run.
+     */
     private void reportRuns(LongConsumer progress, long latenessMillis, long jumpMillis) {
         LongConsumer offer = time -> progress.accept(TimeReport.RUN_OFFER.of(time));
         LongConsumer first = time -> progress.accept(TimeReport.RUN_TIME.of(time));
+        List<TimeGroup> groups = TimeGroup.of(allTimes(), latenessMillis, jumpMillis);
+        dropJumps(latenessMillis, jumpMillis);
         for (long[] run : runs(jumpMillis)) {
             times.truncate(0);
             for (long time : run) times.add(time);
             progress.accept(TimeReport.RUN.of(run[0]));
-            progress.accept(TimeReport.RUN_SIZE.of(run.length));
+            progress.accept(TimeReport.RUN_END.of(newestUpTo(Long.MAX_VALUE)));
             long[] leaps = takeLastLeap(latenessMillis, 0);
             dropLeaps(latenessMillis);
             reportNewest(first, offer);
             for (long leap : leaps) progress.accept(TimeReport.LEAP.of(leap));
             first = offer;
         }
+        for (TimeGroup group : groups) {
+            progress.accept(TimeReport.GROUP.of(group.time()));
+            progress.accept(TimeReport.GROUP_SIZE.of(group.size()));
+        }
     }
 
-    /** The first run, which may return from a jump, and the last few. Stragglers at the task's start are no such return. */
+    /** The first run and the longest, which may return from a jump, and the last few. Stragglers at the task's start are no such return. */
     private List<long[]> runs(long jumpMillis) {
         long[] all = allTimes();
         List<Integer> starts = jumps(jumpMillis);
         if (starts.size() == 1) return List.of(all);
         long usual = median(all) - STRAGGLER_MILLIS;
-        List<long[]> runs = new ArrayList<>();
-        for (int i = 0; i < starts.size(); i++) {
-            long[] run = Arrays.copyOfRange(all, starts.get(i), i + 1 < starts.size() ? starts.get(i + 1) : all.length);
-            if (runs.isEmpty() ? LongStream.of(run).anyMatch(time -> time >= usual) : starts.size() - i <= LAST_RUNS)
-                runs.add(run);
-        }
-        return runs;
+        List<long[]> runs = IntStream.range(0, starts.size())
+                .mapToObj(i ->
+                        Arrays.copyOfRange(all, starts.get(i), i + 1 < starts.size() ? starts.get(i + 1) : all.length))
+                .dropWhile(run -> LongStream.of(run).allMatch(time -> time < usual))
+                .toList();
+        int longest = runs.indexOf(Collections.max(runs, Comparator.comparingInt(run -> run.length)));
+        return IntStream.range(0, runs.size())
+                .filter(i -> i == 0 || i == longest || runs.size() - i <= LAST_RUNS)
+                .mapToObj(runs::get)
+                .toList();
     }
 
     private void reportNewest(LongConsumer first, LongConsumer offer) {

@@ -15,15 +15,13 @@ import java.util.function.Predicate;
  * The jumps that a Kafka partition has returned from. Either the jump was a wrong date, or the return came from a slow clock. The
  * partition's next records decide: the jump counts after all if most of them lie beyond it, in each of three waits in a row.
  *
- * <p>Only {@link TimeReport#RUN_SIZE} starts a vote, so older lineage replays as it ran.
- *
- * <pre>in place of an entry's silence: ZERO + (the wait's age in milliseconds &lt;&lt; 6 | waits won &lt;&lt; 4 | the entry's kind &lt;&lt; 2 | tense)</pre>
+ * <pre>in place of an entry's silence: ZERO + (the wait's age in milliseconds &lt;&lt; 7 | waits won &lt;&lt; 5 | the entry's kind &lt;&lt; 2 | tense)</pre>
  */
 final class ContestedJumps {
     private static final long ZERO = Long.MIN_VALUE + (1L << 61), END = ZERO + (1L << 60);
 
-    /** The size of the last run | a jump | the time that counts if it wins | its lead. */
-    private static final int SIZE = 0, JUMP = 1, REACHED = 2, LEAD = 3;
+    /** The size of the last group | a jump | the time that counts if it wins | its lead | the time of a group. */
+    private static final int SIZE = 0, JUMP = 1, REACHED = 2, LEAD = 3, GROUP = 4;
 
     /** One burst of wrong dates that is shorter than a wait can win two. */
     private static final int WAITS_TO_WIN = 3;
@@ -47,16 +45,18 @@ final class ContestedJumps {
         }
     }
 
-    private record Run(long time, Optional<Jump> returnedFrom) {}
-
     private final long latenessMillis;
     private final Map<Long, Vote> votes = new LinkedHashMap<>();
 
-    /** Those whose size comes next. */
-    private final Map<Long, Run> runs = new HashMap<>();
+    /** The times of the groups whose size comes next. */
+    private final Map<Long, Long> groups = new HashMap<>();
 
     ContestedJumps(long latenessMillis) {
         this.latenessMillis = latenessMillis;
+    }
+
+    static Entry group(long stream, long time) {
+        return new Entry(stream, time, ZERO + (GROUP << 2));
     }
 
     static Entry size(long stream, long records) {
@@ -71,32 +71,29 @@ final class ContestedJumps {
         return silentMillis >= ZERO && silentMillis < END;
     }
 
-    void onRun(long stream, long time, Optional<Jump> returnedFrom) {
-        runs.put(stream, new Run(time, returnedFrom));
+    void onReturn(Jump from) {
+        votes.putIfAbsent(from.stream(), Vote.on(from.stream(), from.time(), from.tense(), 0, 0));
     }
 
     void read(Entry entry) {
         long stream = entry.id(), number = entry.newest(), bits = entry.silentMillis() - ZERO;
-        switch ((int) (bits >> 2 & 3)) {
-            case SIZE -> Optional.ofNullable(runs.remove(stream)).ifPresent(run -> count(stream, run, number));
+        switch ((int) (bits >> 2 & 7)) {
+            case GROUP -> groups.put(stream, number);
+            case SIZE -> Optional.ofNullable(groups.remove(stream)).ifPresent(time -> count(stream, time, number));
             case JUMP -> {
                 Tense tense = Tense.values()[(int) (bits & 3)];
-                votes.put(stream, Vote.on(stream, number, tense, bits >> 6, (int) (bits >> 4 & 3)));
+                votes.put(stream, Vote.on(stream, number, tense, bits >> 7, (int) (bits >> 5 & 3)));
             }
             case REACHED -> votes.computeIfPresent(stream, (_, vote) -> vote.downTo(number));
             default -> votes.computeIfPresent(stream, (_, vote) -> vote.plus(number));
         }
     }
 
-    private void count(long stream, Run run, long records) {
+    private void count(long stream, long time, long records) {
         Vote vote = votes.get(stream);
-        if (vote == null) {
-            run.returnedFrom.ifPresent(jump -> votes.put(stream, Vote.on(stream, jump.time(), jump.tense(), 0, 0)));
-        } else if (run.time < vote.jump.time() - latenessMillis) {
-            votes.put(stream, vote.plus(-records));
-        } else {
-            votes.put(stream, vote.plus(records).downTo(run.time));
-        }
+        if (vote == null) return;
+        if (time < vote.jump.time() - latenessMillis) votes.put(stream, vote.plus(-records));
+        else votes.put(stream, vote.plus(records).downTo(time));
     }
 
     /** At each tick: ends the votes that are lost or won, and returns the jumps that have won. */
@@ -132,8 +129,8 @@ final class ContestedJumps {
 
     private static Entry entry(Vote vote, int kind, long number) {
         Jump jump = vote.jump;
-        long bits = jump.ageMillis() << 6
-                | (long) vote.won << 4
+        long bits = jump.ageMillis() << 7
+                | (long) vote.won << 5
                 | (long) kind << 2
                 | jump.tense().ordinal();
         return new Entry(jump.stream(), number, ZERO + bits);

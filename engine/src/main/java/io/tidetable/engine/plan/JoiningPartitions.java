@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
  * the watermark where the other streams would have taken it, had the partition stayed silent for one more tick. If it held the watermark
  * still instead, sparse partitions that take turns would never let it move.
  *
- * <p>Only {@link TimeReport#RUN_SIZE} makes its entries, so older lineage replays as it ran.
+ * <p>Only {@link TimeReport#GROUP_SIZE} makes its entries, so older lineage replays as it ran.
  */
 final class JoiningPartitions {
     /** What its entries have in place of a silence. */

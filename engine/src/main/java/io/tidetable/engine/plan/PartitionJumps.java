@@ -18,13 +18,13 @@ import java.util.function.Predicate;
  *
  * <p>Only {@link TimeReport#RUN} and the later kinds of report make its entries, so older lineage replays as it ran.
  *
- * <pre>in place of an entry's silence: ZERO + (the jump's age in milliseconds &lt;&lt; 4 | the entry's kind &lt;&lt; 2 | tense)</pre>
+ * <pre>in place of an entry's silence: ZERO + (the jump's age in milliseconds &lt;&lt; 5 | the entry's kind &lt;&lt; 2 | tense)</pre>
  */
 final class PartitionJumps {
     private static final long ZERO = Long.MIN_VALUE + (1L << 32), END = ZERO + (1L << 60);
 
-    /** A run begins | a time of the last run or jump | a jump in doubt | the newest time that has counted since the last tick. */
-    private static final int RUN = 0, TIME = 1, JUMP = 2, COUNTED = 3;
+    /** A run begins | a time of the last run or jump | a jump in doubt | the newest time that has counted since the last tick | a run ends. */
+    private static final int RUN = 0, TIME = 1, JUMP = 2, COUNTED = 3, RUN_END = 4;
 
     /** For each partition. A further jump takes the place of the last, which only makes the watermark wait longer. */
     private static final int MAX_JUMPS = 16;
@@ -50,12 +50,16 @@ final class PartitionJumps {
         return entry(stream, firstTime, RUN, tense, 0);
     }
 
+    static Entry end(long stream, long newestTime) {
+        return entry(stream, newestTime, RUN_END, Tense.PAST, 0);
+    }
+
     static Entry time(long stream, long time) {
         return entry(stream, time, TIME, Tense.PAST, 0);
     }
 
     private static Entry entry(long stream, long time, int kind, Tense tense, long ageMillis) {
-        return new Entry(stream, time, ZERO + (ageMillis << 4 | (long) kind << 2 | tense.ordinal()));
+        return new Entry(stream, time, ZERO + (ageMillis << 5 | (long) kind << 2 | tense.ordinal()));
     }
 
     static boolean isTime(Entry entry) {
@@ -73,15 +77,18 @@ final class PartitionJumps {
      */
     boolean read(Entry entry, long believed) {
         long bits = entry.silentMillis() - ZERO;
-        var read = new Jump(entry.id(), entry.newest(), Tense.values()[(int) (bits & 3)], 0, bits >> 4);
+        var read = new Jump(entry.id(), entry.newest(), Tense.values()[(int) (bits & 3)], 0, bits >> 5);
         List<Jump> jumps = byStream.getOrDefault(entry.id(), new ArrayList<>());
-        int kind = (int) (bits >> 2 & 3);
+        int kind = (int) (bits >> 2 & 7);
         if (kind == COUNTED || (kind == TIME && jumps.isEmpty())) {
             newestCounted = Math.max(newestCounted, read.time);
             return kind == TIME;
         }
         switch (kind) {
             case RUN -> begin(read, jumps, believed);
+            case RUN_END -> {
+                if (!isStraggler(read.time, believed)) returnTo(read.time, jumps);
+            }
             case TIME -> jumps.add(jumps.removeLast().with(read.time, 0));
             default -> jumps.add(read);
         }
@@ -91,18 +98,23 @@ final class PartitionJumps {
     }
 
     private void begin(Jump run, List<Jump> jumps, long believed) {
-        // Such a time breaks the lateness whether or not the jumps are real, so it says nothing about them.
-        if (run.time == 0 || run.time < believed - latenessMillis) return;
-        Optional<Jump> returnedFrom = jumps.stream()
-                .filter(jump -> run.time < jump.time - latenessMillis)
-                .findFirst();
-        contested.onRun(run.stream, run.time, returnedFrom);
-        while (!jumps.isEmpty()
-                && (run.time < jumps.getLast().time - latenessMillis
-                        || !isJump(run, jumps.subList(0, jumps.size() - 1), believed))) jumps.removeLast();
+        if (isStraggler(run.time, believed)) return;
+        returnTo(run.time, jumps);
+        while (!jumps.isEmpty() && !isJump(run, jumps.subList(0, jumps.size() - 1), believed)) jumps.removeLast();
         if (!isJump(run, jumps, believed)) return;
         if (jumps.size() == MAX_JUMPS) jumps.removeLast();
         jumps.add(run);
+    }
+
+    /** Such a time breaks the lateness whether or not the jumps are real, so it says nothing about them. */
+    private boolean isStraggler(long time, long believed) {
+        return time == 0 || time < believed - latenessMillis;
+    }
+
+    private void returnTo(long time, List<Jump> jumps) {
+        Predicate<Jump> isAhead = jump -> time < jump.time - latenessMillis;
+        jumps.stream().filter(isAhead).findFirst().ifPresent(contested::onReturn);
+        jumps.removeIf(isAhead);
     }
 
     private boolean isJump(Jump run, List<Jump> earlier, long believed) {

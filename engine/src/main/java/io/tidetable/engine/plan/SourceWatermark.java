@@ -264,11 +264,19 @@ public final class SourceWatermark implements EventTime {
     }
 
     private void report(TimeReport kind, long stream, long reported, Row row, Context context) {
-        if (kind == TimeReport.RUN_SIZE) {
+        if (kind == TimeReport.GROUP_SIZE) {
             append(row, ContestedJumps.size(stream, reported));
             return;
         }
         long given = Math.min(reported, context.timeMillis());
+        if (kind == TimeReport.GROUP) {
+            append(row, ContestedJumps.group(stream, given));
+            return;
+        }
+        if (kind == TimeReport.RUN_END) {
+            append(row, PartitionJumps.end(stream, given));
+            return;
+        }
         if (kind == TimeReport.RUN) {
             keepLeaders(row);
             report(stream, 0, row, context, 0);

@@ -35,8 +35,14 @@ public enum TimeReport {
     /** The same, but it counts only if it is not in the future. */
     RUN_OFFER,
 
-    /** In place of a time, how many records the partition's last run has. */
-    RUN_SIZE;
+    /** The newest of all times in the partition's last run. It never counts, but shows the return of a run that begins with stragglers. */
+    RUN_END,
+
+    /** The usual time of some records of a partition's read task, which vote together. See {@link ContestedJumps}. */
+    GROUP,
+
+    /** In place of a time, how many records the partition's last group has. */
+    GROUP_SIZE;
 
     private static final List<TimeReport> ALL = List.of(values());
     private static final long MAX_TIME = 1L << 50;
