@@ -12,7 +12,7 @@ A model collected every caveat, unexplained failure and untried lead from the ma
 | A3 | A rollback drops writers | Fixed. | [page](bugs/jobs-rollback-drops-writers.md) |
 | A4 | A backup reuses a damaged file | Fixed. | `BackupSeriesTest` |
 | A5 | Timers and updates see a partly loaded copy | Fixed. Dead letters after a deploy over a hanging job are open. | `FeedGateTest` |
-| A6 | A wrong date makes others late | Fixed for single wrong dates. A stream that stays wrong is open, and so is a Kafka partition that falls silent after a wrong date. | `WrongZoneTest`, `PartitionJumpsTest` |
+| A6 | A wrong date makes others late | Fixed for single wrong dates. A stream that stays wrong is open, and so is a Kafka partition that falls silent after a wrong date, or goes on with mostly wrong ones. | `WrongZoneTest`, `PartitionJumpsTest` |
 | A7 | A Kafka source skips records unseen | Fixed. Brokers before 3.1 are a lead. | `TopicWatchTest`, `KafkaSourceTest` |
 | A8 | An erasure lets another table's retry apply twice | Fixed. Keys of 0.7.0 are open, since they name no table. | [page](bugs/operator-erase-doubles-other-tables-retry.md) |
 | A9 | A sink loses or repeats records | Fixed for dropped sinks, refused records and second restores. A restored sink's refused records and resent letters are partly open. Two restores that start together are a lead, and a lost cursor is a limit. | `SinkPumpTest`, `RestoredSinkTest` |
