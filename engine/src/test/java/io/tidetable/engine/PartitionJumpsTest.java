@@ -275,6 +275,16 @@ class PartitionJumpsTest {
         assertThat(watermarkAfter(0)).isEqualTo(NOON + MINUTE - LATENESS);
     }
 
+    @Test
+    void norDoSeveralWrongDatesAtItsEnd() {
+        read("only", NOON, NOON + MINUTE).commit();
+        long[] batch = LongStream.of(-1, 0, 0, 0, 0, 0, 1, 2, 3)
+                .map(hours -> NOON + MINUTE + hours * HOUR)
+                .toArray();
+        for (int second = 0; second < SECONDS; second++) read("only", batch).commit();
+        assertThat(watermarkAfter(0)).isEqualTo(NOON + MINUTE - LATENESS);
+    }
+
     @ParameterizedTest
     @CsvSource({"8, false", "8, true", "100, false"})
     void sparsePartitionsThatTakeTurnsDoNotFreezeTheWatermarkAfterAGap(int partitions, boolean inTransactions) {
