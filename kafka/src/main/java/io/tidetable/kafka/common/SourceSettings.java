@@ -17,8 +17,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.IsolationLevel;
@@ -32,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * @param startFor the {@link Topic#reading} that the start is meant for, if it names one
  * @param skipExpired whether to go on past offsets that Kafka has deleted, instead of stopping
  * @param readers the most threads that read this topic on one node
- * @param missing the fields that the records lack on purpose
- * @param renames those that deploys may have made among the source's fields, but for those that {@code missing} denies
  */
 public record SourceSettings(
         RecordFormat format,
@@ -44,8 +40,7 @@ public record SourceSettings(
         Backfills backfill,
         boolean skipExpired,
         int readers,
-        Set<String> missing,
-        List<Rename> renames,
+        MissingParameter missing,
         Map<String, String> passedOn) {
     /** Which readings of the topic take the records that Kafka holds at their start as bulk input, and what reads say meanwhile. */
     public enum Backfills {
@@ -143,7 +138,7 @@ public record SourceSettings(
         var format =
                 RecordFormat.parse(catalog.sources().get(number), number, DroppedFields.of(catalog, source), values);
         List<String> topics = topics(values);
-        Set<String> missing = missing(values, format.source());
+        var missing = MissingParameter.parse(values, format, catalog);
         List<SourceSettings> all = new ArrayList<>();
         for (String topic : topics) {
             String own = values.get(START + "." + topic);
@@ -163,29 +158,9 @@ public record SourceSettings(
                     expired.equals("skip"),
                     Math.ceilDiv(Integer.parseInt(readers), topics.size()),
                     missing,
-                    renames(catalog, format.source(), missing),
                     passedOn));
         }
         return all;
-    }
-
-    private static Set<String> missing(Map<String, String> values, Catalog.Source source) {
-        if (!values.containsKey(MISSING)) return Set.of();
-        List<String> names = List.of(values.getOrDefault(MISSING, "").strip().split("\\s*,\\s*", -1));
-        for (String name : names)
-            require(
-                    source.fields().stream().anyMatch(field -> field.name().equals(name)),
-                    MISSING + " names '" + name + "', which is no field of the source");
-        return Set.copyOf(names);
-    }
-
-    /** A rename puts both names into {@code missing}, where they outlast it. So only the added name alone denies a rename. */
-    private static List<Rename> renames(Catalog catalog, Catalog.Source source, Set<String> missing) {
-        List<Catalog.Field> fields = source.fields();
-        return Rename.allIn(catalog, source).stream()
-                .filter(rename -> missing.contains(fields.get(rename.dropped()).name())
-                        || !missing.contains(fields.get(rename.successor()).name()))
-                .toList();
     }
 
     private static List<String> topics(Map<String, String> values) {
@@ -239,30 +214,6 @@ public record SourceSettings(
                 .formatted(startParameter(), reading.reading());
     }
 
-    /** The cause of a dead letter. */
-    public String misnamedAdvice(List<String> lacking) {
-        return "If a field is misnamed, mend the job. If it is missing on purpose, and is to have its default, deploy with "
-                + missingWith(lacking, List.of());
-    }
-
-    /** How to say that those are no renames. A dropped field's other successors leave with it, lest their renames be denied too. */
-    public String unrelatedAdvice(List<Rename> pairs) {
-        List<String> leaving = renames.stream()
-                .filter(rename -> pairs.stream().anyMatch(pair -> pair.dropped() == rename.dropped()))
-                .flatMap(rename -> Stream.of(nameOf(rename.dropped()), nameOf(rename.successor())))
-                .toList();
-        return "If the fields are unrelated, deploy with "
-                + missingWith(
-                        pairs.stream().map(pair -> nameOf(pair.successor())).toList(), leaving);
-    }
-
-    private String missingWith(List<String> added, List<String> leaving) {
-        return Stream.concat(missing.stream().filter(name -> !leaving.contains(name)), added.stream())
-                .distinct()
-                .sorted()
-                .collect(Collectors.joining(",", format.parameter(MISSING) + "=", ""));
-    }
-
     public String nameOf(int field) {
         return source().fields().get(field).name();
     }
@@ -282,7 +233,7 @@ public record SourceSettings(
      */
     public Set<String> newFields(Collection<SourceSettings> running) {
         Set<String> names = new HashSet<>(format.valueFields());
-        names.removeAll(missing);
+        names.removeAll(missing.entries());
         names.removeAll(format.dropped());
         for (SourceSettings other : running) {
             if (other.sourceNumber() == sourceNumber()
@@ -299,10 +250,18 @@ public record SourceSettings(
 
     /** The renames for which a deploy of these settings would begin to make dead letters of the topic's records. */
     public List<Rename> newRenames(Collection<SourceSettings> running) {
-        List<Rename> fresh = new ArrayList<>(renames);
+        List<Rename> fresh = new ArrayList<>(missing.renames());
         for (SourceSettings other : running)
-            if (other.sourceNumber() == sourceNumber() && other.topic.equals(topic)) fresh.removeAll(other.renames);
+            if (other.sourceNumber() == sourceNumber() && other.topic.equals(topic)) fresh.removeAll(other.missing.renames());
         return fresh;
+    }
+
+    /** Whether the running job reads this source from Kafka, and does not declare that field. */
+    public boolean addsField(int field, Collection<SourceSettings> running) {
+        return running.stream()
+                .anyMatch(other -> other.sourceNumber() == sourceNumber()
+                        && (field >= other.source().fields().size()
+                                || other.format.dropped().contains(nameOf(field))));
     }
 
     /** The settings that decide whether the brokers can be reached. */
@@ -324,7 +283,6 @@ public record SourceSettings(
                 skipExpired,
                 readers,
                 missing,
-                renames,
                 brokers.addTo(passedOn));
     }
 

@@ -17,6 +17,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  */
 public final class Spellings implements RecordDecoder.Watch {
     private final SourceSettings settings;
+    private final List<Rename> renames;
     private final Map<String, Integer> fieldsByLetters = new HashMap<>();
 
     /** The field that each unread name spells, or -1. */
@@ -24,11 +25,12 @@ public final class Spellings implements RecordDecoder.Watch {
 
     public Spellings(SourceSettings settings) {
         this.settings = settings;
+        renames = settings.missing().renames();
         List<Catalog.Field> fields = settings.source().fields();
         new RecordShape(settings.format())
                 .lacking().stream()
                         .filter(field ->
-                                !settings.missing().contains(fields.get(field).name()))
+                                !settings.missing().entries().contains(fields.get(field).name()))
                         .forEach(field ->
                                 fieldsByLetters.put(letters(fields.get(field).name()), field));
     }
@@ -38,16 +40,16 @@ public final class Spellings implements RecordDecoder.Watch {
         for (String name : shape.unread()) {
             int number = fieldSpeltBy(name);
             if (number < 0 || !shape.lacking().get(number)) continue;
-            throw refusal(number, name, settings.misnamedAdvice(List.of(settings.nameOf(number))));
+            throw refusal(number, name, settings.missing().misnamedAdvice(List.of(settings.nameOf(number)), List.of(name)));
         }
-        for (Rename rename : settings.renames()) {
+        for (Rename rename : renames) {
             String old = settings.nameOf(rename.dropped());
             if (shape.lacking().get(rename.successor()) && shape.unread().contains(old))
                 throw refusal(
                         rename.successor(),
                         old,
                         "If that field was renamed, deploy a job that reads both names. "
-                                + settings.unrelatedAdvice(List.of(rename)));
+                                + settings.missing().unrelatedAdvice(List.of(rename)));
         }
     }
 

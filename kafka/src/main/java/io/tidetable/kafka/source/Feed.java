@@ -262,7 +262,7 @@ final class Feed implements AutoCloseable {
     List<String> notes() {
         List<String> notes = new ArrayList<>();
         if (startIsOpen) notes.add(settings.openStart());
-        fields.note(settings.missing()).ifPresent(note -> notes.add(settings + ": " + note));
+        fields.note(settings.missing().entries()).ifPresent(note -> notes.add(settings + ": " + note));
         Assignment reading = assignment;
         if (reading != null && !reading.unproven().isEmpty())
             notes.add(

@@ -39,7 +39,7 @@ record FieldAlarm(SourceSettings settings, List<FieldHistory> topic) {
                                         .orElseThrow(),
                                 FieldCensus.some(fields),
                                 strangers.isEmpty() ? "" : ": " + FieldCensus.some(strangers),
-                                settings.misnamedAdvice(fields)));
+                                settings.missing().misnamedAdvice(fields, strangers)));
     }
 
     private boolean isOutlastedElsewhere(FieldHistory history, FieldHistory.Absence absence) {

@@ -3,6 +3,7 @@ package io.tidetable.kafka.source;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.record.FieldCensus;
 import io.tidetable.kafka.record.RecordDecoder;
+import io.tidetable.wire.catalog.Rename;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +37,11 @@ final class FieldSample {
      * @param patience for each answer of the brokers, and for all of the records
      */
     static Optional<String> objection(SourceSettings source, List<SourceSettings> running, Duration patience) {
+        for (SourceSettings other : running) {
+            if (other.sourceNumber() != source.sourceNumber()) continue;
+            Optional<String> unasked = source.missing().objectionAfter(other.missing());
+            if (unasked.isPresent()) return unasked;
+        }
         if (source.newFields(running).isEmpty() && source.newRenames(running).isEmpty()) return Optional.empty();
         try {
             return judge(source, running, newest(source, patience));
@@ -46,13 +52,12 @@ final class FieldSample {
 
     static Optional<String> judge(
             SourceSettings source, List<SourceSettings> running, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
-        return misnamed(source, source.newFields(running), records)
-                .or(() -> RenameSample.judge(source, source.newRenames(running), records));
+        return misnamed(source, running, records).or(() -> RenameSample.judge(source, running, records));
     }
 
-    /** @param doubted the fields that must occur */
     private static Optional<String> misnamed(
-            SourceSettings source, Set<String> doubted, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
+            SourceSettings source, List<SourceSettings> running, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
+        Set<String> doubted = source.newFields(running);
         var census = new FieldCensus(source.format());
         var decoder = new RecordDecoder(source.format(), census);
         boolean anyEvent = false;
@@ -72,6 +77,10 @@ final class FieldSample {
                 census.lacking().stream().filter(doubted::contains).toList();
         List<String> unread = census.unread();
         if (missing.isEmpty() || unread.isEmpty()) return Optional.empty();
+        // A dropped field may be too rare for the sample.
+        List<String> beside = new ArrayList<>(unread);
+        for (Rename pair : source.newRenames(running))
+            if (source.addsField(pair.successor(), running)) beside.add(source.nameOf(pair.dropped()));
         return Optional.of(
                 "none of the %d newest records of topic %s has the fields %s, and the job does not know their %s. %s"
                         .formatted(
@@ -79,7 +88,7 @@ final class FieldSample {
                                 source.topic(),
                                 FieldCensus.some(missing),
                                 FieldCensus.some(unread),
-                                source.misnamedAdvice(missing)));
+                                source.missing().misnamedAdvice(missing, beside)));
     }
 
     private static List<ConsumerRecord<ByteBuffer, ByteBuffer>> newest(SourceSettings source, Duration patience) {

@@ -49,7 +49,7 @@ final class FieldWatch implements RecordDecoder.Watch {
         new RecordShape(settings.format()).lacking().stream().forEach(field -> {
             String name = settings.source().fields().get(field).name();
             read.add(FieldHistory.hash(name));
-            watched.set(field, !settings.missing().contains(name));
+            watched.set(field, !settings.missing().entries().contains(name));
         });
         startFrom(FieldHistory.NONE);
     }

@@ -24,17 +24,30 @@ final class RenameSample implements RecordDecoder.Watch {
     private static final class Pair {
         final Rename rename;
         final Set<Integer> partitionsWithBoth = new HashSet<>();
+        final boolean successorIsNew;
+        boolean oldCameAlone;
         boolean oldAloneGoesOn;
         boolean newCameAlone;
 
-        Pair(Rename rename) {
+        Pair(Rename rename, boolean successorIsNew) {
             this.rename = rename;
+            this.successorIsNew = successorIsNew;
+        }
+
+        /**
+         * Once the new name has come alone, producers are moving to it as in a rename, which must not be held up. Neither must one whose
+         * producers have stopped, but it begins with a job that reads the new name.
+         */
+        boolean isDoubtful() {
+            return !newCameAlone && (oldAloneGoesOn || (successorIsNew && oldCameAlone && partitionsWithBoth.isEmpty()));
         }
     }
 
-    private RenameSample(SourceSettings source, List<Rename> renames) {
+    private RenameSample(SourceSettings source, List<SourceSettings> running) {
         this.source = source;
-        pairs = renames.stream().map(Pair::new).toList();
+        pairs = source.newRenames(running).stream()
+                .map(rename -> new Pair(rename, source.addsField(rename.successor(), running)))
+                .toList();
     }
 
     /**
@@ -43,9 +56,9 @@ final class RenameSample implements RecordDecoder.Watch {
      * @param records in the order of their offsets
      */
     static Optional<String> judge(
-            SourceSettings source, List<Rename> renames, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
-        if (renames.isEmpty()) return Optional.empty();
-        var sample = new RenameSample(source, renames);
+            SourceSettings source, List<SourceSettings> running, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
+        var sample = new RenameSample(source, running);
+        if (sample.pairs.isEmpty()) return Optional.empty();
         var decoder = new RecordDecoder(source.format(), new FieldCensus(source.format()));
         for (var record : records) {
             decoder.add(record, sample);
@@ -59,16 +72,16 @@ final class RenameSample implements RecordDecoder.Watch {
         for (Pair pair : pairs) {
             boolean hasOld = shape.unread().contains(source.nameOf(pair.rename.dropped()));
             boolean hasNew = !shape.lacking().get(pair.rename.successor());
+            pair.oldCameAlone |= hasOld && !hasNew;
             if (hasOld && hasNew) pair.partitionsWithBoth.add(record.partition());
             else if (hasOld) pair.oldAloneGoesOn |= pair.partitionsWithBoth.contains(record.partition());
             else if (hasNew) pair.newCameAlone = true;
         }
     }
 
-    /** Once the new name has come alone, producers are moving to it as in a rename, which must not be held up. */
     private Optional<String> objection() {
         List<Rename> doubtful = pairs.stream()
-                .filter(pair -> pair.oldAloneGoesOn && !pair.newCameAlone)
+                .filter(Pair::isDoubtful)
                 .map(pair -> pair.rename)
                 .toList();
         if (doubtful.isEmpty()) return Optional.empty();
@@ -79,6 +92,6 @@ final class RenameSample implements RecordDecoder.Watch {
                                 source.topic(),
                                 source.nameOf(doubtful.getFirst().dropped()),
                                 source.nameOf(doubtful.getFirst().successor()),
-                                source.unrelatedAdvice(doubtful)));
+                                source.missing().unrelatedAdvice(doubtful)));
     }
 }
