@@ -46,9 +46,8 @@ public record MissingParameter(RecordFormat format, Set<String> entries, List<Re
                 .toList();
         if (unasked.isEmpty()) return Optional.empty();
         int dropped = unasked.getFirst().dropped();
-        var message = new StringBuilder(
-                "the job drops '%s', and %s names a field that may have taken its place. "
-                        .formatted(nameOf(dropped), SourceSettings.MISSING));
+        var message = new StringBuilder("the job drops '%s', and %s names a field that may have taken its place. "
+                .formatted(nameOf(dropped), SourceSettings.MISSING));
         Set<String> unrelated = new TreeSet<>(entries);
         for (Rename pair : unasked) {
             if (pair.dropped() != dropped) continue;

@@ -252,7 +252,8 @@ public record SourceSettings(
     public List<Rename> newRenames(Collection<SourceSettings> running) {
         List<Rename> fresh = new ArrayList<>(missing.renames());
         for (SourceSettings other : running)
-            if (other.sourceNumber() == sourceNumber() && other.topic.equals(topic)) fresh.removeAll(other.missing.renames());
+            if (other.sourceNumber() == sourceNumber() && other.topic.equals(topic))
+                fresh.removeAll(other.missing.renames());
         return fresh;
     }
 

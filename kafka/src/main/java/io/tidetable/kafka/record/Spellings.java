@@ -29,8 +29,9 @@ public final class Spellings implements RecordDecoder.Watch {
         List<Catalog.Field> fields = settings.source().fields();
         new RecordShape(settings.format())
                 .lacking().stream()
-                        .filter(field ->
-                                !settings.missing().entries().contains(fields.get(field).name()))
+                        .filter(field -> !settings.missing()
+                                .entries()
+                                .contains(fields.get(field).name()))
                         .forEach(field ->
                                 fieldsByLetters.put(letters(fields.get(field).name()), field));
     }
@@ -40,7 +41,8 @@ public final class Spellings implements RecordDecoder.Watch {
         for (String name : shape.unread()) {
             int number = fieldSpeltBy(name);
             if (number < 0 || !shape.lacking().get(number)) continue;
-            throw refusal(number, name, settings.missing().misnamedAdvice(List.of(settings.nameOf(number)), List.of(name)));
+            throw refusal(
+                    number, name, settings.missing().misnamedAdvice(List.of(settings.nameOf(number)), List.of(name)));
         }
         for (Rename rename : renames) {
             String old = settings.nameOf(rename.dropped());

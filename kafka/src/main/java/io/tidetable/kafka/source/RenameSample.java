@@ -39,7 +39,8 @@ final class RenameSample implements RecordDecoder.Watch {
          * producers have stopped, but it begins with a job that reads the new name.
          */
         boolean isDoubtful() {
-            return !newCameAlone && (oldAloneGoesOn || (successorIsNew && oldCameAlone && partitionsWithBoth.isEmpty()));
+            return !newCameAlone
+                    && (oldAloneGoesOn || (successorIsNew && oldCameAlone && partitionsWithBoth.isEmpty()));
         }
     }
 
@@ -80,10 +81,8 @@ final class RenameSample implements RecordDecoder.Watch {
     }
 
     private Optional<String> objection() {
-        List<Rename> doubtful = pairs.stream()
-                .filter(Pair::isDoubtful)
-                .map(pair -> pair.rename)
-                .toList();
+        List<Rename> doubtful =
+                pairs.stream().filter(Pair::isDoubtful).map(pair -> pair.rename).toList();
         if (doubtful.isEmpty()) return Optional.empty();
         return Optional.of(
                 ("some of the newest records of topic %s have the dropped field '%s' and lack '%s', so they would become"
