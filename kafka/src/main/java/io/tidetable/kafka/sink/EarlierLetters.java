@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -16,9 +14,6 @@ import java.util.stream.IntStream;
  * record, so an earlier writer may have stopped between the two. Such a record reaches the topic only by a resend.
  */
 final class EarlierLetters {
-    /** As {@link SinkPump} words a letter's cause. */
-    private static final Pattern PLACE = Pattern.compile(" of epoch [0-9]+ \\(place " + RecordPlace.FORM + "\\): ");
-
     private final Set<RecordPlace> places = new HashSet<>();
     private final Set<RefusedRecord> withoutPlace = new HashSet<>();
     private final Optional<RecordPlace> newest;
@@ -26,11 +21,8 @@ final class EarlierLetters {
     /** @param newest that of the output's newest letter. The causes of 0.7.0 name no place, and only that letter can be ahead. */
     EarlierLetters(List<SinkResends.Letter> letters, Optional<RecordPlace> newest) {
         this.newest = newest;
-        for (SinkResends.Letter letter : letters) {
-            Matcher place = PLACE.matcher(letter.cause());
-            if (place.find()) places.add(RecordPlace.parse(place));
-            else withoutPlace.add(letter.record());
-        }
+        for (SinkResends.Letter letter : letters)
+            new LetterCause(letter.cause()).place().ifPresentOrElse(places::add, () -> withoutPlace.add(letter.record()));
     }
 
     /** The index of the page's first record that has a letter. */

@@ -21,8 +21,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  */
 record Inheritance(
         long cluster, Schema output, List<Predecessor> predecessors, Function<String, byte @Nullable []> rows) {
+    /** Ends the cause of a letter that is made for one of {@link #refusedSinceBackup}. */
+    static final String SENT_AFTER_BACKUP = "the cluster that was backed up sent it after the backup";
+
     private static final int SLICE_BYTES = 256 << 10;
 
     static Inheritance of(Tidetable cluster, String name) {
@@ -87,21 +92,28 @@ record Inheritance(
 
     /**
      * The backup's records that became dead letters of that sink only after the backup, each alone on a page. Its cursor has passed them.
+     * An older letter is left out even if the backup lacks it, since an operator or an erasure has then deleted it.
      *
-     * @param letters gives the records of this cluster's dead letters
+     * @param letters gives this cluster's dead letters
      */
     List<OutputPage> refusedSinceBackup(
             String topic,
             BiFunction<Predecessor, String, Optional<SinkProgress>> committed,
-            Supplier<List<RefusedRecord>> letters) {
-        List<RefusedRecord> refused = new ArrayList<>(
-                handover(topic, committed).map(Handover::refused).orElse(List.of()));
-        if (refused.isEmpty()) return List.of();
-        List<RefusedRecord> kept = new ArrayList<>(letters.get());
+            Supplier<List<SinkResends.Letter>> letters) {
+        Handover handover = handover(topic, committed).orElse(null);
+        if (handover == null) return List.of();
+        List<RefusedRecord> before = handover.refused(letterEpoch -> letterEpoch <= handover.backupEpoch);
+        List<RefusedRecord> since = handover.refused(letterEpoch -> letterEpoch > handover.backupEpoch);
+        if (since.isEmpty()) return List.of();
+        // Equal records are told apart only by their count. A letter that an older refusal accounts for stands for no newer one.
+        List<RefusedRecord> unclaimed = new ArrayList<>(before), kept = new ArrayList<>();
+        for (SinkResends.Letter letter : letters.get())
+            if (letter.cause().endsWith(SENT_AFTER_BACKUP) || !unclaimed.remove(letter.record()))
+                kept.add(letter.record());
         List<OutputPage> found = new ArrayList<>();
-        for (long epoch : refused.stream().map(RefusedRecord::epoch).distinct().toList())
+        for (long epoch : since.stream().map(RefusedRecord::epoch).distinct().toList())
             for (Predecessor each : predecessors)
-                found.addAll(find(each, epoch, record -> refused.remove(record) && !kept.remove(record)));
+                found.addAll(find(each, epoch, record -> !before.remove(record) && since.remove(record) && !kept.remove(record)));
         return found;
     }
 
@@ -121,7 +133,15 @@ record Inheritance(
         return found;
     }
 
-    private record Handover(OutputCursor cursor, boolean isPastBackup, List<RefusedRecord> refused) {}
+    /** @param backupEpoch of the cluster whose sink has passed those records */
+    private record Handover(OutputCursor cursor, boolean isPastBackup, List<PassedRecord> passed, long backupEpoch) {
+        List<RefusedRecord> refused(LongPredicate letterEpoch) {
+            return passed.stream()
+                    .filter(each -> letterEpoch.test(each.letterEpoch()))
+                    .map(PassedRecord::record)
+                    .collect(Collectors.toCollection(ArrayList::new));
+        }
+    }
 
     private Optional<Handover> handover(
             String topic, BiFunction<Predecessor, String, Optional<SinkProgress>> committed) {
@@ -140,11 +160,11 @@ record Inheritance(
             OutputCursor cursor =
                     found.cursor().cluster() == 0 ? bound(found.cursor(), each.cluster()) : found.cursor();
             if (covers(cursor))
-                return Optional.of(new Handover(cursor, isTheirTopic && isPastBackup(cursor), found.refused()));
+                return Optional.of(new Handover(cursor, isTheirTopic && isPastBackup(cursor), found.refused(), each.epoch()));
             // A cluster that was restored from that predecessor has gone on to records of its own.
             boolean repeats =
                     cursor.cluster() != cluster && committed.apply(each, topic).isPresent();
-            return Optional.of(new Handover(firstAfter(place), repeats, List.of()));
+            return Optional.of(new Handover(firstAfter(place), repeats, List.of(), each.epoch()));
         }
         return Optional.empty();
     }

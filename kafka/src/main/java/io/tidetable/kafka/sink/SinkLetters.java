@@ -38,6 +38,7 @@ final class SinkLetters implements SinkPump.Refusals {
 
     private final Tidetable cluster;
     private Reply.StreamOffset at;
+    private long epoch;
 
     /** Fences all earlier writers' letters. */
     SinkLetters(Tidetable cluster, String output) {
@@ -67,12 +68,19 @@ final class SinkLetters implements SinkPump.Refusals {
     }
 
     @Override
+    public long epoch() {
+        return epoch;
+    }
+
+    @Override
     public void delete(String letter) {
         cluster.session().update(Update.of(Catalog.DEAD_LETTERS, letter).delete());
     }
 
     private boolean append(EventBatch batch, StreamState state) {
-        if (!Futures.await(StreamStates.replace(cluster, at, state, batch))) return false;
+        Optional<Reply.Committed> committed = Futures.await(StreamStates.commit(cluster, at, state, batch));
+        if (committed.isEmpty()) return false;
+        epoch = committed.get().epoch();
         at = new Reply.StreamOffset(at.source(), at.stream(), at.nextOffset() + 1, state);
         return true;
     }

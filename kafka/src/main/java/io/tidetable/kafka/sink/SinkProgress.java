@@ -29,15 +29,15 @@ record SinkProgress(
         boolean missedMore,
         long restoredFrom,
         String resentLetter,
-        List<RefusedRecord> refused) {
+        List<PassedRecord> refused) {
     /** By default the brokers keep 4,096 characters with an offset. */
     static final int MAX_REFUSED = 100;
 
     private static final String HANDED_OVER = "handed over: ";
     private static final Pattern SAVED =
             Pattern.compile("(?:" + HANDED_OVER + ")?(\\S+) ([0-9]{1,18})( more)?(?: from ([0-9a-f]{1,16}))?((?: !"
-                    + RefusedRecord.FORM + ")*)(?: resent (.+))?");
-    private static final Pattern REFUSED = Pattern.compile(RefusedRecord.FORM);
+                    + PassedRecord.FORM + ")*)(?: resent (.+))?");
+    private static final Pattern REFUSED = Pattern.compile(PassedRecord.FORM);
 
     static SinkProgress at(OutputCursor cursor, long restoredFrom) {
         return new SinkProgress(cursor, 0, false, restoredFrom, "", List.of());
@@ -55,7 +55,7 @@ record SinkProgress(
                 Objects.requireNonNullElse(saved.group(6), ""),
                 REFUSED.matcher(saved.group(5))
                         .results()
-                        .map(each -> RefusedRecord.parse(each.group()))
+                        .map(each -> PassedRecord.parse(each.group()))
                         .toList()));
     }
 
@@ -65,16 +65,18 @@ record SinkProgress(
                 page.next(), missedRecords + gap.orElse(0), missedMore || gap.isEmpty(), restoredFrom, "", refused);
     }
 
-    SinkProgress withLetterOf(OutputRecord record) {
-        List<RefusedRecord> newest = new ArrayList<>(refused);
-        newest.add(RefusedRecord.of(record));
+    SinkProgress withLetterOf(OutputRecord record, long letterEpoch) {
+        List<PassedRecord> newest = new ArrayList<>(refused);
+        newest.add(new PassedRecord(RefusedRecord.of(record), letterEpoch));
         if (newest.size() > MAX_REFUSED) newest.removeFirst();
         return new SinkProgress(cursor, missedRecords + 1, missedMore, restoredFrom, resentLetter, List.copyOf(newest));
     }
 
     SinkProgress afterResending(String letter, OutputRecord record) {
-        List<RefusedRecord> left = new ArrayList<>(refused);
-        left.remove(RefusedRecord.of(record));
+        List<PassedRecord> left = new ArrayList<>(refused);
+        // Of equal records the newest goes, since a backup is likeliest to lack its letter.
+        int newest = refused.stream().map(PassedRecord::record).toList().lastIndexOf(RefusedRecord.of(record));
+        if (newest >= 0) left.remove(newest);
         return new SinkProgress(
                 cursor, Math.max(0, missedRecords - 1), missedMore, restoredFrom, letter, List.copyOf(left));
     }

@@ -47,6 +47,9 @@ final class SinkPump {
          */
         void keep(OutputPage alone, String topicId, String cause);
 
+        /** An epoch by which every letter had committed that this writer or an earlier one has made so far. */
+        long epoch();
+
         /** Returns once the dead letter with that key is deleted. It may be gone already. */
         void delete(String letter);
     }
@@ -141,7 +144,7 @@ final class SinkPump {
         else {
             String id = topicId.get();
             String why = transactions.settings().explain(refusal.cause());
-            unkept = new Refused(page, id, cause(transactions.settings().topic(), id, page, why));
+            unkept = new Refused(page, id, LetterCause.of(transactions.settings().topic(), id, page, why).text());
             keepRefused();
         }
         return refusal == null;
@@ -161,18 +164,7 @@ final class SinkPump {
         moveOn(
                 alone,
                 transactions.save(
-                        progress.after(alone).withLetterOf(alone.records().getFirst())));
-    }
-
-    /** That of the dead letter of the page's only record. */
-    static String cause(String topic, String topicId, OutputPage alone, String why) {
-        return "topic %s (id %s) refused a record of epoch %d (place %s): %s"
-                .formatted(
-                        topic,
-                        topicId,
-                        alone.records().getFirst().epoch(),
-                        RecordPlace.of(alone).getFirst(),
-                        why);
+                        progress.after(alone).withLetterOf(alone.records().getFirst(), refusals.epoch())));
     }
 
     private void moveOn(OutputPage page, SinkProgress after) {

@@ -22,17 +22,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Has a sink write the records of its dead letters again. The request is a stream's offset, which is odd until the sink has tried
  * them all. The calls block.
  */
 public record SinkResends(Tidetable cluster, String output) {
-    /** As {@link SinkPump} words a letter's cause. */
-    private static final Pattern EPOCH = Pattern.compile("refused a record of epoch ([0-9]{1,18})");
-
     private static final Duration PATIENCE = Duration.ofMinutes(1), POLL = Duration.ofMillis(200);
 
     record Letter(String key, long timeMillis, String cause, RefusedRecord record) {}
@@ -85,15 +80,9 @@ public record SinkResends(Tidetable cluster, String output) {
         return letters();
     }
 
-    /** The records that those hold. */
-    List<RefusedRecord> records() {
-        return current().stream().map(Letter::record).toList();
-    }
-
     private OutputRecord recordOf(Row letter) {
-        Matcher epoch = EPOCH.matcher(letter.getString("cause"));
-        var fields = new Row(cluster.source(Outputs.PREFIX + output), letter.getBytes("record"));
-        return new OutputRecord(epoch.find() ? Long.parseLong(epoch.group(1)) : 0, letter.getLong("time"), fields);
+        return new LetterCause(letter.getString("cause"))
+                .record(cluster.source(Outputs.PREFIX + output), letter.getBytes("record"), letter.getLong("time"));
     }
 
     private List<Letter> letters() {

@@ -156,10 +156,9 @@ final class SinkWriter implements AutoCloseable {
 
     private void keepRefusedSinceBackup() {
         var kept = new SinkResends(cluster, settings.output());
-        for (OutputPage alone : inheritance.refusedSinceBackup(settings.topic(), this::progressOf, kept::records)) {
+        for (OutputPage alone : inheritance.refusedSinceBackup(settings.topic(), this::progressOf, kept::current)) {
             String id = topicId();
-            String why = "the cluster that was backed up sent it after the backup";
-            letters.keep(alone, id, SinkPump.cause(settings.topic(), id, alone, why));
+            letters.keep(alone, id, LetterCause.of(settings.topic(), id, alone, Inheritance.SENT_AFTER_BACKUP).text());
         }
     }
 

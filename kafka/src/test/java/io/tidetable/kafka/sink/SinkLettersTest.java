@@ -59,6 +59,16 @@ class SinkLettersTest {
                 .hasValue(RecordPlace.of(alone).getFirst());
     }
 
+    @Test
+    void aWriterKnowsAnEpochByWhichAllLettersHadCommitted() {
+        var writer = new SinkLetters(cluster, "out");
+        assertThat(writer.epoch()).as("that of its fence").isEqualTo(10);
+
+        writer.keep(alone, "id", "too large");
+
+        assertThat(writer.epoch()).isEqualTo(20);
+    }
+
     private CompletableFuture<Reply.Committed> send(long from, EventBatch batch, StreamState wanted) {
         if (from == nextOffset) {
             nextOffset++;
@@ -67,7 +77,7 @@ class SinkLettersTest {
         }
         return answersAreLost
                 ? CompletableFuture.failedFuture(new IllegalStateException("no answer"))
-                : CompletableFuture.completedFuture(new Reply.Committed(0, 0, nextOffset, List.of(), state));
+                : CompletableFuture.completedFuture(new Reply.Committed(0, 10 * nextOffset, nextOffset, List.of(), state));
     }
 
     private static OutputPage aPageOfOne() {

@@ -12,12 +12,14 @@ import io.tidetable.wire.Outputs;
 import io.tidetable.wire.catalog.Predecessor;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
@@ -45,6 +47,8 @@ class SinkPumpTest {
     private static final OutputCursor OF_A_RESTORE =
             OutputCursor.afterRestored().movedTo(-1, 0, 0, new long[Outputs.SHARDS]);
 
+    private static final long AFTER_BACKUP = 1_000_000_000;
+
     private final FakeLog log = new FakeLog();
     private final PageSize pageSize = new PageSize();
     private final List<String> letters = new ArrayList<>();
@@ -54,6 +58,11 @@ class SinkPumpTest {
     private boolean lettersFail;
     private boolean letterAnswersAreLost;
     private String topicId = "first";
+
+    /** The epochs in which the next letters commit. Any others commit after every backup. */
+    private final Queue<Long> letterEpochs = new ArrayDeque<>();
+
+    private long letterEpoch = AFTER_BACKUP;
 
     /** Refuses each record whose key is X. */
     private final MockProducer<byte[], byte[]> producer =
@@ -83,9 +92,9 @@ class SinkPumpTest {
         assertThat(written()).isEqualTo("ab" + many + "d");
         assertThat(letters)
                 .containsExactly(
-                        "X: topic out (id first) refused a record of epoch 2 (place 1s%dn1): too large"
+                        "X: topic out (id first) refused a record of epoch 2 (place 1s%dn1 at 2000ms): too large"
                                 .formatted(shardOfX()),
-                        "X: topic out (id first) refused a record of epoch 5 (place 1s%dn2): too large"
+                        "X: topic out (id first) refused a record of epoch 5 (place 1s%dn2 at 5000ms): too large"
                                 .formatted(shardOfX()));
         assertThat(committed().missedRecords()).isEqualTo(2);
     }
@@ -199,7 +208,7 @@ class SinkPumpTest {
         assertThat(letters).hasSize(1);
         assertThat(committed().missedRecords()).isOne();
 
-        pump.resend(letters.getFirst(), Objects.requireNonNull(recordsOfLetters.get(letters.getFirst())));
+        resend(pump, letters.getFirst());
         assertThat(written()).isEqualTo("aXbX");
         assertThat(committed().missedRecords()).isZero();
     }
@@ -249,7 +258,7 @@ class SinkPumpTest {
         assertThat(refusedSinceBackup(log))
                 .map(each -> each.key() + each.epoch())
                 .containsExactly("X1", "X1", "X3");
-        assertThat(refusedSinceBackup(log, RefusedRecord.of(first)))
+        assertThat(refusedSinceBackup(log, letter(letters.getFirst())))
                 .map(OutputRecord::epoch)
                 .containsExactly(1L, 3L);
 
@@ -265,6 +274,83 @@ class SinkPumpTest {
     }
 
     @Test
+    void aLetterThatWasDeletedBeforeTheBackupIsNotMadeAgain() {
+        long backupEpoch = log.add("X", "X", "X").epoch();
+        letterEpochs.addAll(List.of(backupEpoch - 1, backupEpoch, backupEpoch + 1));
+        run(pump(log.inheritance().oldest().orElseThrow()));
+
+        assertThat(refusedSinceBackup(log)).map(OutputRecord::epoch).containsExactly(3L);
+    }
+
+    @Test
+    void ofTwoEqualRecordsTheOneRefusedAfterTheBackupGetsOneLetterWhateverBecameOfTheOthers() {
+        letterEpochs.add(log.add("XX").epoch());
+        run(pump(log.inheritance().oldest().orElseThrow()));
+        SinkResends.Letter older = letter(letters.getFirst());
+        var made = new SinkResends.Letter("", 0, Inheritance.SENT_AFTER_BACKUP, older.record());
+
+        assertThat(refusedSinceBackup(log)).hasSize(1);
+        assertThat(refusedSinceBackup(log, older)).hasSize(1);
+        assertThat(refusedSinceBackup(log, made)).as("for the next writer").isEmpty();
+        assertThat(refusedSinceBackup(log, older, made)).isEmpty();
+
+        refusing = false;
+        resend(pump(committed()), letters.getLast());
+        assertThat(refusedSinceBackup(log)).isEmpty();
+    }
+
+    @Test
+    void expectedToFailALetterThatWasResentAfterTheBackupIsNotWrittenAgain() {
+        letterEpochs.add(log.add("X").epoch());
+        SinkPump first = pump(log.inheritance().oldest().orElseThrow());
+        first.step();
+        String backedUp = letters.getFirst();
+        refusing = false;
+        resend(first, backedUp);
+
+        letters.add(backedUp);
+        Optional<SinkProgress> left = Optional.of(committed());
+        SinkPump restored = pump(log.inheritance().handedOver("out", (_, _) -> left).orElseThrow());
+        run(restored);
+        resendAll(restored);
+
+        assertThatThrownBy(() -> assertThat(written()).isEqualTo("X"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("XX");
+    }
+
+    @Test
+    void expectedToFailALetterThatNamesNoTopicIdIsNotWrittenToARemadeTopicThatHasItsRecord() {
+        log.add("X", "X");
+        OutputCursor oldest = log.inheritance().oldest().orElseThrow();
+        run(pump(oldest));
+        for (int i = 0; i < letters.size(); i++) {
+            String released = letters.get(i).replaceAll(" \\(.*?\\)", "");
+            recordsOfLetters.put(released, recordsOfLetters.get(letters.set(i, released)));
+        }
+
+        topicId = "remade";
+        refusing = false;
+        SinkPump remade = pump(oldest);
+        run(remade);
+        resendAll(remade);
+
+        assertThatThrownBy(() -> assertThat(written()).isEqualTo("XX"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("XXX");
+    }
+
+    /** As {@link SinkResends} does. */
+    private void resendAll(SinkPump pump) {
+        for (String letter : List.copyOf(letters))
+            if (pump.ownRefusals().test(letter.substring("X: ".length()))) resend(pump, letter);
+    }
+
+    private void resend(SinkPump pump, String letter) {
+        pump.resend(letter, Objects.requireNonNull(recordsOfLetters.get(letter)));
+    }
+
+    @Test
     void expectedToFailItFindsAnyNumberOfThem() {
         int count = SinkProgress.MAX_REFUSED + 1;
         log.add("X".repeat(count));
@@ -276,7 +362,7 @@ class SinkPumpTest {
                 .isInstanceOf(AssertionError.class);
     }
 
-    private List<OutputRecord> refusedSinceBackup(FakeLog backup, RefusedRecord... itsLetters) {
+    private List<OutputRecord> refusedSinceBackup(FakeLog backup, SinkResends.Letter... itsLetters) {
         // The pump has gone on to a later cluster's records, where the sink that was backed up stays in its own.
         var left = new SinkProgress(
                 backup.inheritance().oldest().orElseThrow(),
@@ -437,7 +523,13 @@ class SinkPumpTest {
                         String letter = alone.records().getFirst().key() + ": " + cause;
                         if (recordsOfLetters.put(letter, alone.records().getFirst()) == null) letters.add(letter);
                         newestLetter = Optional.of(RecordPlace.of(alone).getFirst());
+                        letterEpoch = Objects.requireNonNullElse(letterEpochs.poll(), AFTER_BACKUP);
                         if (letterAnswersAreLost) throw new IllegalStateException("no answer");
+                    }
+
+                    @Override
+                    public long epoch() {
+                        return letterEpoch;
                     }
 
                     @Override
