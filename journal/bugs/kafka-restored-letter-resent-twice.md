@@ -8,4 +8,4 @@ Found by a model testing the Kafka sink. It is open.
 
 **Rejected.** The cursor [lists the refused records that have not been resent](kafka-restored-sink-loses-refused-record.md). But that list is bounded, and lacks the letters of 0.7.0. Deleting each letter that it lacks would lose records.
 
-**Test.** `bugs/kafka-restored-letter-resent-twice`, which is expected to fail.
+**Tests.** `SinkPumpTest.expectedToFailALetterThatWasResentAfterTheBackup…`, and the script `bugs/kafka-restored-letter-resent-twice`.

@@ -8,7 +8,7 @@ Found by a model testing the Kafka sink.
 
 **Fix.** The cursor in Kafka now lists the refused records that have not been resent, each by its epoch and a checksum. Before a restored sink saves its first cursor, it makes a letter of each listed record that the backup has, unless the letter is there already.
 
-**Cost.** The offset's metadata grows by about 17 characters for each such record. A letter that an operator had deleted comes back in a restore, if the backup still has its record.
+**Cost.** The offset's metadata grows by about 17 characters for each such record. At first, [a letter that had been deleted came back](kafka-restore-revives-discarded-letter.md) in a restore.
 
 **Still open.** Kafka keeps 4,096 characters with an offset, so the list has only the newest 100 records. A cursor of 0.7.0 has no list, and the first restore's sink writes over the list that a second restore would need. [A letter that was resent after the backup](kafka-restored-letter-resent-twice.md) can still come twice.
 

@@ -24,7 +24,8 @@ public final class StreamStates {
     public static CompletableFuture<Optional<Reply.Committed>> commit(
             Tidetable cluster, Reply.StreamOffset at, StreamState state, EventBatch batch) {
         return cluster.send(at.stream(), at.nextOffset(), at.nextOffset() + 1, batch, state)
-                .thenApply(committed -> Optional.of(committed).filter(_ -> committed.state().equals(state)))
+                .thenApply(committed ->
+                        Optional.of(committed).filter(_ -> committed.state().equals(state)))
                 .exceptionallyCompose(failure -> isOvertaken(Futures.cause(failure))
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : CompletableFuture.failedFuture(failure));

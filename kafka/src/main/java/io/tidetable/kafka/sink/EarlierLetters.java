@@ -22,7 +22,9 @@ final class EarlierLetters {
     EarlierLetters(List<SinkResends.Letter> letters, Optional<RecordPlace> newest) {
         this.newest = newest;
         for (SinkResends.Letter letter : letters)
-            new LetterCause(letter.cause()).place().ifPresentOrElse(places::add, () -> withoutPlace.add(letter.record()));
+            new LetterCause(letter.cause())
+                    .place()
+                    .ifPresentOrElse(places::add, () -> withoutPlace.add(letter.record()));
     }
 
     /** The index of the page's first record that has a letter. */

@@ -105,7 +105,8 @@ record Inheritance(
         List<RefusedRecord> before = handover.refused(letterEpoch -> letterEpoch <= handover.backupEpoch);
         List<RefusedRecord> since = handover.refused(letterEpoch -> letterEpoch > handover.backupEpoch);
         if (since.isEmpty()) return List.of();
-        // Equal records are told apart only by their count. A letter that an older refusal accounts for stands for no newer one.
+        // Equal records are told apart only by their count. A letter that an older refusal accounts for stands for no
+        // newer one.
         List<RefusedRecord> unclaimed = new ArrayList<>(before), kept = new ArrayList<>();
         for (SinkResends.Letter letter : letters.get())
             if (letter.cause().endsWith(SENT_AFTER_BACKUP) || !unclaimed.remove(letter.record()))
@@ -113,7 +114,8 @@ record Inheritance(
         List<OutputPage> found = new ArrayList<>();
         for (long epoch : since.stream().map(RefusedRecord::epoch).distinct().toList())
             for (Predecessor each : predecessors)
-                found.addAll(find(each, epoch, record -> !before.remove(record) && since.remove(record) && !kept.remove(record)));
+                found.addAll(find(
+                        each, epoch, record -> !before.remove(record) && since.remove(record) && !kept.remove(record)));
         return found;
     }
 
@@ -160,7 +162,8 @@ record Inheritance(
             OutputCursor cursor =
                     found.cursor().cluster() == 0 ? bound(found.cursor(), each.cluster()) : found.cursor();
             if (covers(cursor))
-                return Optional.of(new Handover(cursor, isTheirTopic && isPastBackup(cursor), found.refused(), each.epoch()));
+                return Optional.of(
+                        new Handover(cursor, isTheirTopic && isPastBackup(cursor), found.refused(), each.epoch()));
             // A cluster that was restored from that predecessor has gone on to records of its own.
             boolean repeats =
                     cursor.cluster() != cluster && committed.apply(each, topic).isPresent();

@@ -45,7 +45,9 @@ record LetterCause(String text) {
         Matcher epoch = EPOCH.matcher(text), origin = ORIGIN.matcher(text);
         long timeMillis = origin.find() ? Long.parseLong(origin.group("time")) : letterMillis;
         Schema.Dropped dropped = output.dropped();
-        List<Lapse> begun = dropped.lapses().stream().filter(lapse -> lapse.afterMillis() <= timeMillis).toList();
+        List<Lapse> begun = dropped.lapses().stream()
+                .filter(lapse -> lapse.afterMillis() <= timeMillis)
+                .toList();
         Schema then = output.with(new Schema.Dropped(dropped.names(), dropped.renames(), begun));
         return new OutputRecord(epoch.find() ? Long.parseLong(epoch.group(1)) : 0, timeMillis, new Row(then, packed));
     }

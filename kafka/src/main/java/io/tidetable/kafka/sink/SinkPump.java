@@ -144,7 +144,11 @@ final class SinkPump {
         else {
             String id = topicId.get();
             String why = transactions.settings().explain(refusal.cause());
-            unkept = new Refused(page, id, LetterCause.of(transactions.settings().topic(), id, page, why).text());
+            unkept = new Refused(
+                    page,
+                    id,
+                    LetterCause.of(transactions.settings().topic(), id, page, why)
+                            .text());
             keepRefused();
         }
         return refusal == null;

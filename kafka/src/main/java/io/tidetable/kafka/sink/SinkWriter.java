@@ -158,7 +158,11 @@ final class SinkWriter implements AutoCloseable {
         var kept = new SinkResends(cluster, settings.output());
         for (OutputPage alone : inheritance.refusedSinceBackup(settings.topic(), this::progressOf, kept::current)) {
             String id = topicId();
-            letters.keep(alone, id, LetterCause.of(settings.topic(), id, alone, Inheritance.SENT_AFTER_BACKUP).text());
+            letters.keep(
+                    alone,
+                    id,
+                    LetterCause.of(settings.topic(), id, alone, Inheritance.SENT_AFTER_BACKUP)
+                            .text());
         }
     }
 

@@ -55,7 +55,8 @@ class LetterCauseTest {
     private static LetterCause causeOf(long epoch) {
         var record = new OutputRecord(epoch, 1000 * epoch, new Row(BANS, PACKED));
         OutputCursor next = OutputCursor.fromEpoch(1).movedTo(1, 0, epoch, new long[Outputs.SHARDS]);
-        return LetterCause.of("bans", "id", new OutputPage(List.of(record), Optional.empty(), next, 0, false), "too large");
+        return LetterCause.of(
+                "bans", "id", new OutputPage(List.of(record), Optional.empty(), next, 0, false), "too large");
     }
 
     private static LetterCause withoutPlace(long epoch) {
@@ -64,6 +65,9 @@ class LetterCauseTest {
 
     private static boolean hasBanned(LetterCause cause, long letterMillis, Lapse lapse) {
         Schema output = BANS.with(new Schema.Dropped(Set.of(), List.of(), List.of(lapse)));
-        return new JsonText(64).record(cause.record(output, PACKED, letterMillis)).toString().contains("banned");
+        return new JsonText(64)
+                .record(cause.record(output, PACKED, letterMillis))
+                .toString()
+                .contains("banned");
     }
 }

@@ -77,7 +77,8 @@ class SinkLettersTest {
         }
         return answersAreLost
                 ? CompletableFuture.failedFuture(new IllegalStateException("no answer"))
-                : CompletableFuture.completedFuture(new Reply.Committed(0, 10 * nextOffset, nextOffset, List.of(), state));
+                : CompletableFuture.completedFuture(
+                        new Reply.Committed(0, 10 * nextOffset, nextOffset, List.of(), state));
     }
 
     private static OutputPage aPageOfOne() {

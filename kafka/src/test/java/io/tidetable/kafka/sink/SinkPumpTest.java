@@ -310,7 +310,8 @@ class SinkPumpTest {
 
         letters.add(backedUp);
         Optional<SinkProgress> left = Optional.of(committed());
-        SinkPump restored = pump(log.inheritance().handedOver("out", (_, _) -> left).orElseThrow());
+        SinkPump restored =
+                pump(log.inheritance().handedOver("out", (_, _) -> left).orElseThrow());
         run(restored);
         resendAll(restored);
 
