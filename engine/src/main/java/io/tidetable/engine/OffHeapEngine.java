@@ -173,7 +173,8 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
 
     /** Lets go of the large buffers and the replaced jobs that past work has left, and returns whether a collection would now free any. Any thread. */
     public boolean shrinkBuffers() {
-        return versions.shrink();
+        boolean dropped = store.dropSpillBatches();
+        return versions.shrink() || dropped;
     }
 
     /** Off-heap bytes that rows have freed and the process still holds. Any thread. */

@@ -62,6 +62,21 @@ class ColdRowsTest {
     }
 
     @Test
+    void theBuffersWithWhichWritersSpillAreFreedOnRequest() {
+        rig.engine.coldRows().follow(_ -> true);
+        write(IntStream.range(0, 100));
+
+        assertThat(rig.engine.shrinkBuffers()).isTrue();
+        assertThat(rig.engine.shrinkBuffers()).as("none is left").isFalse();
+
+        write(IntStream.range(0, 100));
+        spill(Long.MAX_VALUE);
+        assertThat(IntStream.range(0, 100))
+                .allMatch(this::isCold)
+                .allMatch(key -> rig.read("rows", "k" + key).getFirst().equals(2L));
+    }
+
+    @Test
     void anEpochFetchesItsRowsTogetherAndAReadLeavesItsRowCold() {
         writeAndSpillAll();
         assertThat(rig.engine.memoryBytes()).isLessThan(ROWS * ROW_BYTES / 10);

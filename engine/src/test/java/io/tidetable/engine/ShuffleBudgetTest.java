@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.api.Changes;
 import io.tidetable.api.IntegerField;
+import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.api.MutableTuple;
 import io.tidetable.api.Schema;
@@ -13,6 +14,7 @@ import io.tidetable.api.Table;
 import io.tidetable.api.Timer;
 import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.core.spi.engine.Origins;
+import io.tidetable.core.spi.engine.Program;
 import io.tidetable.core.spi.engine.Rows;
 import io.tidetable.core.spi.engine.ShuffleBudget;
 import io.tidetable.core.spi.engine.ShuffleBudget.Work;
@@ -25,6 +27,9 @@ import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Phaser;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -287,6 +292,43 @@ class ShuffleBudgetTest {
         while (direct.getMemoryUsed() > used - 100 * MIB) System.gc();
         rig.send("visits", Packing.pack("p", 1L)).commit();
         assertThat(rig.read("counts", "notes")).containsExactly(501L);
+    }
+
+    @Test
+    @Timeout(60)
+    void soAreThoseOfManyWorkersThatEachDidALittle() {
+        int workers = 8;
+        var together = new Phaser(workers);
+        Job fanningOut = job -> {
+            Source events = job.source("events");
+            events.key("key");
+            Schema notes = job.schema("notes");
+            StringField reader = notes.string("reader");
+            StringField body = notes.string("body", WIDE);
+            Table bodies = job.table("bodies");
+            StringField last = bodies.string("last", WIDE);
+            String wide = "x".repeat(WIDE);
+            events.flatMap(notes, (_, out) -> {
+                        together.arriveAndAwaitAdvance();
+                        for (int i = 0; i < 15; i++) {
+                            MutableTuple note = out.blank();
+                            note.set(reader, "r" + i);
+                            note.set(body, wide);
+                            out.emit(note);
+                        }
+                    })
+                    .keyBy(reader)
+                    .fold("keep", bodies, (note, row, _) -> row.set(last, note.get(body)));
+        };
+        try (var many = new Rig(fanningOut, 1, 1)) {
+            List<byte[]> batches = List.of(Packing.batch(List.of(Packing.pack("k"))));
+            var input = new Program.Input(many.catalog.sourceIndex("events"), "s", 0, BatchKind.EVENTS, batches);
+            try (ExecutorService threads = Executors.newFixedThreadPool(workers)) {
+                for (int i = 0; i < workers; i++) threads.execute(() -> many.program.route(input, many.routing));
+            }
+
+            assertThat(many.engine.shrinkBuffers()).isTrue();
+        }
     }
 
     private void widen() {

@@ -90,7 +90,7 @@ final class Incarnation implements AutoCloseable {
         this.spill = spill;
         this.around = around;
         engine = new OffHeapEngine(around.role.loadGuard(), spill.file("rows"));
-        around.memory.follow(engine);
+        around.memory.follow(engine, workers.buffers());
         self = new Peer(config.id(), host.randomLong() | 1, config.advertised().toString());
         this.workers = workers;
         links = new TcpLinks(

@@ -1,5 +1,6 @@
 package io.tidetable.engine.exec;
 
+import io.tidetable.engine.memory.ThreadBuffers;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 final class IdleScratch {
     /** The JVM limits the sum of such buffers, and each scratch space may have its turn at a hot partition. */
     private static final long MAX_BYTES = 512 << 20;
-
-    private static final long LARGE_BYTES = 8 << 20;
 
     private final Deque<WorkerScratch> idle = new ArrayDeque<>();
     private long keptBytes;
@@ -33,10 +32,14 @@ final class IdleScratch {
         idle.addFirst(scratch);
     }
 
-    /** Drops the scratch spaces with large buffers, and returns whether any has been dropped since the last call. */
+    /** Drops the scratch spaces unless they are small in all, and returns whether any has been dropped since the last call. */
     synchronized boolean shrink() {
-        boolean dropped = idle.removeIf(scratch -> scratch.grownBytes > LARGE_BYTES) || anyDropped;
-        keptBytes = idle.stream().mapToLong(scratch -> scratch.grownBytes).sum();
+        boolean dropped = anyDropped;
+        if (keptBytes > ThreadBuffers.SMALL_BYTES) {
+            idle.clear();
+            keptBytes = 0;
+            dropped = true;
+        }
         anyDropped = false;
         return dropped;
     }

@@ -15,6 +15,11 @@ final class Libc {
     static final int POPULATE = 23;
     static final int COLLAPSE = 25;
 
+    /** Parameters of {@code mallopt}. */
+    static final int TRIM_THRESHOLD = -1;
+
+    static final int MAP_THRESHOLD = -3;
+
     private static final MethodHandle ALLOCATE =
             bind("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
     private static final MethodHandle FREE = bind("free", FunctionDescriptor.ofVoid(JAVA_LONG));
@@ -46,6 +51,16 @@ final class Libc {
     static void advise(long address, long bytes, int advice) {
         try {
             ADVISE.invokeExact(address, bytes, advice);
+        } catch (Throwable e) {
+            throw new InternalError(e);
+        }
+    }
+
+    /** Does nothing with a C library that has no such settings. */
+    static void tune(int parameter, int value) {
+        if (Linker.nativeLinker().defaultLookup().find("mallopt").isEmpty()) return;
+        try {
+            bind("mallopt", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT)).invokeExact(parameter, value);
         } catch (Throwable e) {
             throw new InternalError(e);
         }

@@ -61,6 +61,15 @@ public final class Memory {
         return large;
     }
 
+    /**
+     * Has the C library give large blocks back to the system as they are freed. Left alone, glibc raises both limits whenever one is
+     * freed. Each of its arenas, of which there are eight to a core, then keeps up to 64 MiB at its end, where no trimming reaches.
+     */
+    public static void returnFreedBlocks() {
+        Libc.tune(Libc.MAP_THRESHOLD, 1 << 20);
+        Libc.tune(Libc.TRIM_THRESHOLD, 128 << 10);
+    }
+
     /** Only a hint. Linux follows it from version 6.1 on, unless the system denies huge pages. */
     public static void moveToHugePages(long address, long bytes) {
         Libc.advise(address, bytes, Libc.COLLAPSE);

@@ -4,6 +4,7 @@ import io.tidetable.core.spi.engine.ColdRows;
 import io.tidetable.core.spi.storage.SpillFile;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Longs;
+import io.tidetable.engine.memory.ThreadBuffers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,6 @@ import java.util.List;
 public final class Fetch {
     public static final int FULL_BYTES = 512 << 10;
 
-    private static final ThreadLocal<Fetch> OF_THREAD = ThreadLocal.withInitial(Fetch::new);
     private static final int INDEX_BITS = 8;
     private static final int MAX_STUBS = 1 << INDEX_BITS;
 
@@ -36,7 +36,7 @@ public final class Fetch {
 
     /** This thread's, emptied. */
     public static Fetch begin(SpilledRecords records) {
-        Fetch fetch = OF_THREAD.get();
+        Fetch fetch = ThreadBuffers.ofThisThread(Fetch.class, Fetch::new);
         fetch.records = records;
         fetch.clear();
         return fetch;

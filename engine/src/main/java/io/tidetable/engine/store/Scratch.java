@@ -2,12 +2,11 @@ package io.tidetable.engine.store;
 
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Longs;
+import io.tidetable.engine.memory.ThreadBuffers;
 import io.tidetable.engine.memory.Warmer;
 
 /** The off-heap buffers of a thread that reads or restores rows. Nothing in them outlives the call that filled them. */
 final class Scratch {
-    private static final ThreadLocal<Scratch> OF_THREAD = ThreadLocal.withInitial(Scratch::new);
-
     final Buffer out = new Buffer();
     final Buffer row = new Buffer();
     final Warmer warmer = new Warmer(ProbeBatch.SIZE);
@@ -32,7 +31,7 @@ final class Scratch {
     }
 
     static Scratch emptied() {
-        Scratch scratch = OF_THREAD.get();
+        Scratch scratch = ThreadBuffers.ofThisThread(Scratch.class, Scratch::new);
         scratch.out.truncate(0);
         return scratch;
     }

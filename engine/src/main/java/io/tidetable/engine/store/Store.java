@@ -126,6 +126,13 @@ public final class Store {
         writersBatches.add(batch);
     }
 
+    /** Drops the batches that no writer has, and returns whether there were any. Rows that they held stay for the evictor. Any thread. */
+    public boolean dropSpillBatches() {
+        boolean any = !writersBatches.isEmpty();
+        writersBatches.clear();
+        return any;
+    }
+
     boolean maySpill(int table) {
         return spillable.get(table);
     }

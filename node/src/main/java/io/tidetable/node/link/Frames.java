@@ -1,6 +1,7 @@
 package io.tidetable.node.link;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.wire.codec.MalformedException;
 import java.util.ArrayList;
@@ -26,8 +27,9 @@ final class Frames {
             batch.add(message);
         }
         if (batch.isEmpty()) return null;
-        ByteBuf out =
-                LinkSockets.BUFFERS.directBuffer(Segments.HEADER_BYTES + bytes).writerIndex(Segments.HEADER_BYTES);
+        ByteBuf out = ByteBufAllocator.DEFAULT
+                .directBuffer(Segments.HEADER_BYTES + bytes)
+                .writerIndex(Segments.HEADER_BYTES);
         for (Envelope message : batch) {
             int start = out.writerIndex();
             Envelope.CODEC.write(out.writeInt(0), message);

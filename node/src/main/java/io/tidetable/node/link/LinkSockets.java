@@ -1,22 +1,16 @@
 package io.tidetable.node.link;
 
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 
 /** Socket and buffer settings of connections between nodes. */
 final class LinkSockets {
-    /** Chunks of 16 MB keep all usual messages in the pool; Netty's default would map fresh memory for each big one. */
-    static final ByteBufAllocator BUFFERS = new PooledByteBufAllocator(true, 1, 4, 8192, 11, 256, 64, false);
-
     private static final int READ_BYTES = 256 << 10;
 
     private LinkSockets() {}
 
     static void configure(Channel channel) {
-        channel.config().setAllocator(BUFFERS);
         channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, READ_BYTES));
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         // A failed write must not close the connection before what has arrived on it is read. Two nodes that both have

@@ -1,6 +1,7 @@
 package io.tidetable.node.link;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -41,7 +42,7 @@ final class Segments extends ChannelInboundHandlerAdapter {
 
     /** A header in a buffer of its own. */
     static ByteBuf header(long received, long position, int length) {
-        ByteBuf header = LinkSockets.BUFFERS.directBuffer(HEADER_BYTES).writerIndex(HEADER_BYTES);
+        ByteBuf header = ByteBufAllocator.DEFAULT.directBuffer(HEADER_BYTES).writerIndex(HEADER_BYTES);
         return stamp(header, received, position, length);
     }
 

@@ -3,6 +3,8 @@ package io.tidetable.node.memory;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.engine.OffHeapEngine;
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.ThreadBuffers;
 import io.tidetable.net.transport.SparseLog;
 import io.tidetable.node.threads.MemoryGauge;
 import java.time.Duration;
@@ -26,6 +28,7 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
             3, Thread.ofPlatform().name("memory-", 1).daemon().factory());
     private volatile Optional<OffHeapEngine> engine = Optional.empty();
+    private volatile ThreadBuffers workersBuffers = new ThreadBuffers();
     private volatile long reservedBytes;
     private volatile MemoryLimits.Use use = jvm.use(0, 0);
 
@@ -34,6 +37,7 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
 
     public MemoryAccount(MemoryLimits limits, MeterRegistry meters) {
         this.limits = limits;
+        Memory.returnFreedBlocks();
         jvm.aimHeapAt(limits.usualHeapBytes(use.mostHeap()));
         every(PERIOD, this::measure);
         every(PERIOD, new HeapPages()::follow);
@@ -61,7 +65,8 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
     }
 
     /** The rows of earlier incarnations count as any other memory does, until they are freed. */
-    public void follow(OffHeapEngine current) {
+    public void follow(OffHeapEngine current, ThreadBuffers ofWorkers) {
+        workersBuffers = ofWorkers;
         engine = Optional.of(current);
         reservedBytes = 0;
     }
@@ -120,6 +125,7 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
     private void giveBack() {
         if (pressure() < SHORT_FROM) return;
         boolean shrunk = engine.map(OffHeapEngine::shrinkBuffers).orElse(false);
+        shrunk |= workersBuffers.shrink();
         if (shrunk || pressure() >= 1) System.gc();
         jvm.trimNativeHeap();
     }

@@ -1,6 +1,7 @@
 package io.tidetable.node.threads;
 
 import io.tidetable.core.spi.engine.Workers;
+import io.tidetable.engine.memory.ThreadBuffers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,7 @@ public final class WorkerPool implements Workers {
     private final Queue<Runnable> onDisk = new ConcurrentLinkedQueue<>();
     private final Semaphore forDisk = new Semaphore(0);
     private final WorkerMover mover = new WorkerMover();
+    private final ThreadBuffers buffers = new ThreadBuffers();
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean mayYield = true;
     private volatile long hurryEndNanos = System.nanoTime() - RECOMPILING.toNanos();
@@ -203,6 +205,11 @@ public final class WorkerPool implements Workers {
         };
     }
 
+    /** The buffers that tasks borrow. */
+    public ThreadBuffers buffers() {
+        return buffers;
+    }
+
     /** Drops waiting work. The result completes when running work has ended, which user code that hangs never does. */
     public CompletableFuture<Void> stop() {
         stopped = true;
@@ -227,7 +234,7 @@ public final class WorkerPool implements Workers {
                 Runnable task = next.get();
                 if (task == null) continue;
                 // Waiting for the disk is no batch work.
-                if (permits.equals(forDisk)) task.run();
+                if (permits.equals(forDisk)) buffers.lendTo(task);
                 else runWatched(task);
             }
         } catch (Throwable e) {
@@ -237,7 +244,7 @@ public final class WorkerPool implements Workers {
 
     private void runWatched(Runnable task) {
         long start = System.nanoTime();
-        task.run();
+        buffers.lendTo(task);
         host.gathering().countBatchWork(System.nanoTime() - start);
         onDuty();
     }

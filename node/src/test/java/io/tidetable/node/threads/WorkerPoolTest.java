@@ -3,9 +3,12 @@ package io.tidetable.node.threads;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.spi.engine.Workers.Urgency;
+import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.ThreadBuffers;
 import io.tidetable.net.transport.Gathering;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +17,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -49,6 +53,24 @@ class WorkerPoolTest {
         release.complete(null);
         for (Urgency urgency : urgencies) assertThat(done.take()).isEqualTo(urgency);
         oneThread.stop().join();
+    }
+
+    @Test
+    void idleThreadsKeepNoBuffersOnceThoseAreDropped() throws InterruptedException {
+        Supplier<WeakReference<Buffer>> grow = () -> {
+            Buffer buffer = ThreadBuffers.ofThisThread(Buffer.class, Buffer::new);
+            buffer.reserve(16 << 20);
+            return new WeakReference<>(buffer);
+        };
+        BlockingQueue<WeakReference<Buffer>> grown = new LinkedBlockingQueue<>();
+        for (Runnable submit : List.<Runnable>of(
+                () -> pool.run(Urgency.INPUT, grow, grown::add), () -> pool.runOnDisk(() -> grown.add(grow.get())))) {
+            submit.run();
+            for (WeakReference<Buffer> buffer = grown.take(); !buffer.refersTo(null); Thread.sleep(1)) {
+                pool.buffers().shrink();
+                System.gc();
+            }
+        }
     }
 
     @Test
