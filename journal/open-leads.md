@@ -13,6 +13,7 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - An `export` by an account that may read only single tables does not say that a restore is unfinished. `erase` does not search other rows' fields, and says so.
 - `ingest` of another account's grown file advises another stream's name, which would apply the file twice. An edit of one of several skipped last lines discards the note of them all.
 - A feed that restarts just after it has closed the gate may let an update look up a part of a copy. A pending erasure skips a copy whose upstream has been removed meanwhile. An erasure does not reach a cluster's first named job if that is deployed after it began, nor a feed that is added and removed between two of its looks.
+- If a Kafka field is renamed twice and `missing` leaves out its first name, records with that name may count as the default.
 
 ## Possible stops, only read
 

@@ -23,3 +23,7 @@ A producer may send its lost events again at any time, also after the follower h
 - Commit the offsets of all the upstream's streams with the follower's cursor, and have the restored job end an epoch at just those offsets. One producer that never sends again would then hold up the new input of all others.
 
 `bugs/operator-restored-upstream-repeats-records` shows it, and is expected to fail.
+
+## Timers
+
+A model testing the fixes of feeds saw the same with a timer that had fired after the backup. The restored row still has the timer, so it fires again, and the follower counts both firings. Expiries should do the same, but were not run. The warning in `status` names both.

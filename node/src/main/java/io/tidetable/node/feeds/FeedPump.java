@@ -35,8 +35,8 @@ final class FeedPump implements AutoCloseable {
     private static final int POLLS_PER_INTERVAL = 4;
     private static final Duration RETRY = Duration.ofSeconds(1);
     private static final String MAY_REPEAT =
-            ", since its job was restored or made anew. If that job reads some of its input a second time,"
-                    + " the feed will also repeat the records of that input, unless you restore both jobs from one backup";
+            ", since its job was restored or made anew. If that job reads some of its input a second time, or its timers and expiries"
+                    + " come a second time, the feed will also repeat their records, unless you restore both jobs from one backup";
     private static final String AWAITS_RESTORE =
             "a restore has yet to give it the records that were on their way. If that restore was cut short, run it again."
                     + " The records are lost only if the backup is";

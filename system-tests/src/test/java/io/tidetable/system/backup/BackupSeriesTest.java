@@ -256,6 +256,17 @@ class BackupSeriesTest extends LedgerCluster {
     }
 
     @Test
+    void aBackupKeepsItsRowsInASubfolderThatLinksToItsData() throws IOException {
+        Path place = folder.resolve("linked-below");
+        Path first = backUp(place);
+        Path monthly = Files.createDirectory(place.resolve("monthly"));
+        Files.createSymbolicLink(monthly.resolve("data"), Path.of("../data"));
+        Path moved = Files.move(first, monthly.resolve(first.getFileName()));
+        backUp(place, "--keep=1", "--full");
+        assertWhole(moved);
+    }
+
+    @Test
     void aLinkKeepsItsBackupAndStopsNoPruningOnceThatIsDeleted() throws IOException {
         Path place = folder.resolve("with-latest");
         Path first = backUp(place);

@@ -48,7 +48,9 @@ final class KeptBackups {
             return;
         if (folder.has(BackupManifest.FILE)) folders.add(folder);
         else if (entry.endsWith("/") && !BackupSeries.isName(name)) {
-            Set<String> takenThere = new BackupSeries(folder).namesWithData();
+            var below = new BackupSeries(folder);
+            // Data behind a link may be this place's own.
+            Set<String> takenThere = below.hasLinkedData() ? Set.of() : below.namesWithData();
             for (String inner : folder.list()) if (!takenThere.contains(nameOf(inner))) search(folder, inner);
         }
     }
