@@ -4,6 +4,7 @@ import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -22,27 +23,34 @@ public final class EventJson {
 
     private final @Nullable Consumer<String> ignored;
     private final NestingListener nesting;
+    private final SkippedObjects skipped;
 
     /** Of the schema that was last read. Threads may race on it. */
     private @Nullable MemberNames lastNames;
 
-    private EventJson(@Nullable Consumer<String> ignored, NestingListener nesting) {
+    private EventJson(@Nullable Consumer<String> ignored, NestingListener nesting, SkippedObjects skipped) {
         this.ignored = ignored;
         this.nesting = nesting;
+        this.skipped = skipped;
     }
 
     /** Refuses an event with a field that the source lacks. */
     public static EventJson strict() {
-        return new EventJson(null, (path, isNull) -> {});
+        return new EventJson(null, (path, isNull) -> {}, SkippedObjects.UNSEEN);
     }
 
     /** Leaves out fields that the source lacks, and names each to the listener. */
     public static EventJson ignoringUnknown(Consumer<String> listener) {
-        return new EventJson(listener, (path, isNull) -> {});
+        return new EventJson(listener, (path, isNull) -> {}, SkippedObjects.UNSEEN);
     }
 
     public EventJson withNestingListener(NestingListener listener) {
-        return new EventJson(ignored, listener);
+        return new EventJson(ignored, listener, skipped);
+    }
+
+    /** If an object that is left out has one of those paths, the listener hears the paths of its members. */
+    public EventJson lookingInto(Set<String> paths, Consumer<String> listener) {
+        return new EventJson(ignored, nesting, new SkippedObjects(paths, listener));
     }
 
     /**
@@ -142,7 +150,7 @@ public final class EventJson {
         if (nested == null) {
             if (ignored == null) throw PlainJson.giveUp();
             ignored.accept(member.path());
-            in.skipValue();
+            skipped.skip(in, member.path());
             return;
         }
         boolean hasAny = in.firstMember();
@@ -169,7 +177,7 @@ public final class EventJson {
                 readMembers(in, path + ".", names, shift, batch);
             } else if (ignored != null && !isField) {
                 ignored.accept(path);
-                in.skipChildren();
+                skipped.skip(in, path);
             } else readValue(in, names.field(path) + shift, batch);
         }
     }

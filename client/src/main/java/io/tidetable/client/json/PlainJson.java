@@ -83,6 +83,10 @@ final class PlainJson {
         if (!plain) throw giveUp();
     }
 
+    boolean isAtObject() {
+        return peek() == '{';
+    }
+
     /** Enters an object. Unless that is empty, the cursor is then at the value of its first member. */
     boolean firstMember() {
         require(take('{') && ++objects <= MAX_OBJECTS);

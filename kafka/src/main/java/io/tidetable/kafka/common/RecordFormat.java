@@ -4,6 +4,7 @@ import io.tidetable.client.Schema;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,6 +61,15 @@ public record RecordFormat(
                     path, field.type(), field.size(), field.choices(), field.least(), field.required()));
         }
         return new Schema(source.name(), sourceNumber, fields);
+    }
+
+    /** The paths of the objects in the value that held a dropped field, at any depth. */
+    public Set<String> parentsOfDropped() {
+        Set<String> parents = new HashSet<>();
+        for (String name : dropped)
+            for (int dot = name.indexOf('.'); dot >= 0; dot = name.indexOf('.', dot + 1))
+                parents.add(envelope + name.substring(0, dot));
+        return parents;
     }
 
     /** The number of the field that takes the value as it is, or -1. */

@@ -12,6 +12,7 @@ public final class RecordShape {
     private final BitSet declared = new BitSet();
     private final BitSet lacking = new BitSet();
     private final List<String> unread = new ArrayList<>();
+    private final List<String> insideUnread = new ArrayList<>();
 
     /** It has no names at first. */
     public RecordShape(RecordFormat format) {
@@ -30,6 +31,11 @@ public final class RecordShape {
         return unread;
     }
 
+    /** Whether the value names that dropped field, if only inside an object of which the job reads nothing. */
+    public boolean hasDropped(String name) {
+        return unread.contains(name) || insideUnread.contains(name);
+    }
+
     /** Another one, without any names. */
     public RecordShape blank() {
         return new RecordShape(format);
@@ -38,6 +44,7 @@ public final class RecordShape {
     public void clear() {
         lacking.or(declared);
         unread.clear();
+        insideUnread.clear();
     }
 
     public void addField(int field) {
@@ -51,7 +58,16 @@ public final class RecordShape {
     }
 
     public void addUnread(String path) {
-        if (path.startsWith(format.envelope())) format.unreadName(path).ifPresent(unread::add);
+        addName(path, unread);
+    }
+
+    /** Adds a member of an unread object that is among the {@link RecordFormat#parentsOfDropped}. */
+    public void addInsideUnread(String path) {
+        addName(path, insideUnread);
+    }
+
+    private void addName(String path, List<String> names) {
+        if (path.startsWith(format.envelope())) format.unreadName(path).ifPresent(names::add);
     }
 
     /** Whether a cache that has so many names may take that one. Names come from the data, so they have no bound of their own. */

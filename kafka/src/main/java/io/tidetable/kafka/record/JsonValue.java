@@ -55,7 +55,9 @@ final class JsonValue {
         shape = new RecordShape(format);
         elements = new EventBatch(batch.source());
         // Topics are shared, and tend to carry more than one job needs.
-        json = EventJson.ignoringUnknown(this::onUnread).withNestingListener(this::onObject);
+        json = EventJson.ignoringUnknown(this::onUnread)
+                .withNestingListener(this::onObject)
+                .lookingInto(format.parentsOfDropped(), shape::addInsideUnread);
     }
 
     /**

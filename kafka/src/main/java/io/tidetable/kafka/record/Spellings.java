@@ -46,7 +46,7 @@ public final class Spellings implements RecordDecoder.Watch {
         }
         for (Rename rename : renames) {
             String old = settings.nameOf(rename.dropped());
-            if (shape.lacking().get(rename.successor()) && shape.unread().contains(old))
+            if (shape.lacking().get(rename.successor()) && shape.hasDropped(old))
                 throw refusal(
                         rename.successor(),
                         old,

@@ -60,6 +60,7 @@ final class AvroReader implements RegistryValues.ValueReader {
     private Step step(Schema schema, String path) {
         if (!event.needs(path)) {
             event.reportUnread(path);
+            reportInside(schema, path);
             return () -> GenericDatumReader.skip(schema, in);
         }
         if (schema.isUnion()) {
@@ -69,6 +70,17 @@ final class AvroReader implements RegistryValues.ValueReader {
         }
         if (schema.getType() == Schema.Type.NULL) return event.onNull(path)::run;
         return event.field(path).map(target -> value(schema, target)).orElseGet(() -> record(schema, path));
+    }
+
+    private void reportInside(Schema unread, String path) {
+        if (!event.heldDroppedField(path)) return;
+        if (unread.isUnion()) unread.getTypes().forEach(branch -> reportInside(branch, path));
+        if (unread.getType() != Schema.Type.RECORD) return;
+        for (Schema.Field field : unread.getFields()) {
+            String child = Event.child(path, field.name());
+            event.shape.addInsideUnread(child);
+            reportInside(field.schema(), child);
+        }
     }
 
     private Step record(Schema schema, String path) {

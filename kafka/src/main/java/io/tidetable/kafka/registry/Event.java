@@ -6,12 +6,14 @@ import io.tidetable.client.Schema;
 import io.tidetable.kafka.common.RecordFormat;
 import io.tidetable.kafka.common.RecordShape;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** The event that a value fills, with its fields by their paths in the value. The whole value has the empty path. */
 final class Event {
     private final RecordFormat format;
     private final Schema paths;
+    private final Set<String> parentsOfDropped;
     private final EventBatch batch;
     private final Consumer<String> unread;
 
@@ -26,6 +28,7 @@ final class Event {
         this.batch = batch;
         this.unread = unread;
         paths = format.paths();
+        parentsOfDropped = format.parentsOfDropped();
         shape = new RecordShape(format);
     }
 
@@ -47,6 +50,10 @@ final class Event {
                 || paths.find(path) >= 0
                 || !paths.fieldsUnder(path).isEmpty()
                 || leadsToEnvelope(path);
+    }
+
+    boolean heldDroppedField(String path) {
+        return parentsOfDropped.contains(path);
     }
 
     void reportUnread(String path) {

@@ -70,6 +70,7 @@ final class ProtobufReader implements RegistryValues.ValueReader {
             String child = Event.child(path, field.name());
             if (!event.needs(child)) {
                 event.reportUnread(child);
+                reportInside(field, child);
                 if (!field.oneOf().isEmpty()) needed.put(field, new ProtoValue.Unusable());
                 continue;
             }
@@ -82,6 +83,16 @@ final class ProtobufReader implements RegistryValues.ValueReader {
         }
         return new Binding<>(
                 new ProtoValue.Message(needed, isGroup), () -> steps.forEach(Runnable::run), event.onNull(path));
+    }
+
+    private void reportInside(ProtoField unread, String path) {
+        if (!event.heldDroppedField(path) || unread.isRepeated()) return;
+        if (!(types.resolve(unread.type(), unread.scope()).orElse(null) instanceof ProtoTypes.Message inner)) return;
+        for (ProtoField field : inner.fields()) {
+            String child = Event.child(path, field.name());
+            event.shape.addInsideUnread(child);
+            reportInside(field, child);
+        }
     }
 
     private Binding<?> bind(ProtoField field, String path) {

@@ -71,7 +71,7 @@ final class RenameSample implements RecordDecoder.Watch {
     @Override
     public void see(ConsumerRecord<?, ?> record, RecordShape shape) {
         for (Pair pair : pairs) {
-            boolean hasOld = shape.unread().contains(source.nameOf(pair.rename.dropped()));
+            boolean hasOld = shape.hasDropped(source.nameOf(pair.rename.dropped()));
             boolean hasNew = !shape.lacking().get(pair.rename.successor());
             pair.oldCameAlone |= hasOld && !hasNew;
             if (hasOld && hasNew) pair.partitionsWithBoth.add(record.partition());
