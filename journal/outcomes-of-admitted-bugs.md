@@ -108,7 +108,7 @@ A model read these against the manual of 0.8.0, and ran nothing. An item that na
 | D10 | No figure for a node of 8 GB | [Measured once](../docs/performance.md#failures). One core for a partition's replay or a hot key is a limit. |
 | D11 | The full size was only calculated | Not tried. |
 | D12 | Input that is applied again | Fixed for large parts of files, and open for small ones: A1. Standard input, rewinds and records that Kafka lost are limits, since they have no identity. |
-| D20 | What `erase` does not reach | Limit. A [new feed](bugs/operator-new-feed-brings-erased-row-back.md) is open. |
+| D20 | What `erase` does not reach | Limit. A [new feed](bugs/operator-new-feed-brings-erased-row-back.md) into a named table is fixed. A [new job's table](bugs/operator-new-job-keeps-erased-key.md) is open. |
 | D21 | A sink without its cursor | Limit. See A9 for restores. |
 | D25 | Timed keys from fast clocks | Fixed, but open for keys of 0.7.0 and ULIDs after 2100: A2. |
 | D26 | An erasure drops other tables' fingerprints | Fixed, but open for keys of 0.7.0: A8. |

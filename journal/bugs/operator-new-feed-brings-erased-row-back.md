@@ -12,6 +12,6 @@ Found by a model reading the code, and reproduced by a model testing the operato
 
 **Cost.** The keys stay in the controller's memory for as long as an output holds them, unless another erasure needs the room. If they are lost, the erasure asks for them only when a new feed appears. The row is back for a moment, until the controller next looks.
 
-**Not covered.** An erasure that began before the cluster had any named job is not watched. It can have named no follower's row, but the new job's log keeps the record. Nor is a feed found that is added and removed between two looks.
+**Not covered.** An erasure that began before the cluster had any named job is not watched. It can have named no follower's row, but the new job's log keeps the record. Nor is a feed found that is added and removed between two looks. A [new job's own table](operator-new-job-keeps-erased-key.md) keeps the key, which is an open bug.
 
 **Test.** `FeedStartTest` and `JointErasureTest`. The tester's script failed before the fix, and passes with it.
