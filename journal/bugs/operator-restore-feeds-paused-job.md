@@ -2,7 +2,7 @@
 
 Open. Found by a model testing the operator's tools.
 
-**How it shows.** A follower is paused because its code is wrong, and its upstream goes on. A backup of both is restored. The job is still paused, but the wrong code has folded every waiting record.
+**How it shows.** A follower is paused because its code is wrong, and its upstream goes on. A backup of both is restored. The job is still paused, but the wrong code has folded every waiting record. A paused job's copies do not load, so those records' look-ups also find each copy as it was at the pause.
 
 **Cause.** The restored cluster has no place for the records that were on their way, so `restore` sends them to the follower itself (`UnfedRecords.restoreAll`). `IngestService` lets them pass a pause for that purpose.
 

@@ -12,6 +12,7 @@ import io.tidetable.tools.backup.BackupStreams;
 import io.tidetable.tools.backup.JobBackup;
 import io.tidetable.tools.backup.PartData;
 import io.tidetable.tools.backup.RestoreTarget;
+import io.tidetable.tools.backup.RestoredCopies;
 import io.tidetable.tools.backup.UnfedRecords;
 import io.tidetable.tools.backup.upgrade.ReleasedData;
 import io.tidetable.wire.Catalog;
@@ -77,7 +78,7 @@ public final class RestoreCommand extends DataCommand {
         // Jobs that an interrupted run has let go may have changed since, and that must not keep the others from
         // finishing.
         if (left.isEmpty() && dueFeeds(client, backups).isEmpty()) left = backups;
-        restore(client, left);
+        restore(client, left, backups);
         UnfedRecords.restoreAll(dueFeeds(client, backups));
         Map<String, BackupManifest> others = new TreeMap<>();
         backups.stream().skip(1).forEach(backup -> others.put(backup.name(), backup.manifest()));
@@ -87,7 +88,8 @@ public final class RestoreCommand extends DataCommand {
         report("restored " + summary.text() + "\nfrom " + all.getFirst().folder(), json);
     }
 
-    private void restore(Tidetable cluster, List<JobBackup> backups) throws IOException {
+    /** @param together those, and the jobs that an earlier run has finished */
+    private void restore(Tidetable cluster, List<JobBackup> backups, List<JobBackup> together) throws IOException {
         List<BackupData> data = new ArrayList<>();
         try {
             for (JobBackup backup : backups) {
@@ -131,6 +133,7 @@ public final class RestoreCommand extends DataCommand {
                         data.get(i)));
             }
             dueFeeds(cluster, backups).forEach(UnfedRecords::announce);
+            new RestoredCopies(cluster, together).markAsLoading();
             runAll(finishes);
         } finally {
             for (BackupData each : data) each.close();

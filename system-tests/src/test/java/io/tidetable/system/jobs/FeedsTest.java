@@ -6,13 +6,17 @@ import static org.awaitility.Awaitility.await;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.TidetableException;
 import io.tidetable.client.Update;
 import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.jobs.FeedPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -55,7 +59,9 @@ class FeedsTest {
             teams = started;
             client = connected;
             Path backups = folder.resolve("backups");
+            teams.deploy("early").json();
             teams.deploy("lead", "--param", "reports=3600").json();
+            teams.deploy("early", "--param", "follows=lead").json();
             teams.deploy("next", "--param", "follows=lead", "--param", "tidetable.paused=true")
                     .json();
             teams.run("backup", folder.resolve("before-any-feed")).json();
@@ -64,12 +70,16 @@ class FeedsTest {
             awaitSum("next_heard", "ann", 1);
             teams.run("job", "pause", "next").json();
             Teams.add(client.job("lead"), "ann", 1);
+            awaitSum("early_copy", "ann", 2);
             teams.run("backup", backups).json();
+            long backedUp = client.job("lead").map().cluster();
+            teams.run("job", "remove", "early").json();
             teams.run("job", "remove", "next").json();
-            for (int restores = 0; restores < 2; restores++) {
-                removeLead();
-                teams.run("restore", backups).json();
-            }
+            removeLead();
+            noFollowerRunsOnItsRestoredCopy(backups, backedUp);
+            removeLead();
+            teams.run("restore", backups).json();
+            teams.run("job", "remove", "early").json();
             teams.run("job", "resume", "next").json();
 
             removeLead();
@@ -86,6 +96,36 @@ class FeedsTest {
             awaitSum("next_heard", "bob", 1);
             assertThat(Teams.sums(client, "next_heard")).containsEntry("ann", 2L);
         }
+    }
+
+    /** The job "early" was deployed before its upstream, so the restore lets it go first. Its copy's feed cannot start yet. */
+    private void noFollowerRunsOnItsRestoredCopy(Path backups, long backedUpLead) {
+        var restore = CompletableFuture.supplyAsync(() -> teams.run("restore", backups));
+        await().atMost(Teams.PATIENCE)
+                .pollInterval(Duration.ofMillis(20))
+                .ignoreExceptionsInstanceOf(TidetableException.class)
+                .until(() -> {
+                    Futures.await(client.refresh());
+                    Tidetable early = client.job("early");
+                    Futures.await(early.refresh());
+                    return early.hasTable("early_copy")
+                            && earlyCopy().isPresent()
+                            && early.admin().job().job().restoring().isEmpty();
+                });
+        FeedPosition first = earlyCopy().orElseThrow();
+        restore.join().json();
+
+        assertThat(first)
+                .as("the copy, once its job runs")
+                .matches(at -> !at.whole() || at.origin().cluster() != backedUpLead, "is loading, or loaded again");
+        awaitSum("early_heard", "ann", 2);
+        await().atMost(Teams.PATIENCE).until(() -> earlyCopy().orElseThrow().whole());
+    }
+
+    private Optional<FeedPosition> earlyCopy() {
+        return FeedPosition.of(Futures.await(client.job("early").stream(Feed.PREFIX + "early_copy", Feed.STREAM))
+                .state()
+                .bytes());
     }
 
     private void removeLead() {

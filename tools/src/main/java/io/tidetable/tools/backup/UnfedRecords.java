@@ -131,16 +131,15 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
         }
     }
 
-    /** These, or those of a feed that the backup caught in the middle of an epoch, since that feed keeps the others out. */
+    /** These, or those of an output that the backup caught in the middle of an epoch, since that feed keeps the others out. */
     private UnfedRecords firstInTurn(List<UnfedRecords> left) throws IOException {
-        Feed partial = partialFeeds().findFirst().orElse(feed);
         for (Feed copy : partialFeeds().filter(Feed::fillsCopy).toList()) {
             if (follower.admin().job().job().paused()) throw blockedBy(copy, "Resume the job");
             Catalog given = follower.jobOf(Outputs.PREFIX + copy.output()).map().catalog();
             if (FeedFit.problem(copy, given, follower.map().catalog()).isPresent())
                 throw blockedBy(copy, "Do what status says about that feed");
         }
-        if (partial.fillsCopy()) return this;
+        Feed partial = partialFeeds().filter(each -> !each.fillsCopy()).findFirst().orElse(feed);
         return left.stream()
                 .filter(other -> other.follower.jobId().equals(follower.jobId()) && other.feed.equals(partial))
                 .findFirst()
