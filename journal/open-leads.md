@@ -5,6 +5,7 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 ## Possible loss or wrong answers, only read
 
 - Two restores of one backup repeat records in Kafka if both sinks are given a start before either has written. A restored sink without the right to the original transactional id cannot stop the first cluster's sink. Brokers before 3.1 can hide that a topic was made anew.
+- A resumed follower, or one that is restored alone, closes its gate only when a copy's feed finds that it must load again. A followed output may get in just before, and look up the old copy.
 - Two rival pumps may make a follower look fresh for an epoch.
 - A table that had the name of one of `main`'s `SOURCE_time` tables before the upgrade stays hidden.
 - A listing's cursor of another job passes by a chance of 1 in 5,000, since its 53 bits have no room for the job.
@@ -18,6 +19,7 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 ## Possible stops, only read
 
 - A follower that fills up while its gate is closed holds back the timers that would free it. `erase` is refused for as long as a copy that the table's changes look up cannot load, and may fail after a restore was cut short.
+- `restore` may wait without end to give a follower its records, if that follower copies a partial copy of a paused job.
 - If even the dead letters of saved updates' changes do not fit, nothing commits until an operator makes room.
 - Live input that outruns checkpoints is not held back, so its lineage has no bound. The balancer knows no disk sizes.
 - In a job without expiring rows, a quiet standby keeps the tombstones of deleted rows.

@@ -139,7 +139,8 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
             if (FeedFit.problem(copy, given, follower.map().catalog()).isPresent())
                 throw blockedBy(copy, "Do what status says about that feed");
         }
-        Feed partial = partialFeeds().filter(each -> !each.fillsCopy()).findFirst().orElse(feed);
+        Feed partial =
+                partialFeeds().filter(each -> !each.fillsCopy()).findFirst().orElse(feed);
         return left.stream()
                 .filter(other -> other.follower.jobId().equals(follower.jobId()) && other.feed.equals(partial))
                 .findFirst()
