@@ -1,6 +1,19 @@
 # What the fixes of 0.8.0 cost
 
-## With nearly all fixes, at 1x
+## With buffers that are given back after a burst, at 1x
+
+The command and the kind of machine are those under "With the heap's guard". All six runs held the service levels, with no wrong answer and no stale read.
+
+| | 1a965caa (0.7.0) | f3d171d9 |
+| --- | --- | --- |
+| read p99, ms | 2.66, 2.78, 2.69 | 2.72, 2.69, 2.62 |
+| update p99, ms | 7.9, 8.2, 8.4 | 8.6, 8.3, 8.5 |
+| freshness p99, ms | 623, 627, 627 | 635, 627, 627 |
+| CPU seconds of nodes and generator | 1,495, 1,411, 1,387 | 1,426, 1,420, 1,414 |
+
+The median update p99 is 4% higher, and just above the old build's range. The other medians lie within it.
+
+## Before that fix, at 1x
 
 The command and the kind of machine are those of the next section. No run had a wrong answer or a stale read. The first run of 0.7.0 missed the update limit, and the other five held the service levels.
 

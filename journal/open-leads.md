@@ -14,7 +14,7 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - An `export` by an account that may read only single tables does not say that a restore is unfinished. `erase` does not search other rows' fields, and says so.
 - `ingest` of another account's grown file advises another stream's name, which would apply the file twice. An edit of one of several skipped last lines discards the note of them all.
 - A feed that restarts just after it has closed the gate may let an update look up a part of a copy. A pending erasure skips a copy whose upstream has been removed meanwhile. An erasure does not reach a cluster's first named job if that is deployed after it began, nor a feed that is added and removed between two of its looks.
-- If a Kafka field is renamed twice and `missing` leaves out its first name, records with that name may count as the default.
+- An erasure's watch can outlive its end by a minute, so a follower that is deployed then may lose a row that was made anew.
 
 ## Possible stops, only read
 
@@ -41,3 +41,5 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - In [timetable A](final-check-of-promises.md#timetables) on 0.7.0, one producer had no commit for 120 s. [Two ways to that](bugs/clients-producer-stays-with-busy-node.md) are closed, but neither is proven to be that run's cause. Epochs [stalled for 8 s](../docs/performance.md#failures) after one repair.
 - Seconds after a cut had healed, `status` was healthy while `job deploy --name` was refused, since two nodes were still fenced.
 - `cluster start` took 41 to 47 s after an upgrade from 0.7.0. No control was run.
+- With `missing=amount,cents,coupon`, a deploy that dropped `cents` was accepted, and records with both names but no `coupon` became dead letters. A deploy's refusal also advised a `missing` that the next deploy refused.
+- On overloaded cores, three Kafka sources believed a wrong date. It did not repeat alone, and the sender may have stalled.

@@ -109,6 +109,15 @@ class MissingAdviceTest {
     }
 
     @Test
+    void expectedToFailTheAdviceAboutASecondRenameLeavesTheFirstInForce() {
+        String next = "id agent -cents -amount total";
+        var refusal = withoutSample(job(RENAMED + " total", "total"), job(next, "total"));
+        var advised = job(next, advice(refusal, "renamed to 'total'"));
+        assertThatThrownBy(() -> assertThat(isApplied(advised, "id cents")).isFalse())
+                .isInstanceOf(AssertionError.class);
+    }
+
+    @Test
     void aPairMustNameTwoFields() {
         for (String entry : List.of("amount/", "/cents", "amount/cent", "amount/cents/id"))
             assertThatThrownBy(() -> job(RENAMED, entry)).hasMessageContaining("no field of the source");
