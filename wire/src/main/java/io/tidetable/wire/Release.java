@@ -4,7 +4,7 @@ import io.tidetable.wire.codec.Format;
 
 /** The numbers of Tidetable's releases, as users see them. CHANGELOG.md has a section for each. */
 public final class Release {
-    public static final String CURRENT = "0.8.0";
+    public static final String CURRENT = "0.9.0";
 
     /** The release of {@link Format#OLDEST}. */
     public static final String OLDEST_CLIENT = "0.6.0";
@@ -13,7 +13,7 @@ public final class Release {
      * The version of all that nodes say to one another. It spells the first release that had it, with two digits for each
      * part, so a node can name the release of a peer that is newer than itself.
      */
-    public static final int PEER_PROTOCOL = 8_00;
+    public static final int PEER_PROTOCOL = 9_00;
 
     /** Releases up to 0.6.0 counted their protocols from 1. */
     private static final int FIRST_SPELT_PROTOCOL = 7_00;

@@ -12,12 +12,13 @@ public enum Format {
     V5(5),
     /** Release 0.7.0. */
     V6(6),
-
     /** Release 0.8.0. */
-    V7(7);
+    V7(7),
+    /** Release 0.9.0. */
+    V8(8);
 
     public static final Format OLDEST = V5;
-    public static final Format CURRENT = V7;
+    public static final Format CURRENT = V8;
 
     private final int number;
 

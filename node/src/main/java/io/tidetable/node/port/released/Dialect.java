@@ -12,12 +12,15 @@ public interface Dialect {
 
     Dialect VERSION_6 = new PlainDialect(Format.V6);
 
+    Dialect VERSION_7 = new PlainDialect(Format.V7);
+
     /** @param wireVersion the number of a {@link Format} */
     static Dialect of(int wireVersion) {
         return switch (Format.numbered(wireVersion).orElseThrow()) {
             case V5 -> Version5.DIALECT;
             case V6 -> VERSION_6;
-            case V7 -> CURRENT;
+            case V7 -> VERSION_7;
+            case V8 -> CURRENT;
         };
     }
 
