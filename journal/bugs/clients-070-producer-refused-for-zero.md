@@ -1,6 +1,6 @@
 # A producer of 0.7.0 is refused for a field that it gives as 0
 
-Found by a model testing the fixes of 0.8.0. It is partly fixed.
+Found by a model testing the fixes of 0.8.0. It ended in 0.9.0, whose nodes [refuse that client](../old-clients-are-refused.md). The rest of this page describes 0.8.0.
 
 **How it shows.** A job has added one field to a source, and dropped another. A Java producer of 0.7.0 still sends the dropped one, and gives the added one as 0, false or empty. Its batch is refused as misnamed.
 

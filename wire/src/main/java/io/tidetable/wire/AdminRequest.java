@@ -30,7 +30,7 @@ public sealed interface AdminRequest extends Request.ForController {
     /**
      * Takes its name from a table that the job does not declare, as a new version of the same job. The caller then deletes the rows.
      *
-     * @param onlyCheck set only by 0.7.0, which deleted the rows first. It is refused.
+     * @param onlyCheck means nothing. It keeps its place in the bytes that clients send.
      */
     @Tag(0x71e9)
     record DropTable(long id, String table, boolean onlyCheck) implements AdminRequest {}

@@ -1,13 +1,11 @@
 package io.tidetable.wire;
 
-import io.tidetable.wire.codec.Format;
-
 /** The numbers of Tidetable's releases, as users see them. CHANGELOG.md has a section for each. */
 public final class Release {
     public static final String CURRENT = "0.9.0";
 
-    /** The release of {@link Format#OLDEST}. */
-    public static final String OLDEST_CLIENT = "0.6.0";
+    /** The client port refuses the clients of earlier releases. */
+    public static final String OLDEST_CLIENT = "0.8.0";
 
     /**
      * The version of all that nodes say to one another. It spells the first release that had it, with two digits for each

@@ -230,17 +230,6 @@ public sealed interface Reply {
     @Tag(0x71eb)
     record Top(long id, long epoch, boolean stale, int catalogVersion, List<TopRows.Entry> rows) implements Reply {}
 
-    /** @param rows as in a {@link Part} */
-    @Tag(0xd6af)
-    record Page(long id, byte[] rows, boolean last) implements Reply {}
-
-    /**
-     * @param rows as in a {@link Page}
-     * @param next the rank that the following rows start from; 2 to the 32nd after the last
-     */
-    @Tag(0x4d72)
-    record Slice(long id, byte[] rows, long next) implements Reply {}
-
     /**
      * @param epoch the committed epoch at which the shard was read
      * @param complete the batches hold all wanted records that are kept, up to and including this epoch

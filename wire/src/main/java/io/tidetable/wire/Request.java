@@ -372,10 +372,6 @@ public sealed interface Request {
         public record ByField(TopRows.Order order) implements Order {}
     }
 
-    /** For clients up to 0.6.0: some of a partition's rows at the scan's epoch, from that {@link Partitioning#rank} on. Answered by {@link Reply.Slice}. */
-    @Tag(0x2fe7)
-    record ScanFrom(long id, long scan, int table, int partition, long rank) implements Request {}
-
     /**
      * Some records of one shard of an {@link Outputs output}, from its owner. Answered by {@link Reply.OutputSlice}.
      *
@@ -397,24 +393,6 @@ public sealed interface Request {
             int waitMillis)
             implements Request {
         public static final long OLDEST = -1;
-    }
-
-    /**
-     * For clients up to 0.6.0: page 0, 1, 2 ... of a partition at the scan's epoch, asked of its owner one after another. Answered by {@link Reply.Page}.
-     *
-     * @param deadlines whether each row starts with its {@code Deadlines.FIELD}
-     */
-    @Tag(0x3a9d)
-    record Scan(
-            long id,
-            long scan,
-            int table,
-            int partition,
-            int page,
-            @Since(Format.V6) boolean deadlines) implements Request {
-        public Scan(long id, long scan, int table, int partition, int page) {
-            this(id, scan, table, partition, page, false);
-        }
     }
 
     /**

@@ -51,10 +51,6 @@ public final class RestoreCommand extends DataCommand {
     @Option(names = "--shared", description = BackupLocation.SHARED_HELP)
     private boolean shared;
 
-    /** Scripts for earlier releases pass it. No table or field of a backup is unknown any more. */
-    @Option(names = "--ignore-unknown", hidden = true)
-    boolean ignoreUnknown;
-
     @Option(
             names = "--restart-lifetimes",
             description =

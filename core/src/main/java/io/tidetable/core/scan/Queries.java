@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 
 /**
  * Answers queries from the partitions that this node owns. The first step of a query with a limit runs at once, and is all that a small
@@ -81,7 +80,7 @@ public final class Queries {
     public void answer(Request.Query query, Caller caller) {
         switch (query.at()) {
             case Request.Query.Pinned pinned ->
-                context.host().execute(() -> answerPinned(query, pinned.scan(), caller, caller::reply));
+                context.host().execute(() -> answerPinned(query, pinned.scan(), caller));
             case Request.Query.Recent recent -> {
                 if (query.needsLease() && !reads.holdsReadLease()) {
                     caller.reply(Reads.cutOff(query.id()));
@@ -99,26 +98,24 @@ public final class Queries {
                                     caller,
                                     () -> answer(query, caller)));
                 else if (epoch.isEmpty())
-                    context.host()
-                            .execute(() ->
-                                    answerPinned(query, Request.Pin.ofListings(recent.epoch()), caller, caller::reply));
-                else start(query, new PinnedEpoch(epoch.get(), view), caller, caller::reply);
+                    context.host().execute(() -> answerPinned(query, Request.Pin.ofListings(recent.epoch()), caller));
+                else start(query, new PinnedEpoch(epoch.get(), view), caller);
             }
         }
     }
 
-    void answerPinned(Request.Query query, long scan, Caller caller, Consumer<Reply> answer) {
+    private void answerPinned(Request.Query query, long scan, Caller caller) {
         PinnedEpoch pin = scans.find(scan);
         // A table that has been made anew since a listing began would seem empty at the listing's epoch.
         if (pin == null
                 || (scan == Request.Pin.ofListings(pin.epoch.epoch())
-                        && query.rows().table() >= pin.catalog.tables().size())) answer.accept(Scans.ended(query.id()));
-        else start(query, pin, caller, answer);
+                        && query.rows().table() >= pin.catalog.tables().size())) caller.reply(Scans.ended(query.id()));
+        else start(query, pin, caller);
     }
 
-    private void start(Request.Query query, PinnedEpoch pin, Caller caller, Consumer<Reply> answer) {
+    private void start(Request.Query query, PinnedEpoch pin, Caller caller) {
         if (running.get() >= MAX_RUNNING) {
-            answer.accept(new Reply.Refused(
+            caller.reply(new Reply.Refused(
                     query.id(), Refusal.BUSY, "a node runs at most " + MAX_RUNNING + " queries at once"));
             return;
         }
@@ -129,7 +126,7 @@ public final class Queries {
         if (readers.size() < needed) {
             int lacking = query.partitions().get(readers.size());
             View view = reads.view();
-            answer.accept(
+            caller.reply(
                     view.served()[lacking] == null
                             ? view.unserved(query.id(), lacking)
                             : Reads.gone(query.id(), pin.epoch.epoch()));
@@ -150,7 +147,7 @@ public final class Queries {
                                         by.order().field()),
                         pin.epoch.epoch());
         };
-        new Run(query.id(), pin, search, caller, answer).begin(query.limit() != Request.Query.UNLIMITED);
+        new Run(query.id(), pin, search, caller).begin(query.limit() != Request.Query.UNLIMITED);
     }
 
     private static boolean isRanked(Catalog catalog, int number, int field) {
@@ -189,16 +186,14 @@ public final class Queries {
         private final PinnedEpoch pin;
         private final Search search;
         private final Caller caller;
-        private final Consumer<Reply> answer;
         private final boolean stale;
         private boolean counted;
 
-        Run(long id, PinnedEpoch pin, Search search, Caller caller, Consumer<Reply> answer) {
+        Run(long id, PinnedEpoch pin, Search search, Caller caller) {
             this.id = id;
             this.pin = pin;
             this.search = search;
             this.caller = caller;
-            this.answer = answer;
             stale = reads.staleByItself(pin.epoch.epoch());
         }
 
@@ -281,7 +276,7 @@ public final class Queries {
 
         private void end(Reply reply) {
             running.decrementAndGet();
-            answer.accept(reply);
+            caller.reply(reply);
         }
     }
 }

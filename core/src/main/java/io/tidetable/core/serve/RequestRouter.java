@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.tidetable.core.ingest.IngestService;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.metadata.decision.Span;
-import io.tidetable.core.metadata.upgrade.ReleasedCommands;
 import io.tidetable.core.read.EpochWaits;
 import io.tidetable.core.read.HotRowCache;
 import io.tidetable.core.read.OwnReads;
@@ -14,7 +13,6 @@ import io.tidetable.core.read.StandbyMap;
 import io.tidetable.core.read.View;
 import io.tidetable.core.scan.OutputReads;
 import io.tidetable.core.scan.Queries;
-import io.tidetable.core.scan.ReleasedScans;
 import io.tidetable.core.scan.Scans;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.engine.Lookups;
@@ -37,7 +35,6 @@ public final class RequestRouter {
     private final HotRowCache hotRowCache;
     private final Scans scans;
     private final Queries queries;
-    private final ReleasedScans releasedScans;
     private final OutputReads outputs;
     private final Updates updates;
     private final UpdateCheck updateCheck;
@@ -62,7 +59,6 @@ public final class RequestRouter {
         this.hotRowCache = hotRowCache;
         this.scans = scans;
         queries = new Queries(context, reads, scans);
-        releasedScans = new ReleasedScans(queries);
         outputs = new OutputReads(context, reads);
         this.updates = updates;
         updateCheck = new UpdateCheck(reads, ingest.gatedTables(), false);
@@ -176,11 +172,7 @@ public final class RequestRouter {
                     yield () -> caller.reply(new Reply.Refused(produce.id(), Refusal.FORBIDDEN, forbidden.get()));
                 // P6 counts from now, however long the protocol thread takes to get to it.
                 long arrivalNanos = context.now();
-                Runnable submit = () -> ingest.submit(produce, Optional.empty(), caller, arrivalNanos);
-                if (!caller.isOfEarlierRelease() || !ReleasedCommands.asksForFile(produce)) yield submit;
-                yield () -> ReleasedCommands.refusalOfFile(
-                                produce, context.state().streams())
-                        .ifPresentOrElse(caller::reply, submit);
+                yield () -> ingest.submit(produce, Optional.empty(), caller, arrivalNanos);
             }
             case Request.ProgressReport mark -> {
                 RequestChecks.stream(mark.source(), mark.stream(), view.catalog());
@@ -188,15 +180,6 @@ public final class RequestRouter {
                 yield () -> ingest.progressReport(mark, caller);
             }
             case Request.Leave leave -> () -> ingest.leave(leave, caller);
-            case Request.ScanFrom scan -> {
-                RequestChecks.place(scan.table(), scan.partition(), view);
-                RequestChecks.require(scan.rank() >>> Integer.SIZE == 0, "a rank has 32 bits");
-                yield () -> releasedScans.slice(scan, caller);
-            }
-            case Request.Scan scan -> {
-                RequestChecks.place(scan.table(), scan.partition(), view);
-                yield () -> releasedScans.page(scan, caller);
-            }
             case Request.ScanKeys scan -> {
                 RequestChecks.place(0, scan.partition(), view);
                 yield () -> keys.list(scan, caller);

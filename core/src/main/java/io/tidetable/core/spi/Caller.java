@@ -43,11 +43,6 @@ public interface Caller {
         return Optional.of(owner);
     }
 
-    /** Whether the client is of a release before 0.7.0. On the thread that brought its request. */
-    default boolean isOfEarlierRelease() {
-        return false;
-    }
-
     /**
      * Runs the task, on any thread, once the requests that lie in the connection's socket have been handed over. It does
      * not run if the node has stopped reading the connection. Any thread.

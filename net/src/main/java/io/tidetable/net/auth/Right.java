@@ -30,8 +30,6 @@ public enum Right {
                     Request.ReadRows _,
                     Request.Pin _,
                     Request.Query _,
-                    Request.Scan _,
-                    Request.ScanFrom _,
                     Request.ReadOutput _,
                     Request.ScanStreams _,
                     Request.ScanChecksums _,

@@ -12,11 +12,9 @@ import io.tidetable.net.auth.Accounts;
 import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.SparseLog;
 import io.tidetable.net.transport.Transport;
-import io.tidetable.node.port.released.Dialect;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.codec.Format;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -147,8 +145,8 @@ public final class ClientPort implements AutoCloseable {
     }
 
     private Greeting greet(Request.Hello hello, Channel channel, boolean encrypted, boolean room) {
-        if (Format.numbered(hello.wireVersion()).isEmpty())
-            return new Greeting.TurnedAway(Refusal.INVALID, Dialect.unsupported(hello.wireVersion()));
+        Optional<String> unserved = Dialect.objection(hello.wireVersion());
+        if (unserved.isPresent()) return new Greeting.TurnedAway(Refusal.INVALID, unserved.get());
         if (policy.tls().isPresent() && !encrypted)
             return new Greeting.TurnedAway(Refusal.UNAUTHENTICATED, "this node takes only TLS connections");
         if (!room)

@@ -1,18 +1,15 @@
 package io.tidetable.node.port;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.tidetable.core.metadata.upgrade.ReleasedCommands;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.gateway.request.Latencies;
 import io.tidetable.net.auth.Account;
 import io.tidetable.net.auth.Right;
 import io.tidetable.net.transport.SparseLog;
 import io.tidetable.net.transport.Transport;
-import io.tidetable.node.port.released.Dialect;
 import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Refusal;
@@ -134,11 +131,6 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     @Override
-    public boolean isOfEarlierRelease() {
-        return dialect.predatesFrames();
-    }
-
-    @Override
     public boolean gone() {
         return !channel.isActive();
     }
@@ -174,7 +166,6 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         packetRequests++;
         // Reads left over from a pause go first, or a client that reads slowly would add to them after each reply.
         answerReads();
-        if (dialect.predatesFrames()) return false;
         return (mayRead && readBatch.add(this, in, at, length)) || takeUpdate(in, at, length);
     }
 
@@ -195,13 +186,6 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         inFlight--;
     }
 
-    /** An earlier release's read is written anew, so that it is answered in a batch too. */
-    private boolean takeTranslated(Request request) {
-        if (!isOfEarlierRelease() || !mayRead || !(request instanceof Request.Read)) return false;
-        byte[] frame = Request.CODEC.encode(request);
-        return readBatch.add(this, Unpooled.wrappedBuffer(frame), 0, frame.length);
-    }
-
     @Override
     public void request(Request request) {
         if (turnedAway) return;
@@ -211,7 +195,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         else if (request instanceof Request.MeantFor meant) {
             cluster = meant.cluster();
             write(new Reply.Done(meant.id()));
-        } else if (!takeTranslated(request) && !refuseOutdated(request) && isAllowed(caller, request)) take(request);
+        } else if (isAllowed(caller, request)) take(request);
     }
 
     @Override
@@ -232,7 +216,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     private void tellWhetherToGather() {
-        if (port.gathering().pays() == toldToGather || !isKnown() || isOfEarlierRelease()) return;
+        if (port.gathering().pays() == toldToGather || !isKnown()) return;
         toldToGather = !toldToGather;
         replies.add(new Reply.Gather(0, toldToGather), dialect);
     }
@@ -301,6 +285,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     private void greet(Request request) {
+        if (request instanceof Request.Hello hello) dialect = Dialect.nearest(hello.wireVersion());
         Greeting greeting = request instanceof Request.Hello hello
                 ? greeter.apply(hello)
                 : new Greeting.TurnedAway(Refusal.UNAUTHENTICATED, "the first request must be a hello");
@@ -312,17 +297,9 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
                 mayReadAllJobs = known.may(Right.READ);
                 mayRead = here.may(Right.READ);
                 mayUpdate = here.may(Right.UPDATE);
-                dialect = Dialect.of(((Request.Hello) request).wireVersion());
                 write(new Reply.Clock(request.id(), System.nanoTime()));
             }
         }
-    }
-
-    private boolean refuseOutdated(Request request) {
-        if (!isOfEarlierRelease()) return false;
-        Optional<Reply.Refused> refusal = ReleasedCommands.refusal(request);
-        refusal.ifPresent(this::write);
-        return refusal.isPresent();
     }
 
     /** The nodes may close Kafka's streams, as they do with those that an upgrade has made needless. */

@@ -6,7 +6,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.WriteBufferWaterMark;
-import io.tidetable.node.port.released.Dialect;
 import io.tidetable.wire.Reply;
 import org.jspecify.annotations.Nullable;
 

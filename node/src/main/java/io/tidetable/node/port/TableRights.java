@@ -32,8 +32,6 @@ final class TableRights {
             case Request.Query query -> mayOn.test(query.rows().table());
             case Request.ReadRows listed ->
                 !listed.targets().isEmpty() && listed.targets().stream().allMatch(target -> mayOn.test(target.table()));
-            case Request.Scan scan -> mayOn.test(scan.table());
-            case Request.ScanFrom scan -> mayOn.test(scan.table());
             case Request.ReadOutput read -> mayOn.test(read.table());
             case Request.Update update -> mayOn.test(tableOf(update));
             case Request.Produce batch -> mayOn.test(importedBy(batch.source(), catalog));

@@ -10,9 +10,6 @@ import io.tidetable.node.Station;
 import io.tidetable.node.security.SecretsFolder;
 import io.tidetable.node.security.Tls;
 import io.tidetable.wire.AdminRequest;
-import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Deployment;
-import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -21,9 +18,7 @@ import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.Codec;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.frame.ReadFrames;
-import io.tidetable.wire.jobs.JobDirectory;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,11 +35,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class ClientPortTest {
-    private static final short UPDATE_BEFORE = (short) 0x3dc8;
-    private static final short LAST_MAP = (short) 0x22c6;
 
     private final Station.Setup setup = new Station.Setup();
     private final List<RawClient> clients = new ArrayList<>();
@@ -171,91 +166,33 @@ class ClientPortTest {
     }
 
     @Test
-    void aClientThatIsTooOldOrTooNewIsToldWhatToUpgrade() throws IOException {
-        assertRefused(connect().call(new Request.Hello(1, 4, "", "")), Refusal.INVALID, "upgrade the client");
+    void aClientThatIsTooNewIsToldToUpgradeTheNodes() throws IOException {
         assertRefused(connect().call(new Request.Hello(1, 99, "", "")), Refusal.INVALID, "upgrade the nodes");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, V5", "5, V5", "6, V6"})
+    void aClientFromBeforeTheLastReleaseCanReadItsRefusalAndIsHungUpOn(int wireVersion, Format format)
+            throws IOException {
+        RawClient old = connect();
+        old.send(new Request.Hello(1, wireVersion, "", ""));
+
+        assertRefused(
+                Codec.of(Reply.class, format).decode(old.receiveFrame()),
+                Refusal.INVALID,
+                "no client older than 0.8.0: upgrade the client");
+        assertThat(old.isHungUpOn()).isTrue();
     }
 
     @Test
     void aClientOfTheLastReleaseIsReadAndAnsweredInItsFormat() throws IOException {
         var committed = new Reply.Committed(2, 7, 1, List.of(), new StreamState(new byte[] {9}));
         setup.node = (_, caller) -> caller.reply(committed);
-        var batch = new Request.Produce(2, 0, 0, "s", 0, 1, 1, new byte[1]);
         RawClient released = connect();
-        released.helloIn(Format.V5);
+        released.helloIn(Format.V7);
 
-        assertThat(released.call(batch)).isEqualTo(new Reply.Committed(2, 7, 1, List.of()));
-        assertThat(anonymous().call(batch)).isEqualTo(committed);
-    }
-
-    @Test
-    void theLastReleasesBackupRestoreAndResendAreRefused() throws IOException {
-        setup.node = (request, caller) -> caller.reply(new Reply.Done(request.id()));
-        RawClient released = connect();
-        released.helloIn(Format.V5);
-        var restore = new AdminRequest.RestoreJob(
-                3, new JobSpec(new byte[0], List.of()), new Catalog(1, List.of(), List.of()));
-        var resend = new Request.Produce(4, 0, 0, Catalog.RESEND_PREFIX + "again", 0, 1, 1, new byte[1]);
-
-        assertRefused(released.call(new Request.ScanKeys(2, 0, 0, 1, 0)), Refusal.INVALID, "'backup'");
-        assertRefused(released.call(new Request.Ticketed(restore, 1, 1)), Refusal.INVALID, "'restore'");
-        var mark = new Reply.StreamChecksums(new Reply.StreamOffset(0, "restore-resumed", 1), List.of());
-        assertRefused(released.call(new Request.RestoreStream(5, 0, mark)), Refusal.INVALID, "'restore'");
-        assertRefused(released.call(resend), Refusal.INVALID, "'dead-letters resend'");
-        assertThat(anonymous().call(resend)).isEqualTo(new Reply.Done(4));
-    }
-
-    @Test
-    void theLastReleasesEraseDrainAndRewindAreRefused() throws IOException {
-        setup.node = (request, caller) -> caller.reply(new Reply.Done(request.id()));
-        RawClient released = connect();
-        released.helloIn(Format.V5);
-
-        assertRefused(released.call(new Request.GetPurge(2, 0)), Refusal.INVALID, "'erase'");
-        assertRefused(released.call(new AdminRequest.Purge(3, 1)), Refusal.INVALID, "'erase'");
-        assertRefused(
-                released.call(new Request.Ticketed(new AdminRequest.Drain(5, "n1", true), 1, 1)),
-                Refusal.INVALID,
-                "'drain'");
-        var rewind =
-                new AdminRequest.Deploy(6, Deployment.ofParameters(List.of()).basedOn(1));
-        assertRefused(released.call(new Request.Ticketed(rewind, 1, 1)), Refusal.INVALID, "'rewind'");
-        assertRefused(anonymous().call(new Request.GetPurge(4, 0)), Refusal.UNAUTHENTICATED, "need credentials");
-    }
-
-    @Test
-    void theLastReleasesWrappersBecomeOptions() throws IOException {
-        var map = new Reply.ClusterMap(
-                2,
-                1,
-                1,
-                1,
-                500,
-                List.of(),
-                List.of(),
-                new Catalog(1, List.of(), List.of()),
-                true,
-                JobDirectory.EMPTY,
-                Reply.Withheld.NOTHING);
-        List<Request> handled = new CopyOnWriteArrayList<>();
-        setup.node = (request, caller) -> {
-            handled.add(request);
-            caller.reply(request instanceof Request.GetMap ? map : new Reply.Done(request.id()));
-        };
-        RawClient released = connect();
-        released.helloIn(Format.V5);
-        byte[] update = Codec.of(Request.class, Format.V5).encode(update(1, 1));
-        released.sendFrame(ByteBuffer.wrap(Arrays.copyOf(update, update.length + Long.BYTES))
-                .putShort(0, UPDATE_BEFORE)
-                .putLong(update.length, 77)
-                .array());
-        released.receive();
-        released.send(new Request.GetMap(2));
-
-        assertThat(ByteBuffer.wrap(released.receiveFrame()).getShort()).isEqualTo(LAST_MAP);
-        assertThat((Request.Update) handled.getFirst())
-                .returns(true, Request.Update::timed)
-                .returns(77L, Request.Update::beforeNanos);
+        assertThat(released.call(new Request.Produce(2, 0, 0, "s", 0, 1, 1, new byte[1])))
+                .isEqualTo(committed);
     }
 
     @Test
@@ -361,13 +298,13 @@ class ClientPortTest {
     @Test
     void aClientThatLetsLateRepliesPileUpIsHungUpOn() throws IOException {
         byte[] page = new byte[1 << 20];
-        setup.node =
-                (request, caller) -> station.host.execute(() -> caller.reply(new Reply.Page(request.id(), page, true)));
+        setup.node = (request, caller) ->
+                station.host.execute(() -> caller.reply(new Reply.Row(request.id(), 1, false, 1, true, page)));
         RawClient lazy = anonymous();
         for (int id = 1; id <= 100; id++) lazy.send(read(id));
         lazy.out.flush();
         await().until(() -> station.clients.connections() == 0);
-        assertThat(anonymous().call(read(1))).isInstanceOf(Reply.Page.class);
+        assertThat(anonymous().call(read(1))).isInstanceOf(Reply.Row.class);
     }
 
     @Test

@@ -89,10 +89,8 @@ public final class Scanner {
             for (Server owner : owners) connections.call(owner, id -> new Request.Pin(id, scan, epoch, 0), _ -> {});
         };
         readStreams(owners.getFirst(), 0, done);
-        boolean released = clients.dice.chance(0.25);
         for (int partition = 0; partition < clients.world.setup.partitions(); partition++)
-            if (released) readPage(partition, Ledger.DEAD_LETTERS, 0, done);
-            else readParts(partition, Ledger.DEAD_LETTERS, 0, done);
+            readParts(partition, Ledger.DEAD_LETTERS, 0, done);
         for (Server owner : owners) readTop(owner, done);
     }
 
@@ -154,17 +152,6 @@ public final class Scanner {
             page.streams().forEach(stream -> offsets.put(stream.stream(), stream.nextOffset()));
             if (page.streams().isEmpty()) done.run();
             else readStreams(server, first + page.streams().size(), done);
-        });
-    }
-
-    /** As a client of 0.6.0 does. */
-    private void readPage(int partition, int table, int number, Runnable done) {
-        Server owner = connections.ownerOf(partition);
-        ask(owner, id -> new Request.Scan(id, scan, table, partition, number), Reply.Page.class, page -> {
-            take(table, page.rows());
-            if (!page.last()) readPage(partition, table, number + 1, done);
-            else if (table < lastTable()) readPage(partition, table + 1, 0, done);
-            else done.run();
         });
     }
 

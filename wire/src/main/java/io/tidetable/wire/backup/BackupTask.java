@@ -64,7 +64,7 @@ public sealed interface BackupTask {
      *
      * @param backupMillis the backup's batch time, or 0 if the backup has no expired rows of the table
      * @param timers the dates of the table's timers, by field
-     * @param keptFromMillis a deadline from this batch time on stays as it is. The command of 0.7.0 leaves it 0, for no such time.
+     * @param keptFromMillis a deadline from this batch time on stays as it is. It is 0 if there is no such time.
      */
     @Tag(0x7b09)
     record RestartedLifetimes(

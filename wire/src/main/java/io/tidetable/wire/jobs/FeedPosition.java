@@ -23,10 +23,8 @@ public record FeedPosition(
         long restored,
         @Since(Format.V7) int replaces,
         @Since(Format.V7) boolean unstarted) {
-    private static final StoredCodec<FeedPosition> CODEC = StoredCodec.of(FeedPosition.class);
-
-    /** Clients of 0.7.0 read positions too. They take one in a later format for that of a copy which is being loaded. */
-    private static final StoredCodec<FeedPosition> SHARED_CODEC = StoredCodec.of(FeedPosition.class, Format.V6);
+    /** Clients read positions too, and take one in a format that they do not know for that of a copy which is being loaded. */
+    private static final StoredCodec<FeedPosition> CODEC = StoredCodec.of(FeedPosition.class, Format.V7);
 
     /**
      * @param cluster the upstream job's id. A restore gives the job a new one.
@@ -86,6 +84,6 @@ public record FeedPosition(
     }
 
     public byte[] encode() {
-        return (replaces > 0 || unstarted ? CODEC : SHARED_CODEC).encode(this);
+        return CODEC.encode(this);
     }
 }

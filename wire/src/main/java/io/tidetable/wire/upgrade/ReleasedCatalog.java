@@ -17,7 +17,7 @@ import java.util.TreeMap;
  */
 public final class ReleasedCatalog {
     /** Its fields name the sources that have gained fields, and their sizes are the first widths. */
-    public static final String FIRST_WIDTHS = "declared:widths";
+    private static final String FIRST_WIDTHS = "declared:widths";
 
     private static final String FORMER_LIFETIMES = "former:lifetimes";
     private static final String SHARED_ROUNDS_MARK = "replaced:event-time-1";

@@ -110,10 +110,7 @@ final class Deploys {
         var changesSince = Deployment.of(running.spec()).changesSince();
         Optional<String> undated = UndatedWatches.problem(context.state(), changesSince);
         String table = drop.table();
-        if (drop.onlyCheck())
-            call.refuse(
-                    "an earlier release's 'table drop' could empty a table that a deploy brings back: upgrade the command");
-        else if (running.catalog().tableIndex(table) < 0) call.refuse("there is no such table");
+        if (running.catalog().tableIndex(table) < 0) call.refuse("there is no such table");
         else if (Catalog.isBuiltIn(table)) call.refuse("'" + table + "' is built in, so it cannot be dropped");
         else if (running.spec().restoring().isPresent()) call.refuse("a restore has not finished");
         else if (undated.isPresent()) call.refuse(undated.get());

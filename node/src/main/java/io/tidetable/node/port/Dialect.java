@@ -1,0 +1,56 @@
+package io.tidetable.node.port;
+
+import io.netty.buffer.ByteBuf;
+import io.tidetable.wire.Release;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.codec.Codec;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.frame.UpdateFrame;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** How the clients of one release write requests and read replies: as today's records, without the components added since. */
+final class Dialect {
+    /** That of {@link Release#OLDEST_CLIENT}. */
+    private static final Format OLDEST_SERVED = Format.V7;
+
+    private static final Map<Format, Dialect> MADE = new ConcurrentHashMap<>();
+
+    static final Dialect CURRENT = nearest(Format.CURRENT.number());
+
+    private final Codec<Request> requests;
+    private final Codec<Reply> replies;
+
+    private Dialect(Format format) {
+        requests = Codec.of(Request.class, format);
+        replies = Codec.of(Reply.class, format);
+    }
+
+    /** For a client that names that {@link Format} in its hello. One that is not served must still be able to read why. */
+    static Dialect nearest(int wireVersion) {
+        int known = Math.clamp(wireVersion, Format.OLDEST.number(), Format.CURRENT.number());
+        return MADE.computeIfAbsent(Format.numbered(known).orElseThrow(), Dialect::new);
+    }
+
+    /** Why such a client is not served, if it is not. */
+    static Optional<String> objection(int wireVersion) {
+        if (wireVersion < OLDEST_SERVED.number())
+            return Optional.of("this node runs Tidetable %s, which serves no client older than %s: upgrade the client"
+                    .formatted(Release.CURRENT, Release.OLDEST_CLIENT));
+        if (wireVersion > Format.CURRENT.number())
+            return Optional.of("this node runs Tidetable %s, and the client is newer: upgrade the nodes first"
+                    .formatted(Release.CURRENT));
+        return Optional.empty();
+    }
+
+    Request read(ByteBuf frame) {
+        return requests.readAll(frame);
+    }
+
+    void write(ByteBuf out, Reply reply) {
+        if (reply instanceof Reply.Saved saved) UpdateFrame.write(out, saved);
+        else replies.write(out, reply);
+    }
+}
