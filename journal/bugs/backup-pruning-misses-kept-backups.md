@@ -6,10 +6,12 @@ Found by a model reading the backup code, and then reproduced.
 
 **Cause:** pruning looked only at the backups that lay directly in its own place.
 
-**Fix:** `KeptBackups` searches subfolders, and keeps the target of a link. Each place leaves its path in its data folder (`DataSharers`), so that places which share the folder keep each other's data. `restore` and `extract` look for the data above a subfolder. A link to a deleted neighbour is ignored. Any other dangling link still stops pruning, since its disk may not be mounted.
+**Fix:** `KeptBackups` searches subfolders, and keeps the target of a link. `restore` and `extract` look for the data above a subfolder. A link to a deleted neighbour is ignored. Any other dangling link still stops pruning, since its disk may not be mounted.
 
-**What has no fix:** a copy of a link leaves no trace in the original. So a run looks for such copies in the folder that holds its place, which costs one listing of that folder. `norDoesACopyBesideItThatHasTakenNoBackup` failed before that. A copy anywhere else leaves all that the run can see just as if there were no copy, and `--keep` must then delete the rows. That lasts until the copy has taken a backup of its own. Never pruning a linked folder was rejected, because `--keep` would then free nothing.
+A run deletes nothing if its data folder may be shared (`DataSharers`). The signs are a link at or in `data`, or a note that another place has left there. With `--keep` the run takes its backup and then fails, and says to link the whole destination. Refusing the backup itself would leave scheduled runs with none.
+
+**What failed first:** up to 0.8.0 a run tried to list the sharers, by their notes and by a search of the neighbouring folders, and kept what they needed. A copy of a link leaves no trace in the original, so a copy in any other folder still lost its rows. We had rejected the present rule because `--keep` would free nothing. That weighed disk space against a backup, and a link to the whole destination does the same job.
 
 **Cost:** one small file in `data/`, and a listing of each subfolder.
 
-**Test:** four cases of `BackupSeriesTest`.
+**Test:** `BackupSeriesTest`. `norDoesACopyThatHasTakenNoBackup` has the copy in another folder.

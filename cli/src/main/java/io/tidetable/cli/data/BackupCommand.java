@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -43,14 +44,14 @@ public final class BackupCommand extends DataCommand {
             names = "--keep",
             paramLabel = "N",
             description = "Afterwards, delete all but the newest N backups in that place. Default: keep all.")
-    private int keep = Integer.MAX_VALUE;
+    private @Nullable Integer keep;
 
     @Option(names = "--job", paramLabel = "NAME", description = "Back up this job alone. Default: all jobs.")
     private @Nullable String onlyJob;
 
     @Override
     public void run(Tidetable client) throws IOException {
-        if (keep < 1) throw new IllegalArgumentException("--keep is 1 or more");
+        if (keep != null && keep < 1) throw new IllegalArgumentException("--keep is 1 or more");
         if (address.backup().isPresent())
             throw new IOException(address.backup().get() + " is the name of one backup. Name the place that holds it");
         Optional<Path> folder = address.store().localPath();
@@ -67,7 +68,7 @@ public final class BackupCommand extends DataCommand {
                 Optional.ofNullable(onlyJob).flatMap(client.map().jobs()::named),
                 named,
                 full);
-        saver.prune(backup, keep);
+        saver.prune(backup, keep == null ? OptionalInt.empty() : OptionalInt.of(keep));
         if (folder.isPresent())
             DataFolder.inMemory(folder.get()).ifPresent(danger -> remark(danger + ": copy the backup to a disk"));
         var summary = new BackupSummary(backup.top(), backup.named());

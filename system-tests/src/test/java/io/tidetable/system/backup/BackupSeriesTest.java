@@ -2,7 +2,6 @@ package io.tidetable.system.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.system.support.Backups;
 import io.tidetable.system.support.LedgerCluster;
@@ -18,6 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a backup may delete and reuse in its place, and which backup a restore takes from there. */
 @Tag(LedgerCluster.SHORT_EPOCHS)
@@ -119,14 +120,13 @@ class BackupSeriesTest extends LedgerCluster {
         Path first = backUp(daily);
         Path disk = Files.move(daily.resolve("data"), folder.resolve("larger-disk"));
         Files.createSymbolicLink(daily.resolve("data"), disk);
-        Path second = backUp(daily, "--keep=1", "--full");
-        assertWhole(second);
-        assertThat(dataOf(first)).doesNotExist();
+        failToPrune(daily, "is a link");
+        assertWhole(first);
 
         Path weekly = Files.createDirectory(folder.resolve("weekly"));
         Files.createSymbolicLink(weekly.resolve("data"), disk);
-        assertWhole(backUp(weekly, "--keep=1"));
-        assertWhole(second);
+        assertWhole(backUp(weekly));
+        assertWhole(daily);
     }
 
     @Test
@@ -138,46 +138,45 @@ class BackupSeriesTest extends LedgerCluster {
         Path copy = folder.resolve("copy");
         copy(original, copy);
 
-        backUp(copy, "--keep=1", "--full");
+        failToPrune(copy, "is a link");
         assertWhole(first);
-        backUp(original, "--keep=1", "--full");
-        assertThat(dataOf(first)).doesNotExist();
-        assertWhole(copy);
+        failToPrune(original, "is a link");
+        assertWhole(copy.resolve(first.getFileName()));
     }
 
-    @Test
-    void norDoesACopyBesideItThatHasTakenNoBackup() throws Exception {
-        Path above = Files.createDirectory(folder.resolve("neighbours"));
-        Path original = above.resolve("original");
-        Path copy = above.resolve("copy");
-        Files.createSymbolicLink(above.resolve("other-name"), original);
-        Files.createSymbolicLink(above.resolve("unreadable"), above.resolve("unreadable"));
-        Files.writeString(above.resolve("notes.txt"), "mine");
-        Path first = pruneAfterCopying(original, copy);
-        assertThat(first).doesNotExist();
-        assertWhole(copy);
-
-        Files.delete(copy.resolve("data"));
-        backUp(original, "--keep=1", "--full");
-        assertThat(original.toFile().list()).hasSize(2);
-    }
-
-    /** Nothing tells the original of the copy. */
-    @Test
-    void expectedToFailNorDoesSuchACopyInAnotherFolder() throws Exception {
-        Path copy = Files.createDirectory(folder.resolve("far")).resolve("copy");
-        Path first = pruneAfterCopying(folder.resolve("unaware"), copy);
-        assertThatThrownBy(() -> assertThat(dataOf(first)).exists()).isInstanceOf(AssertionError.class);
-    }
-
-    /** Returns the backup that was copied, and then deleted in the original. */
-    private static Path pruneAfterCopying(Path original, Path copy) throws Exception {
-        Files.createSymbolicLink(
-                Files.createDirectory(original).resolve("data"), Files.createDirectory(Path.of(original + "-disk")));
-        Path first = backUp(original);
+    @ParameterizedTest
+    @CsvSource({"beside, data", "far/away, data", "far/from-a-part, data/NAME"})
+    void norDoesACopyThatHasTakenNoBackup(String where, String linked) throws Exception {
+        Path copy = folder.resolve(where);
+        Path original = folder.resolve(copy.getFileName() + "-original");
+        String first = String.valueOf(backUp(original).getFileName());
+        Path link = original.resolve(linked.replace("NAME", first));
+        Files.createSymbolicLink(link, Files.move(link, Path.of(original + "-disk")));
+        Files.createDirectories(copy.resolveSibling(""));
         copy(original, copy);
-        backUp(original, "--keep=1", "--full");
-        return first;
+        failToPrune(original, link + " is a link");
+        assertWhole(copy);
+
+        Files.delete(original.resolve(first).resolve("backup.json"));
+        backUp(original, "--full");
+        assertWhole(copy);
+    }
+
+    @Test
+    void aPlaceThatIsALinkAsAWholeIsPruned() throws IOException {
+        Path place =
+                Files.createSymbolicLink(folder.resolve("whole"), Files.createDirectory(folder.resolve("whole-disk")));
+        Path first = backUp(place);
+        assertWhole(backUp(place, "--keep=1", "--full"));
+        assertThat(dataOf(first)).doesNotExist();
+    }
+
+    /** The backup itself is taken. */
+    private static void failToPrune(Path place, String cause) throws IOException {
+        Path before = Backups.mainJob(place).folder().localPath().orElseThrow();
+        assertThat(run("backup", place, "--keep=1", "--full").error()).contains("is complete", cause);
+        assertThat(Backups.mainJob(place).folder().localPath().orElseThrow()).isNotEqualTo(before);
+        assertWhole(place);
     }
 
     private static void copy(Path from, Path to) throws Exception {
@@ -194,14 +193,17 @@ class BackupSeriesTest extends LedgerCluster {
         Path guest = Files.createDirectory(folder.resolve("guest"));
         Files.createSymbolicLink(guest.resolve("data"), host.resolve("data"));
         Path guests = backUp(guest);
-        backUp(host, "--keep=1");
+        failToPrune(host, "another destination");
         assertWhole(guests);
 
         Path moved =
                 Files.move(guest, Files.createDirectory(folder.resolve("attic")).resolve("guest"));
         Path last = backUp(host, "--full");
-        backUp(host, "--keep=1", "--full");
+        failToPrune(host, host.resolve("data/linked") + " shows");
         assertWhole(moved);
+
+        Files.delete(host.resolve("data/linked"));
+        backUp(host, "--keep=1", "--full");
         assertThat(dataOf(last)).doesNotExist();
     }
 
@@ -215,12 +217,12 @@ class BackupSeriesTest extends LedgerCluster {
         backUp(guest);
         Path renamed = Files.move(guest, folder.resolve("borrower-2026"));
         copy(renamed.resolve(first.getFileName()), first);
-        backUp(host, "--keep=1", "--full");
+        failToPrune(host, "another destination");
         assertWhole(renamed);
 
         Path alone = folder.resolve("lender-copy");
         copy(host, alone);
-        backUp(alone);
+        backUp(alone, "--keep=1", "--full");
         assertThat(dataOf(alone.resolve(first.getFileName())))
                 .as("what a copy of the data folder does not need")
                 .doesNotExist();
@@ -292,6 +294,7 @@ class BackupSeriesTest extends LedgerCluster {
         assertThatIOException().isThrownBy(() -> Backups.mainJob(place)).withMessageContaining(second.toString());
         backUp(place, "--full");
         Files.move(away, folder.resolve("mounted"));
+        backUp(place, "--keep=1", "--full");
         assertWhole(second);
     }
 

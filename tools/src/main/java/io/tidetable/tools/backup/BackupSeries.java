@@ -144,9 +144,10 @@ record BackupSeries(BackupStore store) {
                 .toList();
     }
 
-    boolean hasLinkedData() throws IOException {
+    /** See {@link DataSharers#sign}. */
+    Optional<String> signOfSharedData() throws IOException {
         Optional<Path> place = store.localPath();
-        return place.isPresent() && new DataSharers(place.get()).isLinked();
+        return place.isPresent() ? new DataSharers(place.get()).sign() : Optional.empty();
     }
 
     boolean hasData() throws IOException {
@@ -164,12 +165,6 @@ record BackupSeries(BackupStore store) {
         List<String> files = FinishedBackup.read(store.folder(backup)).dataFiles();
         for (String file : files) if (store.has(file)) return true;
         return files.isEmpty();
-    }
-
-    /** The other places that have written backups to this one's data folder, and still use that. */
-    List<BackupStore> otherPlaces() throws IOException {
-        Optional<Path> place = store.localPath();
-        return place.isPresent() ? new DataSharers(place.get()).others() : List.of();
     }
 
     boolean isFinished(String name) throws IOException {

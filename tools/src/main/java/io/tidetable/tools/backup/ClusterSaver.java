@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -89,10 +90,22 @@ public record ClusterSaver(ClientOptions options, Crew crew) {
                 name, top.map().cluster(), manifest, manifests, bytes(parts, isOwn), bytes(parts, isOwn.negate()));
     }
 
-    /** Keeps that many of the place's newest backups. The given one is whole whatever happens here, so a failure is only remarked on. */
-    public void prune(Result newest, int keep) {
+    /**
+     * Keeps that many of the place's newest backups, or all. The given one is whole whatever happens here, so a failure that the next
+     * run may not meet is only remarked on.
+     *
+     * @throws IllegalStateException if a number is given, and no run can delete anything in this place
+     */
+    public void prune(Result newest, OptionalInt keep) {
+        var series = new BackupSeries(crew.store());
         try {
-            new Pruner(new BackupSeries(crew.store()), newest.cluster, keep).pruneAfter(newest.name);
+            Optional<String> shared = series.signOfSharedData();
+            if (shared.isEmpty())
+                new Pruner(series, newest.cluster, keep.orElse(Integer.MAX_VALUE)).pruneAfter(newest.name);
+            else if (keep.isEmpty()) crew.remark().accept("no run deletes leftovers here: " + shared.get());
+            else
+                throw new IllegalStateException("the backup " + crew.store().describe(newest.name)
+                        + " is complete, but --keep deletes nothing here: " + shared.get());
         } catch (IOException e) {
             crew.remark()
                     .accept("old backups and the files that no backup needs have not been deleted: "

@@ -5,19 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.storage.io.Presence;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Optional;
 import java.util.UUID;
 
 /**
- * The places that use one data folder through links. Each leaves its path in that folder before it writes a backup. A copy of a
- * place and its link has left no such note, and nor has a place under a new name. Those are found only if they lie beside this place.
+ * Tells whether other places may use a place's data folder. A link may have been copied to anywhere, so nobody can list those places.
+ * The place that holds the folder itself sees no link, so each place leaves a note there before it writes a backup.
  */
 record DataSharers(Path place) {
+    /** Starts the name of a note that holds a place's path. */
     private static final String NOTE = "place-";
 
     /** Says that some place has written to the folder through a link. It holds the folder's own path. */
@@ -35,48 +33,33 @@ record DataSharers(Path place) {
             data.write(LINKED, dataOf(place).toRealPath().toString().getBytes(UTF_8));
     }
 
-    /** Whether a link leads to the data folder, so that it may have users that cannot be found. A copy of such a folder has none. */
-    boolean isLinked() throws IOException {
-        if (Files.isSymbolicLink(dataOf(place))) return true;
-        BackupStore data = BackupStore.of(dataOf(place));
-        if (!data.has(LINKED)) return false;
-        Path linked = pathIn(data, LINKED);
-        return !Files.exists(linked) || Files.isSameFile(linked, dataOf(place));
-    }
-
-    private static Path pathIn(BackupStore data, String note) throws IOException {
-        return Path.of(new String(data.read(note), UTF_8).replace("\0", ""));
-    }
-
-    /** A note may have come along in a copy of the data folder, or have outlived its place. */
-    List<BackupStore> others() throws IOException {
-        BackupStore data = BackupStore.of(dataOf(place));
-        Set<Path> others = copiesBeside();
-        for (String file : data.list()) {
-            if (!isNote(file)) continue;
-            Path other = pathIn(data, file);
-            if (sharesDataWith(other)) others.add(other);
+    /** Why the data folder may have other users, and what to do about that. Empty if it is this place's alone. */
+    Optional<String> sign() throws IOException {
+        Path folder = dataOf(place);
+        if (Files.isSymbolicLink(folder)) return Optional.of(linkAt(folder));
+        BackupStore data = BackupStore.of(folder);
+        for (String entry : data.list()) {
+            Path file = folder.resolve(entry);
+            if (Files.isSymbolicLink(file)) return Optional.of(linkAt(file));
+            if (isNote(entry) && showsSharer(entry, data))
+                return Optional.of(file + " shows that another destination has used that folder. Give each destination"
+                        + " its own data, and then delete that file");
         }
-        return others.stream().map(BackupStore::of).toList();
+        return Optional.empty();
     }
 
-    /** Whatever cannot be looked into is passed over, since it may be anybody's. */
-    private Set<Path> copiesBeside() throws IOException {
-        Set<Path> copies = new TreeSet<>();
-        Path above = place.toRealPath().getParent();
-        if (above == null || !isLinked() || !Files.isReadable(above)) return copies;
-        try (DirectoryStream<Path> neighbours = Files.newDirectoryStream(above)) {
-            for (Path other : neighbours)
-                if (Files.isSymbolicLink(dataOf(other)) && Files.isDirectory(dataOf(other)) && sharesDataWith(other))
-                    copies.add(other);
-        }
-        return copies;
+    private static String linkAt(Path link) {
+        return link + " is a link, so a copy of this destination may need the same files. Copy the destination with"
+                + " cp -rL and go on in the copy. To use another disk, link the whole destination";
     }
 
-    private boolean sharesDataWith(Path other) throws IOException {
-        return Presence.attributes(dataOf(other)).isPresent()
-                && Files.isSameFile(dataOf(other), dataOf(place))
-                && !Files.isSameFile(other, place);
+    /** A note may have come along in a copy of the data folder. */
+    private boolean showsSharer(String note, BackupStore data) throws IOException {
+        Path named = Path.of(new String(data.read(note), UTF_8).replace("\0", ""));
+        if (note.equals(LINKED)) return !Files.exists(named) || Files.isSameFile(named, dataOf(place));
+        return Presence.attributes(dataOf(named)).isPresent()
+                && Files.isSameFile(dataOf(named), dataOf(place))
+                && !Files.isSameFile(named, place);
     }
 
     private static Path dataOf(Path place) {

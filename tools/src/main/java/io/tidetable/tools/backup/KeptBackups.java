@@ -12,7 +12,7 @@ import java.util.Set;
 
 /**
  * The finished backups that use a place's data folder, and that {@code --keep} leaves alone: those that someone has renamed,
- * linked to or moved into a subfolder, and those of other places.
+ * linked to or moved into a subfolder.
  */
 final class KeptBackups {
     /** Only root may look into it. */
@@ -20,9 +20,8 @@ final class KeptBackups {
 
     private final List<BackupStore> folders = new ArrayList<>();
 
-    KeptBackups(BackupStore place, List<BackupStore> otherPlaces) throws IOException {
+    KeptBackups(BackupStore place) throws IOException {
         for (String entry : place.list()) if (!BackupSeries.isName(nameOf(entry))) search(place, entry);
-        for (BackupStore other : otherPlaces) for (String entry : other.list()) search(other, entry);
     }
 
     List<String> dataFiles() throws IOException {
@@ -32,9 +31,11 @@ final class KeptBackups {
         return files;
     }
 
-    boolean hasLinkTo(BackupStore backup) throws IOException {
+    /** Whether the backup's folder is a link, or a link in the place leads to it. */
+    boolean isLinked(BackupStore backup) throws IOException {
         Optional<Path> path = backup.localPath();
         if (path.isEmpty()) return false;
+        if (Files.isSymbolicLink(path.get())) return true;
         for (BackupStore folder : folders)
             if (Files.isSameFile(folder.localPath().orElseThrow(), path.get())) return true;
         return false;
@@ -50,7 +51,7 @@ final class KeptBackups {
         else if (entry.endsWith("/") && !BackupSeries.isName(name)) {
             var below = new BackupSeries(folder);
             // Data behind a link may be this place's own.
-            Set<String> takenThere = below.hasLinkedData() ? Set.of() : below.namesWithData();
+            Set<String> takenThere = below.signOfSharedData().isPresent() ? Set.of() : below.namesWithData();
             for (String inner : folder.list()) if (!takenThere.contains(nameOf(inner))) search(folder, inner);
         }
     }

@@ -11,7 +11,8 @@ import tools.jackson.core.JacksonException;
 
 /**
  * Deletes a place's unfinished backups, all but the newest finished ones of one cluster, and the data that no backup needs any more.
- * It looks at every backup first, and deletes none if it cannot tell what one of them needs. For one use.
+ * It looks at every backup first, and deletes none if it cannot tell what one of them needs. For one use, on a place whose data
+ * folder no other place shares.
  */
 final class Pruner {
     private static final int DELETES_AT_ONCE = 16;
@@ -20,7 +21,6 @@ final class Pruner {
     private final BackupStore store;
     private final long cluster;
     private final Set<String> dropped = new HashSet<>();
-    private final Set<String> dataOfDropped = new HashSet<>();
     private final Set<String> needed = new HashSet<>();
     private int leftToKeep;
 
@@ -35,21 +35,15 @@ final class Pruner {
     void pruneAfter(String newest) throws IOException {
         NavigableSet<String> begun = series.begun();
         if (begun.higher(newest) != null) return;
-        List<BackupStore> others = series.otherPlaces();
-        var kept = new KeptBackups(store, others);
+        var kept = new KeptBackups(store);
         needed.addAll(kept.dataFiles());
-        // In a folder that other places may use, data that has no backup here is not known to be left over.
-        boolean mayBeShared = series.hasLinkedData() || !others.isEmpty();
-        NavigableSet<String> own = mayBeShared ? series.names().headSet(newest, true) : begun;
-        for (String name : own.reversed()) {
+        for (String name : begun.reversed()) {
             if (series.stopUnlessFinished(name)) dropped.add(name);
             else keepOrDrop(name, kept);
         }
 
         List<String> data = new ArrayList<>();
-        for (String name : begun)
-            for (String file : series.dataFiles(name))
-                if (!needed.contains(file) && (own.contains(name) || dataOfDropped.contains(file))) data.add(file);
+        for (String name : begun) for (String file : series.dataFiles(name)) if (!needed.contains(file)) data.add(file);
         // Manifests go first, so that no backup looks finished without its data.
         for (String name : dropped) store.delete(name + "/" + BackupManifest.FILE);
         Parallel.forEach(data, DELETES_AT_ONCE, store::delete);
@@ -66,10 +60,8 @@ final class Pruner {
             dropped.add(name);
             return;
         }
-        if (backup.isOf(cluster) && leftToKeep-- <= 0 && !kept.hasLinkTo(store.folder(name))) {
-            dropped.add(name);
-            dataOfDropped.addAll(backup.dataFiles());
-        } else needed.addAll(backup.dataFiles());
+        if (backup.isOf(cluster) && leftToKeep-- <= 0 && !kept.isLinked(store.folder(name))) dropped.add(name);
+        else needed.addAll(backup.dataFiles());
     }
 
     /** Damage does not make up a cluster's id, so an unchecked file is proof enough. */
