@@ -4,6 +4,7 @@ import json
 import math
 import threading
 import time
+import uuid
 from typing import Any
 
 from .clients import Client, row_path
@@ -161,7 +162,7 @@ class Operator(Client):
         problems = self._problems_once(is_far_enough, lambda: self._sacks - first < MOST_SACKS and self._send_sacks())
         made = self._sacks
         self._send_sacks()
-        self.run.await_("a read at the memory limit", lambda: "epoch" in self._call(f"ballast:{self.run.prefix}{first}")["answer"])
+        self.run.await_("a read at the memory limit", lambda: "epoch" in self._read(f"ballast:{self.run.prefix}{first}")["answer"])
         self._delete_sacks(first, made)
         self.run.await_("input, after deletes have freed memory", self._send_sacks)
         self._delete_sacks(made, self._sacks)
@@ -177,16 +178,19 @@ class Operator(Client):
     def _delete_sacks(self, first, end):
         node = self.any_node()
 
-        def delete(key):
+        def delete(key: str, once: str) -> bool:
             nonlocal node
-            deleted = self._call(key, '{"delete": true}', node)["status"] == OK
+            deleted = self.http.call(node, row_path(key), '{"delete": true}', 2.0, {"Idempotency-Key": once})["status"] == OK
             node = node if deleted else self.any_node()
             return deleted
 
-        all(self.run.await_("a delete at the memory limit", lambda: delete(f"ballast:{self.run.prefix}{n}")) for n in range(first, end))
+        for n in range(first, end):
+            key, once = f"ballast:{self.run.prefix}{n}", str(uuid.uuid4())
+            if not self.run.await_("a delete at the memory limit", lambda: delete(key, once)):
+                return
 
-    def _call(self, key, body=None, node=None):
-        return self.http.call(node or self.any_node(), row_path(key), body, 2.0)
+    def _read(self, key: str) -> dict[str, Any]:
+        return self.http.call(self.any_node(), row_path(key), timeout=2.0)
 
     def _epoch(self) -> int:
         """The newest that the controller has committed."""

@@ -4,13 +4,13 @@ Found by a model testing the clients.
 
 **Showed:** The first answer was lost, five events came, and the retry deleted them too.
 
-**Cause:** A node cannot tell a repeated request without a key from a second delete.
+**Cause:** A node cannot tell a repeated request without a key from a second delete. The node made up a key, but named it only in the answer, which is what was lost.
 
-**Fix:** None, so this is a known issue. The manual now asks for a key on every update that may be sent again.
+**Fix:** Every HTTP update needs an `Idempotency-Key`, as an add and a Redis update already did. The refusal shows a header that works. The port no longer makes up keys.
 
-Rejected: demanding a key, as for an add. 0.7.0's manual offers a delete without one, so moderation tools that follow it would stop deleting at the upgrade, also those that never retry. Taking an equal request within some time for a retry would drop a true second delete.
-Refusing only such a repeat fails for the same reason: a delete, five events and a second delete are the same bytes on the same connections as this bug, and the node's write of the lost answer succeeds. So a tool that deletes twice on purpose would fail now and then.
+0.8.0 rejected this fix, because moderation tools that send no key stop at the upgrade. That is a loud failure with a one-line remedy, and the bug was a silent one.
+Two other ideas fail. Taking an equal request within some time for a retry would drop a true second delete. Refusing such a repeat would fail a tool that deletes twice on purpose.
 
-**Cost:** None.
+**Cost:** An upgrade step. A `set` or `delete` now also takes a fingerprint's memory.
 
-**Test:** `HttpCallsTest.expectedToFailADeleteWithoutAKeyIsAppliedOnceIfItIsSentTwice`.
+**Test:** `HttpCallsTest.anUpdateWithoutAKeyIsRefusedWithAHeaderThatWorks` and `aDeleteThatIsSentTwiceLeavesWhatCameBetween`.

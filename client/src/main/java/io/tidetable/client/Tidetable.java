@@ -81,6 +81,7 @@ public interface Tidetable extends Operator {
     /**
      * Completes once no node gives an earlier epoch than that committed one, except marked stale. A server that waits for this
      * before it passes a read on keeps its callers' epochs from going backward, even if they have no token.
+     * It fails with a {@link RefusedException} if this client is closed first, and the read must then not be passed on.
      */
     CompletableFuture<Void> whenEverywhere(long epoch);
 

@@ -6,6 +6,7 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,6 +102,34 @@ class EpochSpreadTest {
         answer(question, 10);
         assertThat(synced).succeedsWithin(SOON).isEqualTo(10L);
         assertThat(pool.token()).isNotEqualTo(before);
+    }
+
+    @Test
+    void aClosedClientRevealsNothing() throws InterruptedException {
+        Session pool = client.session().forPool();
+        String before = pool.token();
+        CompletableFuture<Long> synced = pool.syncAsync();
+        answer(cluster.next(), 10);
+        cluster.next();
+        CompletableFuture<Void> waiting = client.whenEverywhere(10);
+
+        client.close();
+
+        for (CompletableFuture<?> wait : List.of(waiting, synced, client.whenEverywhere(11)))
+            assertThat(wait).failsWithin(SOON).withThrowableThat().withCauseInstanceOf(RefusedException.class);
+        assertThat(pool.token()).isEqualTo(before);
+    }
+
+    @Test
+    void aVerdictWhoseEpochIsNeverRevealedIsAnUnknownOutcomeAndNoRefusal() throws InterruptedException {
+        Update update = Update.of(FakeCluster.keyIn(0)).add("count", 1);
+        CompletableFuture<Saved> verdict = client.session().forPool().updateAsync(update);
+        cluster.next().reply(id -> new Reply.Judged(id, true, 10, 10, 0, 120, 0));
+        cluster.next();
+
+        client.close();
+
+        assertThat(verdict).failsWithin(SOON).withThrowableThat().withCauseInstanceOf(OutcomeUnknownException.class);
     }
 
     private static long epochOf(FakeCluster.Got got) {

@@ -90,9 +90,10 @@ class AccountsTest {
             assertThat(gateway.get("/metrics").header("WWW-Authenticate")).startsWith("Basic");
             assertThat(gateway.get(row, basic("reader", moderator)).status()).isEqualTo(401);
             assertThat(gateway.get(row, basic("reader", reader)).status()).isEqualTo(404);
-            assertThat(gateway.post(row, delete, basic("reader", reader)).status())
+            assertThat(gateway.update(row, delete, basic("reader", reader)).status())
                     .isEqualTo(403);
-            assertThat(gateway.post(row, delete, basic("moderator", moderator)).status())
+            assertThat(gateway.update(row, delete, basic("moderator", moderator))
+                            .status())
                     .isEqualTo(200);
 
             assertThat(updaters(gateway)).containsExactly("moderator");

@@ -51,8 +51,9 @@ class AnyRequestTest {
                 List.of("/v1/sources/events/events?stream=s&offset=0", "{\"viewer\": \"a\", \"views\": 1}\n{}"));
         return valid.flatMap(parts -> Combinators.combine(
                         Arbitraries.oneOf(Arbitraries.just(parts.get(0)), damaged(parts.get(0))), damaged(parts.get(1)))
-                .as((target, body) -> "POST " + target.replace("\n", "") + " HTTP/1.1\r\nContent-Length: "
-                        + body.getBytes(StandardCharsets.UTF_8).length + "\r\n\r\n" + body));
+                .as((target, body) ->
+                        "POST " + target.replace("\n", "") + " HTTP/1.1\r\nIdempotency-Key: k\r\nContent-Length: "
+                                + body.getBytes(StandardCharsets.UTF_8).length + "\r\n\r\n" + body));
     }
 
     @Provide

@@ -58,7 +58,7 @@ class ChosenFieldsTest {
             assertThat(gateway.post("/v1/read", keys.formatted(wrong).replace('\'', '"'))
                             .status())
                     .isEqualTo(400);
-        assertThat(gateway.post(ROW + "?fields=views", "{\"delete\": true}").status())
+        assertThat(gateway.update(ROW + "?fields=views", "{\"delete\": true}").status())
                 .isEqualTo(400);
     }
 

@@ -5,6 +5,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidetable.client.TimedKey;
 import io.tidetable.gateway.http.PostedBatches;
 import io.tidetable.gateway.limits.Budgets;
 import io.tidetable.gateway.limits.GatewayLimits;
@@ -25,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -89,6 +91,15 @@ public final class TestGateway implements AutoCloseable {
 
     public Reply post(String path, String body, String... headers) {
         return send("POST", path, body, headers);
+    }
+
+    /** A post under a new idempotency key. */
+    public Reply update(String path, String body, String... headers) {
+        return post(
+                path,
+                body,
+                Stream.concat(Stream.of("Idempotency-Key", TimedKey.next()), Stream.of(headers))
+                        .toArray(String[]::new));
     }
 
     public Reply send(String method, String path, String body, String... headers) {

@@ -104,7 +104,7 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
     CompletableFuture<Response> update(Tidetable client, Exchange request, RowKey key) {
         Session session = request.openSession(client);
         return work.runIf(request.hasLargeBody(), () -> UpdateJson.parse(key, request.takeBody()))
-                .thenCompose(update -> request.withIdempotencyKey(update, client))
+                .thenApply(request::withIdempotencyKey)
                 .thenCompose(session::updateAsync)
                 .thenApply(saved -> {
                     // The session has followed the table if that has just moved to another job.

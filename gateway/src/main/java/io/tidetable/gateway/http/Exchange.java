@@ -63,7 +63,6 @@ final class Exchange implements Call {
     private @Nullable Login login;
     private @Nullable RuntimeException refusal;
     private @Nullable Session session;
-    private @Nullable String madeUpKey;
 
     /** The table whose job serves the request, or empty. Null until it is needed. */
     private @Nullable String subject;
@@ -185,25 +184,17 @@ final class Exchange implements Call {
         return opened;
     }
 
-    /**
-     * The update with the caller's key. Without one, an update that only sets or deletes gets a made-up key, which the answer names.
-     * An add is refused, since no generic retry sends that key back.
-     */
-    CompletableFuture<Update> withIdempotencyKey(Update update, Tidetable client) {
+    /** The update with the caller's key. Without a key, a retry could not be told from a second update. */
+    Update withIdempotencyKey(Update update) {
         List<String> keys = head.headers().getAll(IDEMPOTENCY_KEY);
         if (keys.size() > 1) throw Failure.Kind.INVALID.because("send one Idempotency-Key header, not several");
-        if (!keys.isEmpty())
-            return CompletableFuture.completedFuture(
-                    update.withKey(keys.getFirst().getBytes(StandardCharsets.ISO_8859_1)));
-        if (update.adds())
+        if (keys.isEmpty())
             throw Failure.Kind.KEY_REQUIRED.because(
-                    "an add needs an Idempotency-Key header, or a retry would add again."
-                            + " Make a new key for each update, and send the same one with its retries, as in: -H 'Idempotency-Key: "
-                            + TimedKey.next() + "'");
-        return client.newKey().thenApply(key -> {
-            madeUpKey = key.toString();
-            return update.withKey(madeUpKey);
-        });
+                    "an update needs an Idempotency-Key header, or a retry would apply it again."
+                            + " Make a new key for each update, and send the same one with its retries."
+                            + " Any unique text will do, such as the output of uuidgen, and a UUID of version 7 is best,"
+                            + " as in: -H 'Idempotency-Key: " + TimedKey.next() + "'");
+        return update.withKey(keys.getFirst().getBytes(StandardCharsets.ISO_8859_1));
     }
 
     @Override
@@ -321,7 +312,6 @@ final class Exchange implements Call {
         // A failure adds nothing to what the caller has seen, so its own tokens stay good.
         String token = session == null || (response.isFailure() && !tokens().isEmpty()) ? tokens() : session.token();
         if (!token.isEmpty()) headers.echo(SESSION, token);
-        if (madeUpKey != null) headers.add(IDEMPOTENCY_KEY, madeUpKey);
         if (response.status() == Failure.Kind.METHOD_NOT_ALLOWED.status())
             headers.add(HttpHeaderNames.ALLOW, Router.allowed(head.uri()));
         if (!keepAlive) headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);

@@ -17,7 +17,7 @@ class DashboardTest {
     void showsTheClusterWithUsersTextAsTextAndKeepsOtherPagesOut() throws Exception {
         try (TestGateway gateway = new TestGateway()) {
             gateway.node.status = Statuses.of(gateway.node.address(), List.of(MARKUP), MARKUP);
-            gateway.post(
+            gateway.update(
                     "/v1/tables/viewers/rows/%3Cimg%20src=x%20onerror=alert(1)%3E",
                     "{\"set\": {\"views\": 9007199254740993, \"note\": \"" + MARKUP + "\"}}");
 

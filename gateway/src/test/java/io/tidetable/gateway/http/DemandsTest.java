@@ -25,7 +25,7 @@ class DemandsTest {
             strings = {"If-Match", "If-None-Match", "If-Unmodified-Since", "Content-Range", "X-HTTP-Method-Override"})
     void aWriteWithAHeaderThatWouldGoUnheededIsRefused(String header) {
         for (TestGateway.Reply reply : List.of(
-                gateway.post(ROW, BAN, header, "*"),
+                gateway.update(ROW, BAN, header, "*"),
                 gateway.post("/v1/sources/events/events?stream=s&offset=0", "{}", header, "*"))) {
             assertThat(reply.status()).isEqualTo(400);
             assertThat(reply.body()).containsIgnoringCase(header);
@@ -36,13 +36,13 @@ class DemandsTest {
 
     @Test
     void anUpdateWithAQueryIsRefused() {
-        assertThat(gateway.post(ROW + "?if=banned:false", BAN).status()).isEqualTo(400);
+        assertThat(gateway.update(ROW + "?if=banned:false", BAN).status()).isEqualTo(400);
         assertThat(gateway.node.received(Request.Update.class)).isEmpty();
     }
 
     @Test
     void aReadThatOffersItsCacheGetsTheWholeRow() {
-        gateway.post(ROW, BAN);
+        gateway.update(ROW, BAN);
 
         assertThat(gateway.get(ROW, "If-None-Match", "\"1\"")
                         .json()

@@ -1,7 +1,6 @@
 package io.tidetable.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.gateway.TestGateway;
 import io.tidetable.wire.Reply;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class HttpCallsTest {
@@ -103,23 +103,20 @@ class HttpCallsTest {
         assertThat(gateway.get(ROW + "a").json().at("/row/views").asInt()).isEqualTo(1);
     }
 
-    @Test
-    void aSetWithoutAKeyGetsAFreshOneThatItCanBeRetriedWith() {
-        String ban = "{\"set\": {\"banned\": true}}";
-        var first = gateway.post(ROW + "a", ban);
-        var second = gateway.post(ROW + "a", ban);
-
-        assertThat(second.body()).isNotEqualTo(first.body());
-        assertThat(gateway.post(ROW + "a", ban, KEY, second.header(KEY)).body()).isEqualTo(second.body());
-    }
-
-    @Test
-    void anAddWithoutAKeyIsRefusedWithAHeaderThatWorks() {
-        var refused = gateway.post(ROW + "a", "{\"set\": {\"banned\": true}, \"add\": {\"views\": 1}}");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"set\": {\"banned\": true}}",
+                "{\"add\": {\"views\": 1}}",
+                "{\"delete\": true}",
+                "{\"if\": {\"banned\": false}, \"set\": {\"banned\": true}}"
+            })
+    void anUpdateWithoutAKeyIsRefusedWithAHeaderThatWorks(String update) {
+        var refused = gateway.post(ROW + "a", update);
 
         assertThat(refused.status()).isEqualTo(400);
         assertThat(refused.json().get("error").asString()).isEqualTo("key_required");
-        assertThat(gateway.get(ROW + "a").status()).isEqualTo(404);
+        assertThat(gateway.node.received(Request.Update.class)).isEmpty();
         String shown = refused.json().get("message").asString().replaceAll(".*-H 'Idempotency-Key: (.*)'", "$1");
         assertThat(UUID.fromString(shown).version()).isEqualTo(7);
         assertThat(gateway.post(ROW + "a", ADD_ONE, KEY, shown).status()).isEqualTo(200);
@@ -214,7 +211,7 @@ class HttpCallsTest {
             POST   | /v1/sources/events/events?stream=s&offset=0  | {"views": true} | 400 | line 1
             """)
     void badInputNamesItsCauseAndWritesNothing(String method, String path, String body, int status, String cause) {
-        var reply = gateway.send(method, path, body);
+        var reply = gateway.send(method, path, body, KEY, "k");
 
         assertThat(reply.status()).isEqualTo(status);
         assertThat(reply.json().get("message").asString()).contains(cause);
@@ -242,7 +239,8 @@ class HttpCallsTest {
     void aChunkedBodyFollowsAContinue() throws IOException {
         String replies = TestGateway.talk(
                 gateway.httpPort(),
-                "POST " + ROW + "a HTTP/1.1\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n"
+                "POST " + ROW
+                        + "a HTTP/1.1\r\nIdempotency-Key: k\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n"
                         + "9\r\n{\"delete\"\r\n6\r\n:true}\r\n0\r\n\r\n");
 
         assertThat(replies).startsWith("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK");
@@ -257,15 +255,14 @@ class HttpCallsTest {
         assertThat(gateway.get("/healthz").status()).isEqualTo(200);
     }
 
-    /** Shows an open bug: no node can tell this retry from a second delete. */
     @Test
-    void expectedToFailADeleteWithoutAKeyIsAppliedOnceIfItIsSentTwice() {
-        String row = "/v1/tables/viewers/rows/retried";
-        gateway.post(row, "{\"delete\": true}");
-        gateway.post(row, "{\"set\": {\"views\": 5}}");
+    void aDeleteThatIsSentTwiceLeavesWhatCameBetween() {
+        String row = ROW + "retried";
+        gateway.post(row, "{\"delete\": true}", KEY, "k");
+        gateway.update(row, "{\"set\": {\"views\": 5}}");
+        gateway.post(row, "{\"delete\": true}", KEY, "k");
         gateway.post(row, "{\"delete\": true}");
 
-        assertThatThrownBy(() -> assertThat(gateway.get(row).status()).isEqualTo(200))
-                .isInstanceOf(AssertionError.class);
+        assertThat(gateway.get(row).status()).isEqualTo(200);
     }
 }

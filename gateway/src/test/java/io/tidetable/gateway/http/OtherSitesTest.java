@@ -34,7 +34,7 @@ class OtherSitesTest {
     void onlyTheUserAndTheDashboardMayWrite(String host, String header, int status) throws IOException {
         String reply = TestGateway.talk(
                 gateway.httpPort(),
-                "POST /v1/tables/viewers/rows/a HTTP/1.1\r\nHost: %s\r\n%s\r\nContent-Length: 15\r\n\r\n{\"delete\":true}"
+                "POST /v1/tables/viewers/rows/a HTTP/1.1\r\nHost: %s\r\n%s\r\nIdempotency-Key: k\r\nContent-Length: 15\r\n\r\n{\"delete\":true}"
                         .formatted(host, header));
 
         assertThat(reply).startsWith("HTTP/1.1 " + status).doesNotContainIgnoringCase("access-control");

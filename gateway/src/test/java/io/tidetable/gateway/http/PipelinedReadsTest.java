@@ -56,7 +56,7 @@ class PipelinedReadsTest {
     @Test
     void aReadThatRepeatsTheUpdatesTokenWaitsEvenIfItArrivesAfterTheAnswer() {
         String token = gateway.get("/v1/tables/viewers/rows/bob").header("Tidetable-Session");
-        gateway.post(ANN, BAN, "Tidetable-Session", token);
+        gateway.update(ANN, BAN, "Tidetable-Session", token);
         gateway.get(ANN, "Tidetable-Session", token);
 
         assertThat(leastEpochs("ann")).containsOnly(STAMP);
@@ -64,7 +64,7 @@ class PipelinedReadsTest {
 
     @Test
     void aProxysNextClientWaitsForNothing() {
-        gateway.post(
+        gateway.update(
                 ANN,
                 BAN,
                 "Tidetable-Session",
@@ -76,7 +76,7 @@ class PipelinedReadsTest {
 
     @Test
     void norDoesOneWithoutATokenThatTheProxyNames() {
-        gateway.post(ANN, BAN, "X-Forwarded-For", "192.0.2.1");
+        gateway.update(ANN, BAN, "X-Forwarded-For", "192.0.2.1");
         gateway.get(ANN, "X-Forwarded-For", "192.0.2.2");
 
         assertThat(leastEpochs("ann")).containsOnly(0L);
@@ -84,7 +84,7 @@ class PipelinedReadsTest {
 
     @Test
     void aReadWithoutATokenWaitsEvenIfItArrivesAfterTheAnswer() {
-        gateway.post(ANN, BAN);
+        gateway.update(ANN, BAN);
         gateway.get(ANN);
 
         assertThat(leastEpochs("ann")).containsOnly(STAMP);
@@ -102,6 +102,7 @@ class PipelinedReadsTest {
     }
 
     private static String post(String target, String body) {
-        return "POST %s HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s".formatted(target, body.length(), body);
+        return "POST %s HTTP/1.1\r\nIdempotency-Key: k\r\nContent-Length: %d\r\n\r\n%s"
+                .formatted(target, body.length(), body);
     }
 }

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WaitingPostsTest {
     private static final String READ = "GET /v1/tables/viewers/rows/a HTTP/1.1\r\n\r\n";
     private static final String UPDATE =
-            "POST /v1/tables/viewers/rows/a HTTP/1.1\r\nContent-Length: 15\r\n\r\n{\"delete\":true}";
+            "POST /v1/tables/viewers/rows/a HTTP/1.1\r\nIdempotency-Key: k\r\nContent-Length: 15\r\n\r\n{\"delete\":true}";
 
     @AutoClose
     private final TestGateway gateway = new TestGateway();

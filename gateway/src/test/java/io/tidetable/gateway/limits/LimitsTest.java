@@ -77,7 +77,7 @@ class LimitsTest {
     @Test
     void headersNestingAndKeysHaveLimits() throws IOException {
         assertThat(gateway.get("/healthz", "X", "x".repeat(20_000)).status()).isEqualTo(413);
-        assertThat(gateway.post(ROW, "{\"set\": {\"model\": " + "[".repeat(100_000))
+        assertThat(gateway.update(ROW, "{\"set\": {\"model\": " + "[".repeat(100_000))
                         .body())
                 .contains("nesting");
         assertThat(gateway.post("/v1/read", keys(10_001)).body()).contains("at most 10000 keys");
@@ -98,7 +98,7 @@ class LimitsTest {
                 .isEqualTo("busy");
         assertThat(TestGateway.talk(gateway.respPort(), resp("ECHO", "x".repeat(100_000))))
                 .startsWith("-OVERLOADED");
-        assertThat(gateway.post(ROW, "{\"delete\": true}").status()).isEqualTo(200);
+        assertThat(gateway.update(ROW, "{\"delete\": true}").status()).isEqualTo(200);
     }
 
     @Test
@@ -142,7 +142,8 @@ class LimitsTest {
     @Test
     void aFullBudgetForLargeRepliesRefusesThemOnEveryConnectionButNotSmallOnes() throws IOException {
         String note = "x".repeat(2 * GatewayLimits.SMALL_REPLY_BYTES);
-        assertThat(gateway.post(ROW, "{\"set\": {\"note\": \"" + note + "\"}}").status())
+        assertThat(gateway.update(ROW, "{\"set\": {\"note\": \"" + note + "\"}}")
+                        .status())
                 .isEqualTo(200);
         Budget budget = gateway.budgets().largeReplies();
         assertThat(budget.tryTake(GatewayLimits.LARGE_REPLY_BYTES)).isTrue();
@@ -161,7 +162,7 @@ class LimitsTest {
 
     @Test
     void aReadThatIsTooLargeIsRefusedBeforeMostOfItsRowsAreFetched() throws IOException {
-        assertThat(gateway.post(ROW, "{\"set\": {\"note\": \"" + "x".repeat(200_000) + "\"}}")
+        assertThat(gateway.update(ROW, "{\"set\": {\"note\": \"" + "x".repeat(200_000) + "\"}}")
                         .status())
                 .isEqualTo(200);
         String[] command = Stream.concat(Stream.of("TT.GET"), Collections.nCopies(1000, "viewers:a").stream())
@@ -227,7 +228,7 @@ class LimitsTest {
 
     @Test
     void aClientThatNeverReadsStopsBeingServedAndHarmsNoOther() throws IOException {
-        gateway.post(ROW, "{\"set\": {\"note\": \"" + "x".repeat(50_000) + "\"}}");
+        gateway.update(ROW, "{\"set\": {\"note\": \"" + "x".repeat(50_000) + "\"}}");
 
         send(gateway.respPort(), "HGETALL viewers:a\r\n".repeat(3000));
         await().atMost(LONG).until(() -> gateway.gauge("unread.bytes") > 0 && gateway.gauge("requests.in.flight") == 0);
@@ -238,7 +239,7 @@ class LimitsTest {
 
     @Test
     void clientsThatNeverReadAreDisconnectedOnceTheirRepliesFillTheBudget() throws IOException {
-        gateway.post(ROW, "{\"set\": {\"note\": \"" + "x".repeat(400_000) + "\"}}");
+        gateway.update(ROW, "{\"set\": {\"note\": \"" + "x".repeat(400_000) + "\"}}");
 
         for (int i = 0; i < 4; i++) send(gateway.respPort(), "HGETALL viewers:a\r\n".repeat(200));
 

@@ -73,7 +73,7 @@ class WideReadsTest {
 
     @Test
     void rowsThatTurnOutWideAreReadOneAtATime() throws IOException {
-        gateway.post("/v1/tables/viewers/rows/a", "{\"set\": {\"note\": \"" + "x".repeat(100_000) + "\"}}");
+        gateway.update("/v1/tables/viewers/rows/a", "{\"set\": {\"note\": \"" + "x".repeat(100_000) + "\"}}");
         budget.take(GatewayLimits.WIDE_READS);
         holdReadsAfter(3);
 

@@ -272,7 +272,7 @@ class GatewayOnClusterTest {
         String imports = "/v1/sources/import:viewers/events?stream=lift&offset=0";
         String lift = "{\"key\": \"banned\", \"banned\": false}";
         String view = "{\"viewer\": \"fed\", \"video\": \"fed\", \"type\": \"view\"}";
-        json(call(0, VIEWERS + "banned", "{\"set\": {\"banned\": true}}"));
+        json(call(0, VIEWERS + "banned", "{\"set\": {\"banned\": true}}", KEY, "ban"));
 
         assertThat(List.of(
                         call(0, imports, lift, AUTHORIZATION, feeder),
@@ -327,8 +327,12 @@ class GatewayOnClusterTest {
     @Test
     void aMadeUpKeyIsRecognisedOnEveryPortOfItsOwnClusterOnly() {
         String oneStrike = "{\"set\": {\"strikes\": 1}}";
-        var first = call(0, VIEWERS + "dated", oneStrike);
-        String key = first.headers().firstValue(KEY).orElseThrow();
+        String key;
+        try (Tidetable client = Tidetable.connect(
+                ClientOptions.of(List.of(nodes.getFirst().address().toString())))) {
+            key = Futures.await(client.newKey()).toString();
+        }
+        var first = call(0, VIEWERS + "dated", oneStrike, KEY, key);
         call(0, VIEWERS + "dated", STRIKE, KEY, "later");
 
         assertThat(json(call(1, VIEWERS + "dated", oneStrike, KEY, key))).isEqualTo(json(first));

@@ -2,6 +2,7 @@ package io.tidetable.system.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.client.TimedKey;
 import io.tidetable.net.transport.Address;
 import io.tidetable.tools.cluster.LocalNode;
 import java.io.IOException;
@@ -139,8 +140,15 @@ final class HttpPort implements ReadPort {
     }
 
     private String request(String target, String body, String connection) {
-        return "%s %s HTTP/1.1\r\nConnection: %s\r\nTidetable-Session: %s\r\nContent-Length: %d\r\n\r\n%s"
-                .formatted(body.isEmpty() ? "GET" : "POST", target, connection, token, body.length(), body);
+        return "%s %s HTTP/1.1\r\nConnection: %s\r\nTidetable-Session: %s\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s"
+                .formatted(
+                        body.isEmpty() ? "GET" : "POST",
+                        target,
+                        connection,
+                        token,
+                        TimedKey.next(),
+                        body.length(),
+                        body);
     }
 
     /** Returns the last answer. The JDK's client cannot pipeline requests. */

@@ -9,6 +9,7 @@ import io.tidetable.client.OutputCursor;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.TimedKey;
 import io.tidetable.client.Update;
 import io.tidetable.net.auth.AccountsFile;
 import io.tidetable.net.auth.Grant;
@@ -439,7 +440,8 @@ class SeveralJobsTest {
         var request = HttpRequest.newBuilder(URI.create(
                 "http://" + teams.cluster().nodes().get(node).address().http() + target));
         if (headers.length > 0) request.headers(headers);
-        if (!body.isEmpty()) request.POST(HttpRequest.BodyPublishers.ofString(body));
+        if (!body.isEmpty())
+            request.header("Idempotency-Key", TimedKey.next()).POST(HttpRequest.BodyPublishers.ofString(body));
         return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
     }
 }

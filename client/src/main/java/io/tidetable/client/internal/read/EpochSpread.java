@@ -41,12 +41,13 @@ public final class EpochSpread {
         this.dispatcher = dispatcher;
     }
 
-    /** Never fails. */
+    /** Fails only once the client is closed, since it then learns of no further epoch. */
     public CompletableFuture<Void> await(long epoch) {
         return epoch <= revealed && epoch <= wanted ? DONE : startWaiting(epoch);
     }
 
     private synchronized CompletableFuture<Void> startWaiting(long epoch) {
+        if (epoch > revealed && dispatcher.closed()) return CompletableFuture.failedFuture(dispatcher.closedRefusal());
         wanted = Math.max(wanted, epoch);
         CompletableFuture<Void> everywhere = epoch <= revealed
                 ? DONE
@@ -80,7 +81,7 @@ public final class EpochSpread {
         if (answer != null) {
             revealIn(answer.epoch(), answer.revealedInNanos());
             ask();
-        } else if (dispatcher.closed()) reveal(Long.MAX_VALUE);
+        } else if (dispatcher.closed()) failAwaited();
         else if (anyAwaited) {
             var unused = dispatcher.loop().schedule(this::ask, RETRY_MILLIS, TimeUnit.MILLISECONDS);
         }
@@ -102,6 +103,15 @@ public final class EpochSpread {
             awaited.headMap(revealed, true).clear();
         }
         due.forEach(waiting -> waiting.complete(null));
+    }
+
+    private void failAwaited() {
+        List<CompletableFuture<Void>> failed;
+        synchronized (this) {
+            failed = List.copyOf(awaited.values());
+            awaited.clear();
+        }
+        failed.forEach(waiting -> waiting.completeExceptionally(dispatcher.closedRefusal()));
     }
 
     private Duration patience() {

@@ -1,5 +1,6 @@
 package io.tidetable.client.internal.update;
 
+import io.tidetable.client.Futures;
 import io.tidetable.client.Listing;
 import io.tidetable.client.MultiReadResult;
 import io.tidetable.client.Query;
@@ -200,8 +201,12 @@ final class CallsInJob {
         };
         CompletableFuture<Saved> answer = dispatcher.submit(call, deadline.left(), begin(async));
         if (!options.pooled()) return answer;
+        // A verdict tells of its epoch, so it waits for that to be revealed. The update was logged, and no refusal may
+        // deny it.
         return answer.handle((saved, failure) -> call)
-                .thenCompose(ended -> ended.moved)
+                .thenCompose(ended -> ended.moved.exceptionally(closed -> {
+                    throw ended.unknown(String.valueOf(Futures.cause(closed).getMessage()));
+                }))
                 .thenCompose(done -> answer);
     }
 
