@@ -31,6 +31,7 @@ import io.tidetable.cli.node.FoundCommand;
 import io.tidetable.cli.node.JobProcessCommand;
 import io.tidetable.cli.node.NodeCommand;
 import io.tidetable.cli.node.SecretsCommand;
+import io.tidetable.node.NativeFolder;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -88,12 +89,18 @@ public final class Main {
             ScenarioCommand.class,
             CommandLine.HelpCommand.class);
 
+    /** They may unpack a backup's files with a native library, and have no data folder. */
+    private static final List<Class<?>> READ_BACKUPS =
+            List.of(BackupCommand.class, RestoreCommand.class, ExtractCommand.class);
+
     public static void main(String[] args) {
         // Reading every command's options takes a good part of the time that most commands need.
         List<Class<?>> named = COMMANDS.stream()
                 .filter(command ->
                         args.length > 0 && nameOf(command).equals(args[0]) && command != CommandLine.HelpCommand.class)
                 .toList();
+        if (named.stream().anyMatch(READ_BACKUPS::contains))
+            NativeFolder.choose(Path.of(System.getProperty("user.home"), ".cache", "tidetable"));
         System.exit(commandLine(named.isEmpty() ? COMMANDS : named).execute(args));
     }
 

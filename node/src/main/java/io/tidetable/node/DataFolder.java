@@ -65,6 +65,13 @@ public record DataFolder(Path root, boolean mayBeInMemory) {
         return root.resolve("spill");
     }
 
+    /** As {@link NativeFolder#choose}, with a spare folder in this one. */
+    public void chooseNativeFolder() throws IOException {
+        Path spare = root.resolve("native");
+        NativeFolder.clear(spare);
+        NativeFolder.choose(spare);
+    }
+
     Path stopwatch() {
         return root.resolve("stopwatch");
     }

@@ -46,6 +46,7 @@ public final class NodeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         NodeSettings settings = NodeSettings.of(file, Settings.ofFlags(command, "flags"));
+        settings.dataFolder().chooseNativeFolder();
         return serve(new Server(settings.config(), settings.asParent()), settings.shared.handoverLimit);
     }
 

@@ -131,7 +131,7 @@ final class NodeSettings {
         String name = name("id", required("id", id));
         Address bound = Address.parse(bind);
         if (!(weight >= 0.01 && weight <= 1000)) throw new IllegalArgumentException("weight must be from 0.01 to 1000");
-        DataFolder folder = new DataFolder(required("data", data), dataInMemory);
+        DataFolder folder = dataFolder();
         return new ServerConfig(
                 name,
                 folder,
@@ -163,6 +163,10 @@ final class NodeSettings {
             throw new IllegalArgumentException(
                     "others cannot reach " + address + ": set advertise to this machine's name");
         return address;
+    }
+
+    DataFolder dataFolder() {
+        return new DataFolder(required("data", data), dataInMemory);
     }
 
     SecretsFolder secretsFolder() {

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * of a job has a loader of its own. So each loader gets a temporary copy of the file.
  */
 public final class NativeLibraries {
+    /** The system property that names the folder for the copies, if that is not the temporary folder. */
+    public static final String FOLDER_PROPERTY = "tidetable.native.folder";
+
     private static final Cleaner CLEANER = Cleaner.create();
 
     private final Map<Path, Path> copies = new HashMap<>();
@@ -53,7 +56,8 @@ public final class NativeLibraries {
             // The libraries that it needs may be named relative to its own folder. Once they are loaded, the copy finds
             // them.
             SymbolLookup.libraryLookup(original, Arena.global());
-            Path copy = Files.createTempFile("tidetable-", "-" + original.getFileName());
+            Path folder = Path.of(System.getProperty(FOLDER_PROPERTY, System.getProperty("java.io.tmpdir")));
+            Path copy = Files.createTempFile(folder, "tidetable-", "-" + original.getFileName());
             File file = copy.toFile();
             file.deleteOnExit();
             CLEANER.register(this, file::delete);

@@ -1,5 +1,6 @@
 package io.tidetable.node.jobs;
 
+import io.tidetable.node.NativeFolder;
 import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ final class JavaCommand {
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(NOT_INHERITED.asMatchPredicate().negate())
                 .forEach(command::add);
+        command.addAll(NativeFolder.options());
         command.add("-Xmx" + (Math.min(memoryBytes / 2, Runtime.getRuntime().maxMemory()) >> 20) + "m");
         command.addAll(arguments);
         var builder = new ProcessBuilder(command);

@@ -14,6 +14,7 @@ import io.tidetable.wire.Request;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.view.Problem;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A node's own process. It runs the job main and the gateway of all jobs, and keeps a child for each named job. */
@@ -69,9 +70,12 @@ public final class ParentRole implements ProcessRole {
 
     @Override
     public Reply answer(Request.ForProcess request) {
-        if (!SocketHandoff.isPossible())
-            return new Reply.Refused(request.id(), Refusal.INVALID, "named jobs need nodes that run on Linux");
-
+        Optional<String> obstacle = SocketHandoff.obstacle();
+        if (obstacle.isPresent())
+            return new Reply.Refused(
+                    request.id(),
+                    Refusal.INVALID,
+                    "node %s cannot run named jobs: %s".formatted(node.id(), obstacle.get()));
         if (request instanceof Request.CheckJob check) return check(check);
         return new Reply.Room(
                 request.id(),

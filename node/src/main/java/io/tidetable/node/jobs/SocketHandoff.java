@@ -18,7 +18,9 @@ import io.netty.channel.unix.DomainSocketReadMode;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.channel.unix.UnixChannelOption;
+import io.tidetable.node.NativeFolder;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 
@@ -37,8 +39,13 @@ public final class SocketHandoff {
 
     private SocketHandoff() {}
 
-    static boolean isPossible() {
-        return Epoll.isAvailable();
+    static Optional<String> obstacle() {
+        if (Epoll.isAvailable()) return Optional.empty();
+        return Optional.of(
+                System.getProperty("os.name").equals("Linux")
+                        ? "it could not load Netty's native library (%s). %s"
+                                .formatted(Epoll.unavailabilityCause(), NativeFolder.advice())
+                        : "they need Linux");
     }
 
     /** In the node. Its own copy of the socket is closed in any case, so a client whose job is down is hung up on. */

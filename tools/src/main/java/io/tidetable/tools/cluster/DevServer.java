@@ -65,6 +65,7 @@ public final class DevServer implements AutoCloseable {
                 && (data.isUsed() || folder.isUsed() || folder.secrets().exists()))
             throw new IOException(dir
                     + " belongs to a real cluster, and a development server keeps only one copy: name another folder");
+        data.chooseNativeFolder();
         SharedSettings shared = Settings.over(settings, DEFAULTS).applyTo(new SharedSettings(), "the settings");
         boolean used = data.isUsed();
         NodeConfig.Founding founding =
