@@ -9,9 +9,8 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoUnit;
-import java.util.Collections;
-import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -39,12 +38,7 @@ public final class Times {
     }
 
     static long parse(Catalog.Field field, String text) {
-        List<String> words = WORD_BREAK
-                .splitAsStream(field.name())
-                .map(word -> word.toLowerCase(Locale.ROOT))
-                .toList();
-        if (Collections.disjoint(words, TIME_WORDS))
-            throw refusal(field, text, "its name does not say that it is a time");
+        if (!isTime(field.name())) throw refusal(field, text, "its name does not say that it is a time");
         ChronoUnit unit = unitOf(field.name());
         try {
             Instant time =
@@ -57,13 +51,28 @@ public final class Times {
         }
     }
 
+    /** Whether the field's name has a word such as "at" or "time". */
+    public static boolean isTime(String field) {
+        return WORD_BREAK.splitAsStream(field).anyMatch(word -> TIME_WORDS.contains(word.toLowerCase(Locale.ROOT)));
+    }
+
+    /** Whether the field's name ends in a unit, such as "ms". */
+    public static boolean namesUnit(String field) {
+        return namedUnit(field).isPresent();
+    }
+
     public static ChronoUnit unitOf(String field) {
+        return namedUnit(field).orElse(ChronoUnit.MILLIS);
+    }
+
+    private static Optional<ChronoUnit> namedUnit(String field) {
         String[] words = WORD_BREAK.split(field, -1);
         return switch (words[words.length - 1].toLowerCase(Locale.ROOT)) {
-            case "s", "sec", "secs", "seconds" -> ChronoUnit.SECONDS;
-            case "us", "micros" -> ChronoUnit.MICROS;
-            case "ns", "nanos" -> ChronoUnit.NANOS;
-            default -> ChronoUnit.MILLIS;
+            case "s", "sec", "secs", "seconds" -> Optional.of(ChronoUnit.SECONDS);
+            case "ms", "millis" -> Optional.of(ChronoUnit.MILLIS);
+            case "us", "micros" -> Optional.of(ChronoUnit.MICROS);
+            case "ns", "nanos" -> Optional.of(ChronoUnit.NANOS);
+            default -> Optional.empty();
         };
     }
 

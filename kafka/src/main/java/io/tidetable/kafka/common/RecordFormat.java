@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * @param dropped the names of the fields that the source keeps, though the job no longer declares them
  * @param parts the fields that do not come from the value
  * @param envelope the path of the object in the value that holds the other fields, with a dot after it; or empty
- * @param registry empty unless the values are Avro or Protobuf
+ * @param registry always present if the values are Avro or Protobuf
  */
 public record RecordFormat(
         Catalog.Source source,
@@ -75,11 +75,11 @@ public record RecordFormat(
     /** The number of the field that takes the value as it is, or -1. */
     public int rawField() {
         int[] left = declaredInValue();
-        return registry.isEmpty()
-                        && left.length == 1
-                        && source.fields().get(left[0]).type() == FieldType.BYTES
-                ? left[0]
-                : -1;
+        return isJson() && left.length == 1 && source.fields().get(left[0]).type() == FieldType.BYTES ? left[0] : -1;
+    }
+
+    public boolean isJson() {
+        return registry.isEmpty() || registry.get().type() == RegistrySettings.SchemaType.JSON;
     }
 
     public boolean ignoresValue() {

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.config.AbstractConfig;
 
 /**
- * The schema registry of a source whose values are Avro or Protobuf.
+ * The schema registry of a source whose values are Avro or Protobuf, or JSON with a registered schema.
  *
  * @param urls of the registry's servers, with no slash at the end
  * @param login the setting that has the credentials, and those of the providers that may fill it in
@@ -26,17 +26,19 @@ public record RegistrySettings(SchemaType type, List<String> urls, Map<String, S
     /** Named as the registry names them. */
     public enum SchemaType {
         AVRO,
-        PROTOBUF
+        PROTOBUF,
+        JSON
     }
 
     /**
-     * Empty for JSON, which needs no registry.
+     * JSON needs no registry. Its settings are not checked here, because a stored job may have any: a wrong one shows in status.
      *
      * @throws IllegalArgumentException with the cause, and no secret
      */
     static Optional<RegistrySettings> parse(Map<String, String> settings) {
         String format = settings.getOrDefault(FORMAT, "json");
-        if (format.equals("json")) return Optional.empty();
+        if (format.equals("json"))
+            return settings.containsKey(URL) ? Optional.of(of(format, settings)) : Optional.empty();
         SourceSettings.require(
                 format.matches("avro|protobuf"), "format is json, avro or protobuf, not '" + format + "'");
         SourceSettings.require(settings.containsKey(URL), "format " + format + " needs " + URL);
@@ -46,16 +48,21 @@ public record RegistrySettings(SchemaType type, List<String> urls, Map<String, S
                             || name.equals(URL)
                             || name.equals(USER_INFO),
                     "the registry's settings are " + URL + " and " + USER_INFO + ", not " + name);
+        RegistrySettings registry = of(format, settings);
+        SourceSettings.require(
+                registry.urls.stream().allMatch(RegistrySettings::isServer),
+                URL + " is one or more addresses such as https://registry:8081. Credentials go in " + USER_INFO);
+        return Optional.of(registry);
+    }
+
+    private static RegistrySettings of(String format, Map<String, String> settings) {
         List<String> urls = Stream.of(settings.getOrDefault(URL, "").split(",", -1))
                 .map(url -> url.strip().replaceAll("/+$", ""))
                 .toList();
-        SourceSettings.require(
-                urls.stream().allMatch(RegistrySettings::isServer),
-                URL + " is one or more addresses such as https://registry:8081. Credentials go in " + USER_INFO);
         Map<String, String> login = new HashMap<>(settings);
         login.keySet()
                 .removeIf(name -> !name.equals(USER_INFO) && !name.startsWith(AbstractConfig.CONFIG_PROVIDERS_CONFIG));
-        return Optional.of(new RegistrySettings(SchemaType.valueOf(format.toUpperCase(Locale.ROOT)), urls, login));
+        return new RegistrySettings(SchemaType.valueOf(format.toUpperCase(Locale.ROOT)), urls, login);
     }
 
     /** USER:PASSWORD, or empty. See {@link ConfigProviders#resolve}. */
@@ -63,7 +70,7 @@ public record RegistrySettings(SchemaType type, List<String> urls, Map<String, S
         return login.containsKey(USER_INFO) ? ConfigProviders.resolve(login).getOrDefault(USER_INFO, "") : "";
     }
 
-    private static boolean isServer(String url) {
+    public static boolean isServer(String url) {
         try {
             return url.matches("https?://[^@?#]+") && new URI(url).getAuthority() != null;
         } catch (URISyntaxException e) {
@@ -73,6 +80,6 @@ public record RegistrySettings(SchemaType type, List<String> urls, Map<String, S
 
     @Override
     public String toString() {
-        return "the schema registry at " + String.join(",", urls);
+        return "the schema registry at " + String.join(",", urls).replaceAll("[^/,]*@", "");
     }
 }

@@ -7,11 +7,17 @@ import io.tidetable.client.json.EventJson;
 import io.tidetable.kafka.common.RecordFormat;
 import io.tidetable.kafka.common.RecordShape;
 import io.tidetable.kafka.common.RegistrySettings;
-import io.tidetable.kafka.registry.RegistryValues;
+import io.tidetable.kafka.registry.RegisteredTimes;
+import io.tidetable.kafka.registry.SchemaId;
+import io.tidetable.kafka.time.JsonTimes;
 import io.tidetable.wire.batch.KafkaEntry;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.kafka.common.header.Headers;
 
 /** Reads a record's value as JSON, in the forms that Kafka's producers give it. One thread. */
 final class JsonValue {
@@ -36,6 +42,8 @@ final class JsonValue {
     private final EventBatch batch;
     private final EventBatch elements;
     private final RecordShape shape;
+    private final RegisteredTimes registered;
+    private final JsonTimes times;
 
     /** Paths that the census has been told of. */
     private final Set<String> reported = new HashSet<>();
@@ -53,6 +61,8 @@ final class JsonValue {
         this.batch = batch;
         paths = format.paths();
         shape = new RecordShape(format);
+        registered = new RegisteredTimes(format);
+        times = new JsonTimes(format);
         elements = new EventBatch(batch.source());
         // Topics are shared, and tend to carry more than one job needs.
         json = EventJson.ignoringUnknown(this::onUnread)
@@ -66,16 +76,20 @@ final class JsonValue {
      * @param admit is shown each event's names before the value is added, unless the event is a delete
      * @throws RefusedException naming the cause, and the setting that would cure it
      */
-    void add(byte[] bytes, int from, int to, Parts parts, Consumer<RecordShape> admit) {
-        // No JSON starts with a zero.
-        boolean framed = to - from > RegistryValues.FRAME_BYTES && bytes[from] == 0;
-        int start = framed ? from + RegistryValues.FRAME_BYTES : from;
+    void add(ByteBuffer value, Headers headers, Parts parts, Consumer<RecordShape> admit) {
+        Optional<SchemaId.Framed> frame =
+                SchemaId.find(value, headers).filter(found -> found.body().hasRemaining());
+        ByteBuffer body = frame.map(SchemaId.Framed::body).orElse(value);
+        ByteBuffer text = times.convert(
+                body, frame.map(found -> registered.of(found.id())).orElse(Map.of()));
+        byte[] bytes = text.array();
+        int start = text.arrayOffset() + text.position(), to = start + text.remaining();
         startEvent();
         try {
             if (EventJson.isArray(bytes, start, to)) addArray(bytes, start, to, parts, admit);
             else json.add(bytes, start, to, paths, batch, event -> finish(event, parts, admit));
         } catch (RefusedException e) {
-            if (!framed || bytes[start] == '{' || bytes[start] == '[') throw e;
+            if (frame.isEmpty() || bytes[start] == '{' || bytes[start] == '[') throw e;
             throw RefusedException.invalid(
                     "the value has a schema registry's frame and no JSON in it, so it may be Avro or"
                             + " Protobuf: deploy with " + format.parameter(RegistrySettings.FORMAT)

@@ -62,6 +62,7 @@ public final class RecordDecoder {
         json = new JsonValue(format, fields, batch);
         Consumer<String> unread = path -> format.unreadName(path).ifPresent(name -> fields.onUnread(name, batch));
         registered = format.registry()
+                .filter(_ -> !format.isJson())
                 .map(registry -> new RegistryValues(registry, format, batch, unread))
                 .orElse(null);
     }
@@ -130,17 +131,12 @@ public final class RecordDecoder {
         if (value != null && !ignoresValue) {
             int from = value.arrayOffset() + value.position();
             if (registered != null) {
-                deleted = registered.read(value.array(), from, from + value.remaining());
+                deleted = registered.read(value, record.headers());
                 if (!deleted) admit.accept(registered.shape());
             } else if (rawField >= 0) {
                 batch.setBytes(rawField, value.array(), from, value.remaining());
             } else {
-                json.add(
-                        value.array(),
-                        from,
-                        from + value.remaining(),
-                        (event, isNull) -> fillParts(record, isNull, event),
-                        admit);
+                json.add(value, record.headers(), (event, isNull) -> fillParts(record, isNull, event), admit);
                 return;
             }
         }

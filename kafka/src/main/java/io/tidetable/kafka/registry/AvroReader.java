@@ -1,5 +1,8 @@
 package io.tidetable.kafka.registry;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidetable.kafka.time.TimeType;
 import io.tidetable.wire.FieldType;
 import java.io.EOFException;
 import java.io.IOException;
@@ -9,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.avro.LogicalTypes;
@@ -69,7 +73,9 @@ final class AvroReader implements RegistryValues.ValueReader {
             return () -> branches.get(in.readIndex()).read();
         }
         if (schema.getType() == Schema.Type.NULL) return event.onNull(path)::run;
-        return event.field(path).map(target -> value(schema, target)).orElseGet(() -> record(schema, path));
+        return event.field(path)
+                .map(target -> time(schema, target).orElseGet(() -> value(schema, target)))
+                .orElseGet(() -> record(schema, path));
     }
 
     private void reportInside(Schema unread, String path) {
@@ -114,17 +120,7 @@ final class AvroReader implements RegistryValues.ValueReader {
         return switch (schema.getType()) {
             case BOOLEAN -> () -> target.setBoolean(in.readBoolean());
             case INT -> () -> target.setInteger(in.readInt());
-            case LONG -> {
-                long perSecond = unitsPerSecond(schema);
-                if (perSecond == 0) yield () -> target.setInteger(in.readLong());
-                var time = target.new Time();
-                yield () -> {
-                    long units = in.readLong();
-                    time.set(
-                            Math.floorDiv(units, perSecond),
-                            Math.floorMod(units, perSecond) * (1_000_000_000 / perSecond));
-                };
-            }
+            case LONG -> () -> target.setInteger(in.readLong());
             case FLOAT -> () -> target.setReal(in.readFloat());
             case DOUBLE -> () -> target.setReal(in.readDouble());
             case STRING -> slice(schema, target::setText);
@@ -140,12 +136,26 @@ final class AvroReader implements RegistryValues.ValueReader {
         };
     }
 
-    /** 0 if the number is no timestamp. */
-    private static long unitsPerSecond(Schema schema) {
-        String type =
-                schema.getLogicalType() == null ? "" : schema.getLogicalType().getName();
-        if (type.endsWith("timestamp-millis")) return 1000;
-        return type.endsWith("timestamp-micros") ? 1_000_000 : type.endsWith("timestamp-nanos") ? 1_000_000_000 : 0;
+    /** Debezium's own time types have no logical type, but only their name in Kafka Connect. */
+    private Optional<Step> time(Schema schema, Target target) {
+        TimeType.Conversion time = Optional.ofNullable(schema.getLogicalType())
+                .flatMap(type -> TimeType.ofAvro(type.getName()))
+                .or(() -> TimeType.ofConnect(schema.getProp("connect.name")))
+                .map(type -> type.into(target.field()))
+                .orElse(null);
+        if (time == null) return Optional.empty();
+        return switch (schema.getType()) {
+            case INT -> Optional.of(() -> target.setInteger(time.ofCount(in.readInt())));
+            case LONG -> Optional.of(() -> target.setInteger(time.ofCount(in.readLong())));
+            case DOUBLE -> Optional.of(() -> target.setInteger(time.ofReal(in.readDouble())));
+            case STRING ->
+                Optional.of(slice(
+                                schema,
+                                (text, from, length) ->
+                                        target.setInteger(time.ofText(new String(text, from, length, UTF_8)))))
+                        .filter(_ -> time.parsesText());
+            default -> Optional.empty();
+        };
     }
 
     private static Slice meaningOfBytes(Schema schema, Target target) {

@@ -1,6 +1,8 @@
 package io.tidetable.kafka.registry;
 
 import com.squareup.wire.schema.Field.Label;
+import io.tidetable.kafka.time.TimeType;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param scope where the search for that type begins
  * @param oneOf the name of its oneof, or empty
  * @param declaredDefault with one character for each of its bytes
+ * @param time the time type that its options name
  */
 record ProtoField(
         String name,
@@ -20,7 +23,8 @@ record ProtoField(
         boolean proto3,
         boolean isGroup,
         String oneOf,
-        @Nullable String declaredDefault) {
+        @Nullable String declaredDefault,
+        Optional<TimeType> time) {
     boolean isRepeated() {
         return label == Label.REPEATED;
     }

@@ -39,6 +39,10 @@ enum ProtoNumber {
                 .findFirst();
     }
 
+    boolean isReal() {
+        return this == FLOAT || this == DOUBLE;
+    }
+
     long read(CodedInputStream in) throws IOException {
         return switch (this) {
             case BOOL, INT64, UINT64 -> in.readInt64();

@@ -15,6 +15,7 @@ import com.squareup.wire.schema.internal.parser.OneOfElement;
 import com.squareup.wire.schema.internal.parser.ProtoFileElement;
 import com.squareup.wire.schema.internal.parser.ProtoParser;
 import com.squareup.wire.schema.internal.parser.TypeElement;
+import io.tidetable.kafka.time.TimeType;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -66,6 +67,9 @@ final class ProtoTypes {
     /** A Unicode escape, or else an escaped backslash, which starts none. */
     private static final Pattern ESCAPE =
             Pattern.compile("\\\\(?:\\\\|(u\\p{XDigit}{4}|U00(?:0\\p{XDigit}|10)\\p{XDigit}{4}))");
+
+    private static final Pattern CONNECT_NAME = Pattern.compile(
+            "key: \"connect\\.name\",\\s*value: \"([\\w.]+)\"|value: \"([\\w.]+)\",\\s*key: \"connect\\.name\"");
 
     private final Map<String, Message> messages = new HashMap<>();
     private final Map<String, Enumeration> enums = new HashMap<>();
@@ -152,14 +156,32 @@ final class ProtoTypes {
                     scope.proto3,
                     false,
                     oneOf,
-                    field.getDefaultValue()));
+                    field.getDefaultValue(),
+                    timeOf(field)));
         for (GroupElement group : groups) {
             String name = group.getName().toLowerCase(Locale.ROOT);
             to.add(new ProtoField(
-                    name, group.getTag(), group.getName(), scope.name, group.getLabel(), false, true, oneOf, null));
+                    name,
+                    group.getTag(),
+                    group.getName(),
+                    scope.name,
+                    group.getLabel(),
+                    false,
+                    true,
+                    oneOf,
+                    null,
+                    Optional.empty()));
             Scope inner = scope.inner(group.getName());
             addFields(messageOf(inner), inner, "", group.getFields(), List.of());
         }
+    }
+
+    /** Kafka Connect's converters keep what Protobuf cannot say of a field among its options, as keys and values. */
+    private static Optional<TimeType> timeOf(FieldElement field) {
+        return field.getOptions().stream()
+                .flatMap(option -> CONNECT_NAME.matcher(option.toSchema()).results())
+                .findFirst()
+                .flatMap(name -> TimeType.ofConnect(Objects.requireNonNullElse(name.group(1), name.group(2))));
     }
 
     private static String packageOf(ProtoFileElement file) {

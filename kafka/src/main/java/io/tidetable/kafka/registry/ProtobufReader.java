@@ -7,14 +7,21 @@ import com.squareup.wire.schema.Field.Label;
 import com.squareup.wire.schema.internal.parser.EnumConstantElement;
 import io.tidetable.client.RefusedException;
 import io.tidetable.kafka.common.RecordShape;
+import io.tidetable.kafka.time.TimeType;
+import io.tidetable.kafka.time.TimeType.Kind;
 import io.tidetable.wire.FieldType;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.function.ToLongBiFunction;
 
 /** Reads the values of one Protobuf schema into the event, and skips what the source does not declare. */
 final class ProtobufReader implements RegistryValues.ValueReader {
@@ -107,13 +114,19 @@ final class ProtobufReader implements RegistryValues.ValueReader {
         }
         if (field.isRepeated()) return vector(field.type(), target);
         return switch (type) {
-            case null -> scalar(field, target);
+            case null -> scalar(field, field.time(), target);
             case ProtoTypes.Enumeration constants -> constant(field, constants, target);
-            case ProtoTypes.Message message -> wellKnown(message, target);
+            case ProtoTypes.Message message -> wellKnown(field, message, target);
         };
     }
 
-    private static Binding<?> scalar(ProtoField field, Target target) {
+    private static Binding<?> scalar(ProtoField field, Optional<TimeType> timeType, Target target) {
+        TimeType.Conversion time =
+                timeType.map(named -> named.into(target.field())).orElse(null);
+        if (time != null && time.parsesText() && field.type().equals("string")) {
+            var text = new ProtoValue.Bytes(new byte[0]);
+            return binding(text, () -> target.setInteger(time.ofText(new String(text.bytes, ISO_8859_1))), false);
+        }
         if (field.type().matches("string|bytes")) return bytes(field, target);
         if (field.type().startsWith("map<")) return refusal(target, "a map");
         ProtoNumber type = ProtoNumber.named(field.type()).orElse(null);
@@ -124,7 +137,11 @@ final class ProtobufReader implements RegistryValues.ValueReader {
         }
         String declared = field.declaredDefault();
         var value = new ProtoValue.Bits(type, declared == null ? 0 : type.parse(declared));
-        return binding(value, () -> type.set(target, value.bits), declared != null || field.omitsZero());
+        Runnable set = time == null
+                ? () -> type.set(target, value.bits)
+                : () -> target.setInteger(
+                        type.isReal() ? time.ofReal(Double.longBitsToDouble(value.bits)) : time.ofCount(value.bits));
+        return binding(value, set, declared != null || field.omitsZero());
     }
 
     /** @param hasDefault whether the schema gives the field a value when the message lacks it */
@@ -177,20 +194,45 @@ final class ProtobufReader implements RegistryValues.ValueReader {
         return binding(new ProtoValue.Reals(vector, element.equals("double")), vector::set, false);
     }
 
-    /** A wrapper gives its value, and a timestamp or a duration gives a count in the field's unit. */
-    private static Binding<?> wellKnown(ProtoTypes.Message type, Target target) {
-        List<ProtoField> fields = type.fields();
+    /** A wrapper gives its value, and a time gives a count in the field's unit. */
+    private static Binding<?> wellKnown(ProtoField field, ProtoTypes.Message type, Target target) {
         if (type.name().matches("google\\.protobuf\\.(Double|Float|U?Int(32|64)|Bool|String|Bytes)Value")) {
-            Binding<?> inner = scalar(fields.getFirst(), target);
-            return binding(new ProtoValue.Message(Map.of(fields.getFirst(), inner.value), false), inner.set, false);
+            ProtoField wrapped = type.fields().getFirst();
+            Binding<?> inner = scalar(wrapped, field.time(), target);
+            return binding(new ProtoValue.Message(Map.of(wrapped, inner.value), false), inner.set, false);
         }
-        if (!type.name().matches("google\\.protobuf\\.(Timestamp|Duration)")) return refusal(target, "a message");
-        var seconds = new ProtoValue.Bits(ProtoNumber.INT64, 0);
-        var nanos = new ProtoValue.Bits(ProtoNumber.INT32, 0);
-        var time = target.new Time();
-        Runnable set = () -> time.set(seconds.bits, nanos.bits);
-        return binding(
-                new ProtoValue.Message(Map.of(fields.getFirst(), seconds, fields.getLast(), nanos), false), set, false);
+        return switch (type.name()) {
+            case "google.protobuf.Timestamp" ->
+                time(type, Kind.TIMESTAMP, target, (time, parts) -> time.ofSeconds(parts[0], parts[1]));
+            case "google.protobuf.Duration" ->
+                time(type, Kind.DURATION, target, (time, parts) -> time.ofSeconds(parts[0], parts[1]));
+            case "google.type.TimeOfDay" ->
+                time(
+                        type,
+                        Kind.TIME_OF_DAY,
+                        target,
+                        (time, parts) -> time.ofSeconds(3600 * parts[0] + 60 * parts[1] + parts[2], parts[3]));
+            case "google.type.Date" ->
+                time(
+                        type,
+                        Kind.DATE,
+                        target,
+                        (time, parts) -> time.ofText(
+                                String.format(Locale.ROOT, "%04d-%02d-%02d", parts[0], parts[1], parts[2])));
+            default -> refusal(target, "a message");
+        };
+    }
+
+    /** @param count is given the message's fields, which are all integers, in their order */
+    private static Binding<?> time(
+            ProtoTypes.Message type, Kind kind, Target target, ToLongBiFunction<TimeType.Conversion, long[]> count) {
+        Map<ProtoField, ProtoValue.Bits> parts = new LinkedHashMap<>();
+        for (ProtoField part : type.fields())
+            parts.put(part, new ProtoValue.Bits(ProtoNumber.named(part.type()).orElseThrow(), 0));
+        TimeType.Conversion time = new TimeType(kind, TimeUnit.SECONDS).into(target.field());
+        Runnable set = () -> target.setInteger(count.applyAsLong(
+                time, parts.values().stream().mapToLong(part -> part.bits).toArray()));
+        return binding(new ProtoValue.Message(Map.copyOf(parts), false), set, false);
     }
 
     private static Binding<?> refusal(Target target, String found) {

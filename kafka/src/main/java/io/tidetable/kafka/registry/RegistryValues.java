@@ -12,12 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.header.Headers;
 
-/** Reads values that start with a zero and their schema's id. Each schema is fetched and fitted to the source once. One thread. */
+/** Reads Avro or Protobuf values by their {@link SchemaId}. Each schema is fetched and fitted to the source once. One thread. */
 public final class RegistryValues {
-    public static final int FRAME_BYTES = 1 + Integer.BYTES;
-
-    private static final int MAX_SCHEMAS = 1000;
+    static final int MAX_SCHEMAS = 1000;
 
     /** Reads the values of one schema. */
     interface ValueReader {
@@ -29,7 +28,7 @@ public final class RegistryValues {
     private final RecordFormat format;
     private final SchemaRegistry registry;
     private final Event event;
-    private final Map<Integer, Fitted> readers = new HashMap<>();
+    private final Map<SchemaId, Fitted> readers = new HashMap<>();
 
     /** @param unread is told the paths in each schema that the source does not declare */
     public RegistryValues(RegistrySettings settings, RecordFormat format, EventBatch batch, Consumer<String> unread) {
@@ -44,16 +43,22 @@ public final class RegistryValues {
      * @throws RefusedException if the value is at fault
      * @throws KafkaException if the registry is, so that the record must wait
      */
-    public boolean read(byte[] bytes, int from, int to) {
-        if (to - from < FRAME_BYTES || bytes[from] != 0)
-            throw RefusedException.invalid("the value does not start with a zero byte and a schema's id");
-        int id = ByteBuffer.wrap(bytes).getInt(from + 1);
+    public boolean read(ByteBuffer value, Headers headers) {
+        SchemaId.Framed framed = SchemaId.find(value, headers)
+                .orElseThrow(() -> RefusedException.invalid(
+                        "the value does not start with a zero byte and a schema's id, and no header " + SchemaId.HEADER
+                                + " names one"));
+        SchemaId id = framed.id();
+        ByteBuffer body = registry.settings().type() == RegistrySettings.SchemaType.PROTOBUF
+                ? framed.withMessageIndexes()
+                : framed.body();
+        int from = body.arrayOffset() + body.position();
         if (readers.size() > MAX_SCHEMAS) readers.clear();
         Fitted schema = readers.computeIfAbsent(id, this::fit);
         event.shape = schema.shape;
         event.begin();
         try {
-            schema.reader.read(bytes, from + FRAME_BYTES, to);
+            schema.reader.read(body.array(), from, from + body.remaining());
         } catch (RefusedException e) {
             throw e;
         } catch (IOException | RuntimeException | StackOverflowError e) {
@@ -67,18 +72,17 @@ public final class RegistryValues {
         return event.shape;
     }
 
-    private Fitted fit(int id) {
+    private Fitted fit(SchemaId id) {
         event.shape = new RecordShape(format);
         return new Fitted(fetch(id), event.shape);
     }
 
-    private ValueReader fetch(int id) {
+    private ValueReader fetch(SchemaId id) {
         try {
             List<SchemaText> texts = registry.texts(id);
-            return switch (registry.settings().type()) {
-                case AVRO -> new AvroReader(texts, event);
-                case PROTOBUF -> new ProtobufReader(new ProtoTypes(texts), event);
-            };
+            return registry.settings().type() == RegistrySettings.SchemaType.AVRO
+                    ? new AvroReader(texts, event)
+                    : new ProtobufReader(new ProtoTypes(texts), event);
         } catch (RefusedException | KafkaException e) {
             throw e;
         } catch (RuntimeException | StackOverflowError e) {

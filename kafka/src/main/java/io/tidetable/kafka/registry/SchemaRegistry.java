@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -27,7 +28,13 @@ import tools.jackson.databind.json.JsonMapper;
 public final class SchemaRegistry {
     /** The registry has answered, and does not accept the credentials. */
     @SuppressWarnings("serial")
-    private static final class LoginRefused extends IOException {}
+    private static final class LoginRefused extends IOException {
+        private final int status;
+
+        LoginRefused(int status) {
+            this.status = status;
+        }
+    }
 
     private static final int TIMEOUT_MILLIS = 3000;
     private static final int MAX_ANSWER_BYTES = 8 << 20;
@@ -57,10 +64,17 @@ public final class SchemaRegistry {
      * Returns if the registry answers a question about some schema, be that known or not.
      *
      * @throws AuthenticationException if it refuses the credentials
+     * @throws AuthorizationException if it gives the account no rights
      * @throws KafkaException if it does not say
      */
     public void requireLogin() {
-        var _ = askEach("/schemas/ids/1");
+        try {
+            var _ = askEach("/schemas/ids/1");
+        } catch (AuthorizationException e) {
+            // The account may lack only the right to that schema's subject. Any account may list the subjects that it
+            // has.
+            var _ = askEach("/subjects");
+        }
     }
 
     /**
@@ -71,8 +85,8 @@ public final class SchemaRegistry {
      * @throws IllegalArgumentException if the schema is of no use to the source
      * @throws KafkaException if the registry does not say
      */
-    List<SchemaText> texts(int id) {
-        JsonNode schema = get("/schemas/ids/" + id, "schema " + id);
+    List<SchemaText> texts(SchemaId id) {
+        JsonNode schema = get(id.path(), "schema " + id);
         String type = schema.path("schemaType").asString(RegistrySettings.SchemaType.AVRO.name());
         if (!type.equals(settings.type().name()))
             throw new IllegalArgumentException("it is " + type + ", and the source's format is " + settings.type());
@@ -109,30 +123,36 @@ public final class SchemaRegistry {
         return found.orElseThrow(() -> RefusedException.invalid(settings + " has no " + what));
     }
 
-    /** Empty if every server that answers says that it has no such schema. */
+    /** Empty if every server says that it has no such schema. One that is silent may be the only one that has heard of it. */
     private Optional<JsonNode> askEach(String path) {
         String userInfo = settings.userInfo();
-        boolean lacked = false;
-        boolean refused = false;
+        int lacking = 0;
+        int refusal = 0;
         String why = "";
         for (String url : settings.urls()) {
             try {
-                JsonNode answer = ask(URI.create(url + path), userInfo);
+                JsonNode answer = ask(url, path, userInfo);
                 if (answer.has("schema")) return Optional.of(answer);
-                lacked = true;
+                lacking++;
             } catch (LoginRefused e) {
-                refused = true;
+                refusal = e.status;
             } catch (IOException | IllegalArgumentException e) {
                 why = e.toString();
             }
         }
-        if (lacked) return Optional.empty();
-        if (refused) throw new AuthenticationException(settings + " refuses the credentials, with status 401");
+        if (lacking == settings.urls().size()) return Optional.empty();
+        if (refusal == HttpURLConnection.HTTP_UNAUTHORIZED)
+            throw new AuthenticationException(settings + " refuses the credentials, with status 401");
+        if (refusal != 0)
+            throw new AuthorizationException(
+                    settings + " refuses the credentials for GET " + path + ", with status 403");
+        if (lacking > 0) why += ". Its other servers lack that schema, but may be behind";
         throw new KafkaException(settings + " does not answer GET " + path + ": " + why);
     }
 
-    private static JsonNode ask(URI uri, String userInfo) throws IOException {
-        var http = (HttpURLConnection) uri.toURL().openConnection();
+    private static JsonNode ask(String url, String path, String userInfo) throws IOException {
+        if (!RegistrySettings.isServer(url)) throw new IOException("the address is not like https://registry:8081");
+        var http = (HttpURLConnection) URI.create(url + path).toURL().openConnection();
         http.setConnectTimeout(TIMEOUT_MILLIS);
         http.setReadTimeout(TIMEOUT_MILLIS);
         http.setInstanceFollowRedirects(false);
@@ -141,7 +161,8 @@ public final class SchemaRegistry {
             http.setRequestProperty(
                     "Authorization", "Basic " + Base64.getEncoder().encodeToString(userInfo.getBytes(UTF_8)));
         int status = http.getResponseCode();
-        if (status == HttpURLConnection.HTTP_UNAUTHORIZED) throw new LoginRefused();
+        if (status == HttpURLConnection.HTTP_UNAUTHORIZED || status == HttpURLConnection.HTTP_FORBIDDEN)
+            throw new LoginRefused(status);
         try (InputStream body = status == HttpURLConnection.HTTP_OK ? http.getInputStream() : http.getErrorStream()) {
             JsonNode answer =
                     JsonMapper.shared().readTree(body == null ? new byte[0] : body.readNBytes(MAX_ANSWER_BYTES));

@@ -2,14 +2,12 @@ package io.tidetable.kafka.registry;
 
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
-import io.tidetable.client.Times;
 import io.tidetable.client.Values;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /** One field of the open event. As in JSON, it takes any value that converts to its type without loss. */
 record Target(EventBatch batch, int number, Catalog.Field field) {
@@ -79,17 +77,6 @@ record Target(EventBatch batch, int number, Catalog.Field field) {
 
     RefusedException wrongType(String found) {
         return Values.wrongType(field, found);
-    }
-
-    /** Sets a timestamp or a duration in the unit that the field's name gives. A finer part is cut off. */
-    final class Time {
-        private final TimeUnit unit = TimeUnit.of(Times.unitOf(field.name()));
-
-        void set(long seconds, long nanos) {
-            setInteger(Math.addExact(
-                    Math.multiplyExact(seconds, unit.convert(1, TimeUnit.SECONDS)),
-                    unit.convert(nanos, TimeUnit.NANOSECONDS)));
-        }
     }
 
     /** Gathers the elements of a vector. */

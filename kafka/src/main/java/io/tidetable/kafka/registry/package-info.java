@@ -1,2 +1,2 @@
-/** Reads Avro and Protobuf values into a source's fields, by the schemas that a schema registry holds. */
+/** Reads values into a source's fields, by the schemas that a schema registry holds. */
 package io.tidetable.kafka.registry;

@@ -1,17 +1,23 @@
 package io.tidetable.system.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;
 import com.google.protobuf.Timestamp;
 import com.google.protobuf.WireFormat;
+import com.google.type.Date;
+import com.google.type.TimeOfDay;
 import io.tidetable.client.Row;
 import io.tidetable.kafka.common.RecordFormat;
+import io.tidetable.kafka.common.RegistrySettings;
 import io.tidetable.kafka.record.FieldCensus;
 import io.tidetable.kafka.record.RecordDecoder;
+import io.tidetable.kafka.registry.SchemaRegistry;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.PackedReader;
@@ -34,9 +40,14 @@ import org.apache.avro.Schema;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.provider.FileConfigProvider;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Values that Avro's and Protobuf's own libraries wrote, through a source's decoder and a registry. */
 class RegistryFormatsTest {
@@ -339,6 +350,181 @@ class RegistryFormatsTest {
                 .hasMessageNotContaining("guess");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            io.debezium.time.MicroTimestamp          | long   | 1799400123456789                   | paid_ms  | [1799400123456]
+            io.debezium.time.MicroTimestamp          | long   | -1                                 | paid     | [-1]
+            io.debezium.time.MicroTimestamp          | long   | 9223372036825200000                | paid_ns  | too large
+            io.debezium.time.NanoTimestamp           | long   | 1799400123456789012                | paid_us  | [1799400123456789]
+            io.debezium.time.Timestamp               | long   | 1799400123456                      | paid_s   | [1799400123]
+            org.apache.kafka.connect.data.Timestamp  | long   | 1799400123456                      | paid_us  | [1799400123456000]
+            io.debezium.time.ZonedTimestamp          | string | "1970-01-01T01:00:01.234567+01:00" | paid     | [1234]
+            io.debezium.time.ZonedTimestamp          | string | "infinity"                         | paid     | is no time
+            io.debezium.time.IsoTimestamp            | string | "1970-01-01T00:00:02.9Z"           | paid_s   | [2]
+            io.debezium.time.Date                    | int    | 2                                  | paid_at  | [172800000]
+            io.debezium.time.Date                    | int    | 2                                  | birthday | [2]
+            org.apache.kafka.connect.data.Date       | int    | -2                                 | paid_s   | [-172800]
+            io.debezium.time.IsoDate                 | string | "1970-01-03Z"                      | paid_ms  | [172800000]
+            io.debezium.time.IsoDate                 | string | "1970-01-03Z"                      | birthday | [2]
+            io.debezium.time.Time                    | int    | 61500                              | opens_s  | [61]
+            org.apache.kafka.connect.data.Time       | int    | 61500                              | opens_us | [61500000]
+            io.debezium.time.MicroTime               | long   | 61500000                           | opens    | [61500]
+            io.debezium.time.NanoTime                | long   | 61500000000                        | opens_ms | [61500]
+            io.debezium.time.ZonedTime               | string | "02:01:01.5+02:00"                 | opens_ms | [61500]
+            io.debezium.time.IsoTime                 | string | "00:01:01.5Z"                      | opens_ms | [61500]
+            io.debezium.time.MicroDuration           | long   | -1500                              | took_ms  | [-1]
+            io.debezium.time.MicroDuration           | double | 2500.0                             | took_ms  | [2]
+            io.debezium.time.NanoDuration            | long   | 2500000000                         | took_s   | [2]
+            io.debezium.time.Interval                | string | "P0Y0M1DT0H0M1.5S"                 | took_ms  | [86401500]
+            io.debezium.time.Interval                | string | "P0Y1M0DT0H0M0S"                   | took_ms  | fixed length
+            io.debezium.time.Year                    | int    | 2027                               | paid_at  | [2027]
+            com.example.MicroTimestamp               | long   | 5000                               | paid_ms  | [5000]
+            """)
+    void aTimeOfKafkaConnectHasItsFieldsUnitInEveryFormat(
+            String name, String type, String value, String field, String expected) throws IOException {
+        String avro = """
+                {"type": "record", "name": "R", "fields": [{"name": "%s", "type": ["null", {"type": "%s", "connect.name": "%s"}]}]}""".formatted(field, type, name);
+        use(field + ":INTEGER", "format", "avro");
+        String datum = "{\"%s\": {\"%s\": %s}}".formatted(field, type, value);
+        assertThat(decode(StubRegistry.avro(registry.register("AVRO", avro), new Schema.Parser().parse(avro), datum)))
+                .contains(expected);
+
+        int proto = registry.register("PROTOBUF", """
+                syntax = "proto3";
+                message M { %s %s = 1 [(confluent.field_meta) = {params: [{value: "%s", key: "connect.name"}]}]; }""".formatted(type.replaceAll("long|int", "int64"), field, name));
+        use(field + ":INTEGER", "format", "protobuf");
+        assertThat(decode(protobuf(proto, List.of(), out -> {
+                    switch (type) {
+                        case "string" -> out.writeString(1, value.replace("\"", ""));
+                        case "double" -> out.writeDouble(1, Double.parseDouble(value));
+                        default -> out.writeInt64(1, Long.parseLong(value));
+                    }
+                })))
+                .contains(expected);
+
+        String row = "{\"é\": [1], \"%s\": %s }".formatted(field, value);
+        int json = registry.register("JSON", """
+                {"properties": {"before": {"$id": "#id1", "properties": {"%s": {"oneOf": [{"type": "null"}, {"title": "%s"}]}}},
+                                "after": {"oneOf": [{"type": "null"}, {"$ref": "#id1"}]}}}""".formatted(field, name));
+        use(field + ":INTEGER", "envelope", "after");
+        assertThat(decode(StubRegistry.framed(json, ("{\"after\":" + row + "}").getBytes(UTF_8))))
+                .contains(expected);
+
+        String schema = """
+                "schema": {"fields": [{"field": "after", "fields": [{"name": "%s", "field": "%s"}]}]}""".formatted(name, field);
+        String payload = "\"payload\": {\"after\": " + row + "}";
+        use(field + ":INTEGER", "envelope", "payload.after");
+        for (String members : List.of(schema + "," + payload, payload + "," + schema))
+            assertThat(decode(("{" + members + "}").getBytes(UTF_8))).contains(expected);
+    }
+
+    @Test
+    void eachJsonValueHasTheTimesOfItsOwnSchemaAndAStringFieldKeepsItsText() {
+        String value = """
+                {"schema": {"fields": [{"name": "io.debezium.time.%s", "field": "a_ms"}, {"name": "io.debezium.time.ZonedTimestamp", "field": "zoned"}]},
+                 "payload": {"zoned": "1970-01-01T00:00:01Z", "a_ms": %s}}""";
+        use("a_ms:INTEGER zoned:STRING", "envelope", "payload");
+        assertThat(Stream.of(
+                                value.formatted("MicroTimestamp", "7000000"),
+                                value.formatted("NanoTimestamp", "7000000"),
+                                value.formatted("NanoTimestamp", "null"),
+                                "{\"schema\": null, \"payload\": {\"a_ms\": 7000000}}")
+                        .map(each -> decode(each.getBytes(UTF_8))))
+                .containsExactly(
+                        "[7000, 1970-01-01T00:00:01Z]",
+                        "[7, 1970-01-01T00:00:01Z]",
+                        "[0, 1970-01-01T00:00:01Z]",
+                        "[7000000, ]");
+    }
+
+    @Test
+    void theDatesAndTimesOfDayOfAvroAndProtobufHaveTheirFieldsUnits() throws IOException {
+        String avro = """
+                {"type": "record", "name": "R", "fields": [{"name": "due_s", "type": {"type": "int", "logicalType": "date"}},
+                  {"name": "opens_ms", "type": {"type": "long", "logicalType": "time-micros"}}]}""";
+        use("due_s:INTEGER opens_ms:INTEGER", "format", "avro");
+        assertThat(decode(StubRegistry.avro(
+                        registry.register("AVRO", avro),
+                        new Schema.Parser().parse(avro),
+                        "{\"due_s\": 2, \"opens_ms\": 3661500000}")))
+                .isEqualTo("[172800, 3661500]");
+
+        int id = registry.register("PROTOBUF", """
+                syntax = "proto3";
+                import "google/type/date.proto";
+                import "google/type/timeofday.proto";
+                message M { google.type.Date due_s = 1; google.type.TimeOfDay opens_ms = 2; }""");
+        use("due_s:INTEGER opens_ms:INTEGER", "format", "protobuf");
+        assertThat(decode(protobuf(id, List.of(), out -> {
+                    out.writeMessage(
+                            1,
+                            Date.newBuilder()
+                                    .setYear(1970)
+                                    .setMonth(1)
+                                    .setDay(3)
+                                    .build());
+                    out.writeMessage(
+                            2,
+                            TimeOfDay.newBuilder()
+                                    .setHours(1)
+                                    .setMinutes(1)
+                                    .setSeconds(1)
+                                    .setNanos(500_000_000)
+                                    .build());
+                })))
+                .isEqualTo("[172800, 3661500]");
+    }
+
+    @Test
+    void aHeaderMayNameTheSchema() {
+        use("city:STRING", "format", "avro");
+        assertThat(decode(new byte[] {2, 'a', 0}, guidHeader(registry.register("AVRO", PLACE))))
+                .isEqualTo("[a]");
+
+        int id = registry.register(
+                "PROTOBUF", "syntax = \"proto3\"; message A { int32 a = 1; } message B { int32 b = 1; }");
+        use("a:INTEGER b:INTEGER", "format", "protobuf");
+        assertThat(decode(new byte[] {8, 5}, guidHeader(id))).isEqualTo("[5, 0]");
+        assertThat(decode(new byte[] {8, 5}, guidHeader(id, (byte) 2, (byte) 2)))
+                .isEqualTo("[0, 5]");
+    }
+
+    @Test
+    void aRecordWaitsWhileOneServerIsDownAndTheOtherLacksItsSchema() throws IOException {
+        byte[] value = StubRegistry.framed(registry.register("AVRO", PLACE), new byte[] {2, 'a', 0});
+        try (var behind = new StubRegistry()) {
+            use("city:STRING", "format", "avro", "schema.registry.url", registry.url() + "," + behind.url());
+            registry.down = true;
+            assertThatThrownBy(() -> decode(value)).hasMessageContaining("may be behind");
+            var _ = behind.register("AVRO", PLACE);
+            assertThat(decode(value)).isEqualTo("[a]");
+        }
+    }
+
+    @Test
+    void anAccountWithoutAnyRightIsRefusedButNotOneThatLacksOnlySomeSubject() {
+        var login = new SchemaRegistry(new RegistrySettings(
+                RegistrySettings.SchemaType.AVRO,
+                List.of(registry.url()),
+                Map.of("schema.registry.basic.auth.user.info", StubRegistry.USER_INFO)));
+        registry.forbidden = "/";
+        assertThatThrownBy(login::requireLogin).isInstanceOf(AuthorizationException.class);
+        registry.forbidden = "/schemas/ids/1";
+        assertThat(catchThrowable(login::requireLogin) instanceof AuthorizationException)
+                .isFalse();
+    }
+
+    private static Header guidHeader(int id, byte... messageIndexes) {
+        return new RecordHeader(
+                "__value_schema_id",
+                ByteBuffer.allocate(17 + messageIndexes.length)
+                        .put((byte) 1)
+                        .putLong(0)
+                        .putLong(Long.parseLong(Integer.toString(id), 16))
+                        .put(messageIndexes)
+                        .array());
+    }
+
     @Test
     void wrongSettingsAreRefusedWithoutTheirSecrets() {
         assertThatThrownBy(() -> use(FIELDS, "format", "xml")).hasMessageContaining("json, avro or protobuf");
@@ -393,18 +579,20 @@ class RegistryFormatsTest {
         return new Catalog.Field(
                 parts[0],
                 type,
-                type == FieldType.FLOATS ? 2 : 16,
+                type == FieldType.FLOATS ? 2 : parts[0].equals("zoned") ? 32 : 16,
                 type == FieldType.CHOICE ? List.of("view", "like") : List.of(),
                 Long.MIN_VALUE,
                 false);
     }
 
     /** The event's values, or the dead letter's cause. What is fetched lies inside a larger array. */
-    private String decode(byte[] value) {
+    private String decode(byte[] value, Header... headers) {
         decoder.clear();
         ByteBuffer fetched =
                 ByteBuffer.allocate(value.length + 20).put(3, value).slice(3, value.length);
-        boolean isEvent = decoder.add(new ConsumerRecord<>("clicks", 0, 0, null, fetched));
+        var record = new ConsumerRecord<ByteBuffer, ByteBuffer>("clicks", 0, 0, null, fetched);
+        for (Header header : headers) record.headers().add(header);
+        boolean isEvent = decoder.add(record);
         assertThat(decoder.batch().count()).isOne();
         byte[] batch = decoder.batch().toBytes();
         var in = new PackedReader(batch, 0, batch.length);

@@ -22,11 +22,14 @@ import org.apache.avro.io.DecoderFactory;
 import org.apache.avro.io.EncoderFactory;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The reading half of a schema registry's API. Schema N is also version N of the subject "a/b". */
+/** The reading half of a schema registry's API. Schema N is also version N of the subject "a/b", and its GUID ends in N. */
 final class StubRegistry implements AutoCloseable {
     static final String USER_INFO = "reader:open-sesame";
 
     volatile boolean down;
+
+    /** What the paths start with that the account has no right to. */
+    volatile String forbidden = "nothing";
 
     private final List<Map<String, Object>> schemas = new CopyOnWriteArrayList<>();
     private final Map<Integer, String> names = new HashMap<>();
@@ -78,10 +81,13 @@ final class StubRegistry implements AutoCloseable {
 
     private void serve(HttpExchange call) throws IOException {
         String login = "Basic " + Base64.getEncoder().encodeToString(USER_INFO.getBytes(UTF_8));
-        String id = call.getRequestURI().getRawPath().replaceFirst("^/(schemas/ids|subjects/a%2Fb/versions)/", "");
+        String id = call.getRequestURI()
+                .getRawPath()
+                .replaceFirst("^/(schemas/ids/|schemas/guids/00000000-0000-0000-0000-|subjects/a%2Fb/versions/)", "");
         if (down) reply(call, 500, Map.of("error_code", 50001));
         else if (!login.equals(call.getRequestHeaders().getFirst("Authorization")))
             reply(call, 401, Map.of("error_code", 401));
+        else if (call.getRequestURI().getRawPath().startsWith(forbidden)) reply(call, 403, Map.of("error_code", 40301));
         else if (id.startsWith("/")) reply(call, 404, Map.of("error_code", 404));
         else if (Integer.parseInt(id) < 1 || Integer.parseInt(id) > schemas.size())
             reply(call, 404, Map.of("error_code", 40403));
