@@ -17,6 +17,7 @@ import io.tidetable.simulator.check.P6Fresh;
 import io.tidetable.simulator.check.P7Majority;
 import io.tidetable.simulator.check.R14Kept;
 import io.tidetable.simulator.check.R16Spread;
+import io.tidetable.simulator.check.ScrubPasses;
 import io.tidetable.simulator.check.Settled;
 import io.tidetable.simulator.check.Violation;
 import io.tidetable.simulator.client.Clients;
@@ -42,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -159,13 +161,13 @@ final class Trial implements AutoCloseable {
 
     /** Until every running node has verified all its files as they are now, and has had time to say what it lacks. */
     void awaitScrub() {
-        long[] before = world.servers.stream()
-                .mapToLong(server -> server.damage.passes())
-                .toArray();
-        await(() -> world.servers.stream()
-                .filter(server -> server.running() && server.damage.passes() < before[server.index] + 2)
-                .map(server -> server + " has not ended a whole pass of its scrub. ")
-                .collect(Collectors.joining()));
+        awaitScrub(world.tuning.bulkBytesPerSecond());
+    }
+
+    /** A slow pace and large files can need more than the usual patience. The wait then goes on while every pass is on time. */
+    void awaitScrub(long bulkBytesPerSecond) {
+        var passes = new ScrubPasses(world, bulkBytesPerSecond);
+        await(passes::awaited, passes::overdue);
         world.timeline.runFor(SECOND);
     }
 
@@ -186,9 +188,13 @@ final class Trial implements AutoCloseable {
 
     /** @param amiss says what is still wrong, or nothing */
     void await(Supplier<String> amiss) {
+        await(amiss, () -> true);
+    }
+
+    private void await(Supplier<String> amiss, BooleanSupplier overdue) {
         long deadline = world.now() + PATIENCE_NANOS;
         for (String wrong = amiss.get(); !wrong.isEmpty(); wrong = amiss.get()) {
-            if (world.now() > deadline) {
+            if (world.now() > deadline && overdue.getAsBoolean()) {
                 // A wrong answer is the better clue, if there is one.
                 judge();
                 throw new Violation("Liveness", wrong + "; " + problems());

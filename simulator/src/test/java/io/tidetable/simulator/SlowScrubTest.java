@@ -1,0 +1,56 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidetable.simulator.check.Violation;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** At the lowest bulk rate that a seed draws, the scrub reads 2 KiB a second, while clients keep making the files larger. */
+class SlowScrubTest extends Script {
+    private static final long BULK_BYTES_PER_SECOND = 1 << 15;
+
+    SlowScrubTest() {
+        super(Mode.FAULTS, setup(5, 3, 2, false, BULK_BYTES_PER_SECOND));
+    }
+
+    private void fill() {
+        work();
+        world.timeline.runFor(40 * SECOND);
+    }
+
+    @Test
+    void aScrubThatKeepsItsPaceGetsTheTimeThatItsFilesNeed() {
+        fill();
+        long began = world.now();
+
+        trial.awaitScrub();
+
+        assertThat(world.now() - began).as("more than the usual patience").isGreaterThan(125 * SECOND);
+        trial.settle(Set.of());
+        trial.judge();
+    }
+
+    @Test
+    void aScrubThatIsSlowerThanPromisedFailsTheRun() {
+        fill();
+
+        assertThatThrownBy(() -> trial.awaitScrub(4 * BULK_BYTES_PER_SECOND))
+                .isInstanceOf(Violation.class)
+                .hasMessageContaining("has not ended a whole pass");
+    }
+
+    @Test
+    void aScrubThatStandsStillFailsTheRunAsSoonAsAnyOtherWait() {
+        serve();
+        follower().setPaused(true);
+        long began = world.now();
+
+        assertThatThrownBy(trial::awaitScrub)
+                .isInstanceOf(Violation.class)
+                .hasMessageContaining(follower() + " has not ended a whole pass");
+        assertThat(world.now() - began).isLessThan(125 * SECOND);
+    }
+}
