@@ -100,11 +100,14 @@ public interface Admin {
 
     /**
      * Switches back to the jar and the parameters that ran before the last deploy, as a new version. Rows stay as they are.
-     * A second rollback undoes the first.
+     * A second rollback is refused, so the call is safe to repeat.
      *
      * @param dropped the duties that the earlier job may lack. As with a deploy, dropping any other is refused.
      */
     void rollBack(Collection<Duty> dropped);
+
+    /** Returns to the version that the last {@link #rollBack} left. It is refused if a deploy has come since. */
+    void undoRollBack(Collection<Duty> dropped);
 
     /** A paused job refuses events as busy, reads no Kafka topic and fires no timer. Reads and updates go on. */
     void setPaused(boolean paused);

@@ -33,6 +33,9 @@ public interface Jobs {
     /** As {@link Admin#rollBack}, and returns once the job serves. */
     void rollBack(String name, Collection<Duty> dropped);
 
+    /** As {@link Admin#undoRollBack}, and returns once the job serves. */
+    void undoRollBack(String name, Collection<Duty> dropped);
+
     /** See {@link Admin#setPaused}. */
     void pause(String name);
 

@@ -19,6 +19,8 @@ final class Handover {
     /** How long there may be no controller. One that drains hands over the lead too. */
     private static final Duration CONTROLLER_CHANGE = Duration.ofSeconds(3);
 
+    private static final String TIME_IS_UP = "the handover-limit has passed. Raise it to give the partitions more time to move";
+
     private final String id;
     private final BiConsumer<Request, Caller> node;
     private final long deadlineNanos;
@@ -47,12 +49,16 @@ final class Handover {
             Thread.sleep(POLL);
             moving = System.nanoTime() - patienceEndsNanos < 0 && System.nanoTime() - deadlineNanos < 0;
         }
-        String why = switch (reply) {
+        LOG.warn("stopping without a full handover, so the followers will recover the rest: {}", obstacle(reply));
+    }
+
+    static String obstacle(Reply last) {
+        return switch (last) {
             case Reply.Refused refused -> refused.message();
             case Reply.Unknown unknown -> unknown.message();
-            default -> "there is no controller";
+            case Reply.StatusReport(long _, Status status) when status.controller().isEmpty() -> "there is no controller";
+            default -> TIME_IS_UP;
         };
-        LOG.warn("stopping without a full handover, so the followers will recover the rest: {}", why);
     }
 
     private boolean needs(Status status) {
@@ -61,7 +67,7 @@ final class Handover {
     }
 
     private Reply ask(Request request) {
-        Reply late = new Reply.Unknown(0, "the time for it is up");
+        Reply late = new Reply.Unknown(0, TIME_IS_UP);
         long leftNanos = deadlineNanos - System.nanoTime();
         if (leftNanos <= 0) return late;
         CompletableFuture<Reply> answer = new CompletableFuture<>();

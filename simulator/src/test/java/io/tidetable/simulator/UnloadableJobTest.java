@@ -120,7 +120,8 @@ class UnloadableJobTest extends Script {
         world.timeline.runFor(30 * SECOND);
         assertThat(state.committed()).isEqualTo(committed);
         assertThat(status().problems())
-                .anyMatch(problem -> problem.contains("replayed to another digest"))
+                .anyMatch(problem -> problem.matches(".*replayed to another digest.*deploy a jar.*"))
+                .noneMatch(problem -> problem.contains("accept-replay"))
                 .anyMatch(problem -> problem.contains("Version 3 replays its work"));
 
         if (loadsAgain) world.servers.forEach(server -> server.handicaps.unloadableJobs.clear());

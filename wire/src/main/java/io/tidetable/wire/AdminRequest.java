@@ -72,9 +72,17 @@ public sealed interface AdminRequest extends Request.ForController {
     @Tag(0x38a7)
     record GetJob(long id) implements AdminRequest {}
 
-    /** Switches back to the jar and the parameters that ran before the last deploy. It is refused unless version {@code from} is running. */
+    /**
+     * Switches back to the jar and the parameters that ran before the last deploy. It is refused unless version {@code from} is running.
+     *
+     * @param undo whether to return to the version that a rollback has left. Without it, a rollback after a rollback is refused.
+     */
     @Tag(0x6a10)
-    record RollBack(long id, int from, List<Duty> droppedDuties) implements AdminRequest {}
+    record RollBack(long id, int from, List<Duty> droppedDuties, @Since(Format.V8) boolean undo) implements AdminRequest {
+        public RollBack(long id, int from, List<Duty> droppedDuties) {
+            this(id, from, droppedDuties, false);
+        }
+    }
 
     /** Sets or clears {@link JobSpec#PAUSED}. */
     @Tag(0x6a11)

@@ -101,10 +101,14 @@ public final class JobCommand {
                         "Accept that the earlier job lacks this, as for a deploy. A refused rollback lists the ones that it needs.")
         private Set<Duty> droppedDuties = new LinkedHashSet<>();
 
+        @Option(names = "--undo", description = "Return to the version that the last rollback left.")
+        private boolean undo;
+
         @Override
         public void run(Tidetable client) {
             try {
-                client.jobs().rollBack(name, droppedDuties);
+                if (undo) client.jobs().undoRollBack(name, droppedDuties);
+                else client.jobs().rollBack(name, droppedDuties);
             } catch (RefusedException e) {
                 String flags =
                         DutyChange.flagsAskedBy(String.valueOf(e.getMessage())).orElseThrow(() -> e);
@@ -116,7 +120,7 @@ public final class JobCommand {
                 throw RefusedException.invalid(e.getMessage() + "\n  tidetable " + ShellWords.join(typed) + flags);
             }
             var job = new JobSummary(client.job(name).admin().job());
-            report("rolled back as " + job.text(), job.json());
+            report((undo ? "undid the rollback, as " : "rolled back as ") + job.text(), job.json());
         }
     }
 

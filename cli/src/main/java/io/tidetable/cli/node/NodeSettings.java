@@ -69,7 +69,7 @@ final class NodeSettings {
     @Option(
             names = "--domain",
             paramLabel = "NAME",
-            description = "Its failure domain, such as a rack or zone. Default: one of its own.")
+            description = "Its failure domain, such as a rack or zone. Default: the host in advertise.")
     Optional<String> domain = Optional.empty();
 
     @Mixin
@@ -145,7 +145,7 @@ final class NodeSettings {
                 new ServerConfig.Protocol(
                         seedList(),
                         weight,
-                        name("domain", domain.orElse(name)),
+                        domain.map(given -> name("domain", given)).orElse(advertised(bound).host()),
                         shared.memoryLimits(),
                         founding.isPresent()
                                 ? founding.get()

@@ -112,6 +112,28 @@ class SettingsTest {
     }
 
     @Test
+    void nodesOfOneMachineShareAFailureDomainUnlessOneIsNamed() throws IOException {
+        Settings first = LEAST.with("bind", "0.0.0.0:7400").with("advertise", "east");
+        Settings second = first.with("id", "n2").with("bind", "0.0.0.0:7500");
+
+        assertThat(domainOf(first)).isEqualTo(domainOf(second)).isNotEqualTo(domainOf(second.with("advertise", "west")));
+        assertThat(domainOf(second.with("domain", "rack-1"))).isEqualTo("rack-1");
+    }
+
+    private static String domainOf(Settings settings) throws IOException {
+        return settings.applyTo(new NodeSettings(), "test").config().protocol().domain();
+    }
+
+    @Test
+    void moreReadableEpochsThanAClusterKeepsAreRefused() throws IOException {
+        NodeSettings most = LEAST.with("readable-epochs", 16).applyTo(new NodeSettings(), "test");
+        assertThat(most.config().protocol().tuning().readableEpochs()).isEqualTo(16);
+
+        NodeSettings more = LEAST.with("readable-epochs", 17).applyTo(new NodeSettings(), "test");
+        assertThatThrownBy(more::config).hasMessageContaining("readable-epochs must be at most 16");
+    }
+
+    @Test
     void anEmptyPathIsNotTheWorkingFolder() {
         NodeSettings settings = LEAST.with("data", "").applyTo(new NodeSettings(), "test");
         assertThatThrownBy(settings::config).hasMessage("the setting data is required");

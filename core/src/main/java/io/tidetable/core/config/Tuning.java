@@ -47,6 +47,9 @@ public record Tuning(
         int followerSpread,
         boolean standbys,
         boolean balance) {
+    /** The cluster's state lists no more epochs than this. */
+    public static final int MAX_READABLE_EPOCHS = 16;
+
     public static final Tuning DEFAULTS = new Tuning(
             Duration.ofMillis(700),
             Duration.ofSeconds(3),

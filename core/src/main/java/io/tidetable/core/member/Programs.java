@@ -152,6 +152,11 @@ public final class Programs {
         return !state.jobs().isEmpty() && has(state.job().number());
     }
 
+    /** Whether a later version's code replays the work of one that does not load. */
+    public boolean usesStandIn() {
+        return failures.keySet().stream().anyMatch(this::has);
+    }
+
     public boolean has(int version) {
         return programs.containsKey(version);
     }

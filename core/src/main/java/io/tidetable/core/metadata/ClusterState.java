@@ -272,6 +272,11 @@ public final class ClusterState implements ControlLog.Machine {
         return jobs.getLast();
     }
 
+    /** Whether {@link #previousJob} is the version that a rollback has left. */
+    public boolean isRolledBack() {
+        return previousJob.rejected();
+    }
+
     /** What a rollback would deploy. */
     public Optional<JobSpec> previousJob() {
         return previousJob.inPlaceOf(job().spec());

@@ -1,5 +1,6 @@
 package io.tidetable.core.metadata;
 
+import io.tidetable.core.config.Tuning;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Grouping;
 import io.tidetable.core.metadata.decision.JobVersion;
@@ -24,8 +25,6 @@ import java.util.stream.IntStream;
 
 /** What each {@link Decision} does to a {@link ClusterState}. */
 final class Transitions {
-    private static final int RECENT_EPOCHS = 16;
-
     /** A stop of up to this share of the time for which an output is kept counts against its records. */
     private static final int NEGLIGIBLE_STOP_DIVISOR = 100;
 
@@ -82,7 +81,7 @@ final class Transitions {
             }
             case Decision.UseJar use -> omittedJar = Optional.of(takeJar(use.origin()));
             case Decision.Deploy deploy ->
-                deploy(new Decision.Deploy(whole(deploy.job()), deploy.catalog(), deploy.paused()));
+                deploy(deploy.withJob(whole(deploy.job())));
             case Decision.AddJob add ->
                 state.namedJobs = state.namedJobs.with(
                         new Decision.AddJob(add.job(), add.seeds(), whole(add.first()), add.absent()));
@@ -136,7 +135,7 @@ final class Transitions {
                             : new TimerDates.Gap(before.get().batchMillis(), timeMillis));
         }
         if (!state.jobs.isEmpty())
-            state.previousJob = state.previousJob.afterSwitch(state.job().spec(), deploy.job());
+            state.previousJob = state.previousJob.afterSwitch(state.job().spec(), deploy.job(), deploy.switchesBack());
         if (state.jobs.size() > 1 && leftNoTrace(state.job())) state.jobs.removeLast();
         state.jobs.add(new JobVersion(deploy.job(), catalog, state.nextEpoch));
     }
@@ -190,7 +189,7 @@ final class Transitions {
                 && job.number() < state.job().number());
         state.arrears.committed(epoch);
         state.recent.add(commit.epoch());
-        if (state.recent.size() > RECENT_EPOCHS) state.recent.removeFirst();
+        if (state.recent.size() > Tuning.MAX_READABLE_EPOCHS) state.recent.removeFirst();
         state.partitions.commit(epoch, BitSet.valueOf(commit.touched()));
         state.streams.commit(epoch, commit.input());
     }

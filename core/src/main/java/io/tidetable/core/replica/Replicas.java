@@ -376,12 +376,16 @@ public final class Replicas {
         Stream<String> ofReplicas = notable.stream()
                 .filter(replica -> !replica.problem.isEmpty())
                 .limit(8)
-                .map(Replicas::problem);
+                .map(this::problem);
         return Stream.concat(ofMemory, ofReplicas).toList();
     }
 
-    private static String problem(Replica replica) {
+    private String problem(Replica replica) {
+        if (!replica.diverged || replica.spoiled) return replica.problem;
         return replica.problem
-                + (replica.diverged && !replica.spoiled ? "; run accept-replay to go on with the replayed rows" : "");
+                + (programs.usesStandIn()
+                        ? "; a mended jar replayed it, and computes other rows than the version that does not load."
+                                + " Nothing has changed: deploy a jar that computes the same rows"
+                        : "; run accept-replay to go on with the replayed rows");
     }
 }

@@ -27,7 +27,7 @@ final class AdminActions {
                 "record what erasure " + record.erasure().number() + " waits for";
             case AdminRequest.GetKeyFields _ -> "fetch the fields that hold keys, for an erasure";
             case AdminRequest.GetJob _ -> "fetch the job";
-            case AdminRequest.RollBack _ -> "roll the job back";
+            case AdminRequest.RollBack back -> back.undo() ? "undo the job's rollback" : "roll the job back";
             case AdminRequest.Pause pause -> pause.paused() ? "pause the job" : "resume the job";
             case AdminRequest.AddJob add -> "add job " + printable(add.job().name());
             case AdminRequest.ChangeJob(long _, JobChange change) ->

@@ -154,7 +154,7 @@ class FeedChangesTest {
         awaitStale(true);
         teams.run("job", "rollback", "main").json();
         awaitStale(false);
-        assertThat(teams.run("job", "rollback", "main").err()).contains("--drop feed:bans");
+        assertThat(teams.run("job", "rollback", "main", "--undo").err()).contains("--drop feed:bans");
     }
 
     /** The follower is paused for the whole lapse, so only the upstream's catalog can tell of it. */

@@ -122,6 +122,8 @@ class JobCommandsPropertyTest {
             case CHANGE_PUBLISHING -> chain.set("head", "publish", !chain.isSet("head", "publish", true));
             case ROLL_BACK -> {
                 Run run = chain.acceptingLosses("job", "rollback", chain.name(role));
+                if (run.err().contains("rolled back already"))
+                    run = chain.acceptingLosses("job", "rollback", chain.name(role), "--undo");
                 if (run.exitCode() != 0)
                     assertThat(run.err()).containsAnyOf("no earlier version", "is taken by job", "does not publish");
             }

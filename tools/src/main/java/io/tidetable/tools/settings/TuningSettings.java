@@ -77,7 +77,7 @@ public final class TuningSettings {
             names = "--readable-epochs",
             paramLabel = "N",
             converter = Units.Count.class,
-            description = "Committed epochs that stay readable.")
+            description = "Committed epochs that stay readable; 16 at most.")
     int readableEpochs = DEFAULTS.readableEpochs();
 
     @Option(
@@ -139,6 +139,9 @@ public final class TuningSettings {
 
     public Tuning tuning(MemoryLimits memory) {
         if (heirSpread < 2) throw new IllegalArgumentException("heir-spread must be at least 2");
+        if (readableEpochs > Tuning.MAX_READABLE_EPOCHS)
+            throw new IllegalArgumentException("readable-epochs must be at most " + Tuning.MAX_READABLE_EPOCHS
+                    + ". To read one epoch for longer, take a snapshot");
         if (commitsPerInterval != 1 && commitsPerInterval != 2)
             throw new IllegalArgumentException("commits-per-interval must be 1 or 2");
         return new Tuning(

@@ -90,17 +90,22 @@ public final class ClientAdmin implements Admin {
 
     @Override
     public void rollBack(Collection<Duty> dropped) {
-        switchBack(dropped);
+        switchBack(dropped, false);
         awaitStarts();
     }
 
-    private void switchBack(Collection<Duty> dropped) {
+    @Override
+    public void undoRollBack(Collection<Duty> dropped) {
+        switchBack(dropped, true);
+        awaitStarts();
+    }
+
+    private void switchBack(Collection<Duty> dropped, boolean undo) {
         Reply.CurrentJob from = job(DEPLOY_TIMEOUT);
-        // A job that crashes loses answers. Running the command again would undo the rollback, so the outcome is
-        // settled here.
+        // A job that crashes loses answers, so the outcome is settled here.
         for (int tries = 1; ; tries++) {
             try {
-                change(id -> new AdminRequest.RollBack(id, from.version(), List.copyOf(dropped)), DEPLOY_TIMEOUT);
+                change(id -> new AdminRequest.RollBack(id, from.version(), List.copyOf(dropped), undo), DEPLOY_TIMEOUT);
                 return;
             } catch (RefusedException | OutcomeUnknownException e) {
                 boolean refused = e instanceof RefusedException;

@@ -149,6 +149,12 @@ public final class JobDeploys implements Jobs {
     }
 
     @Override
+    public void undoRollBack(String name, Collection<Duty> dropped) {
+        reach(name).admin().undoRollBack(dropped);
+        awaitServing(name);
+    }
+
+    @Override
     public List<JobStatus> list() {
         try {
             return Futures.await(main.status()).jobs();

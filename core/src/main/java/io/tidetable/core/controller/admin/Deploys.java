@@ -74,19 +74,27 @@ final class Deploys {
     }
 
     void rollBack(AdminCall call, AdminRequest.RollBack asked) {
-        JobSpec previous = context.state().previousJob().orElse(null);
-        int version = context.state().job().number();
-        if (previous == null || version != asked.from()) {
-            call.refuse(
-                    previous == null
-                            ? "the job has no earlier version to go back to"
-                            : "job version " + version + " has been deployed meanwhile");
+        Optional<String> objection = objectionTo(asked);
+        if (objection.isPresent()) {
+            call.refuse(objection.get());
             return;
         }
+        JobSpec previous = context.state().previousJob().orElseThrow();
         var candidate = new Candidate(
                 Kind.ROLLBACK, previous, Optional.of(upgrades.runningCatalog(List.of())), asked.droppedDuties());
         UndatedWatches.problem(context.state(), List.of())
                 .ifPresentOrElse(call::refuse, () -> offer(call, candidate, call::refuse));
+    }
+
+    private Optional<String> objectionTo(AdminRequest.RollBack asked) {
+        int version = context.state().job().number();
+        if (context.state().previousJob().isEmpty()) return Optional.of("the job has no earlier version to go back to");
+        if (version != asked.from()) return Optional.of("job version " + version + " has been deployed meanwhile");
+        if (asked.undo() == context.state().isRolledBack()) return Optional.empty();
+        return Optional.of(asked.undo()
+                ? "the job has not been rolled back since its last deploy, so there is nothing to undo"
+                : "the job has been rolled back already, and nothing has changed now. To go further back, deploy that jar."
+                        + " To return to the version that the rollback left, add --undo");
     }
 
     /** The job is not tried first: it stays as it is, and may be paused because it fails. */
@@ -186,7 +194,7 @@ final class Deploys {
                         OutputFloors.raised(
                                 context.state().job().catalog(), deploy.catalog(), coordinator::lastOutputDeadline),
                         context.state().committed() + 1,
-                        context.state().committedMillis()));
+                        context.state().committedMillis())).switchingBack(deploy.switchesBack());
     }
 
     void findKeyFields(AdminRequest.GetKeyFields get, Consumer<Reply> answer) {

@@ -59,7 +59,7 @@ final class JarStaging {
 
     private static Decision withoutJar(Decision decision) {
         return switch (decision) {
-            case Decision.Deploy deploy -> new Decision.Deploy(bare(deploy.job()), deploy.catalog(), deploy.paused());
+            case Decision.Deploy deploy -> deploy.withJob(bare(deploy.job()));
             case Decision.AddJob add -> new Decision.AddJob(add.job(), add.seeds(), bare(add.first()), add.absent());
             default -> decision;
         };

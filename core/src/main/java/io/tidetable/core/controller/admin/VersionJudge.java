@@ -63,7 +63,8 @@ final class VersionJudge {
         JobNames running = context.state().job().catalog().names();
         JobNames wanted = next.catalog().names();
         Consumer<Optional<String>> propose = refusal -> {
-            call.propose(new Decision.Deploy(next.job(), next.catalog()), () -> refusal.or(() -> objection(next)));
+            var deploy = new Decision.Deploy(next.job(), next.catalog()).switchingBack(next.kind() == NextVersion.Kind.ROLLBACK);
+            call.propose(deploy, () -> refusal.or(() -> objection(next)));
             wake.run();
         };
         NameRegistry registry = context.ports().names();

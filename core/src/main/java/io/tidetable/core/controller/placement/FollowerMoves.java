@@ -58,13 +58,14 @@ record FollowerMoves(ClusterState state, Placer placer, List<Member> fit, boolea
                 .count();
         int budget = mostAtOnce(state) - repairing - moves.size();
         Comparator<Member> neediest = Comparator.comparingDouble(member -> surplus(member.name(), quota));
+        boolean severalDomains = fit.stream().map(Member::domain).distinct().count() > 1;
         // The first pass keeps each owner's followers among its neighbours.
         for (boolean nearOnly : new boolean[] {true, false}) {
             List<Member> takers = fit.stream().sorted(neediest).toList();
             for (int partition = 0; partition < state.partitions() && budget > 0; partition++) {
                 Placement placement = state.placement(partition);
                 if (moves.containsKey(partition) || placement.hasTransferTarget() || !placement.fullyCopied()) continue;
-                Optional<List<String>> better = improve(placement.assigned().names(), takers, quota, nearOnly);
+                Optional<List<String>> better = improve(placement.assigned().names(), takers, quota, nearOnly, severalDomains);
                 if (better.isEmpty()) continue;
                 placer.count(placement.assigned().names(), -1);
                 // If the standby leaves, either follower has to load the rows.
@@ -111,12 +112,12 @@ record FollowerMoves(ClusterState state, Placer placer, List<Member> fit, boolea
     }
 
     private Optional<List<String>> improve(
-            List<String> replicaSet, List<Member> takers, Map<String, Double> quota, boolean nearOnly) {
+            List<String> replicaSet, List<Member> takers, Map<String, Double> quota, boolean nearOnly, boolean severalDomains) {
         String giver = Collections.max(
                 replicaSet.subList(1, ReplicaSet.SIZE),
                 Comparator.comparingDouble(node -> quota.containsKey(node) ? surplus(node, quota) : Double.MAX_VALUE));
         boolean unfit = !quota.containsKey(giver);
-        Optional<List<String>> wider = unfit ? Optional.empty() : widen(replicaSet, takers, quota);
+        Optional<List<String>> wider = unfit || !severalDomains ? Optional.empty() : widen(replicaSet, takers, quota);
         if (wider.isPresent() || (!unfit && !forLoad)) return wider;
         List<String> staying = without(replicaSet, giver);
         for (Member taker : takers) {

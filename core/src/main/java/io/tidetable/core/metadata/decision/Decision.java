@@ -100,12 +100,24 @@ public sealed interface Decision {
             @Since(Format.V6) List<Span> batches,
             @Since(Format.V7) String owner) {}
 
-    /** @param paused whether the job is. It is false in the decisions of 0.7.0, which must have the same effect when they are replayed. */
+    /**
+     * @param paused whether the job is. It is false in the decisions of 0.7.0, which must have the same effect when they are replayed.
+     * @param switchesBack whether it is a rollback, or undoes one
+     */
     @Tag(0x5d07)
     record Deploy(
-            JobSpec job, Catalog catalog, @Since(Format.V7) boolean paused) implements Disruptive {
+            JobSpec job, Catalog catalog, @Since(Format.V7) boolean paused, @Since(Format.V8) boolean switchesBack) implements Disruptive {
         public Deploy(JobSpec job, Catalog catalog) {
-            this(job, catalog, job.paused());
+            this(job, catalog, job.paused(), false);
+        }
+
+        /** The same decision, with the job's jar left out or put back. */
+        public Deploy withJob(JobSpec other) {
+            return new Deploy(other, catalog, paused, switchesBack);
+        }
+
+        public Deploy switchingBack(boolean back) {
+            return new Deploy(job, catalog, paused, back);
         }
     }
 
