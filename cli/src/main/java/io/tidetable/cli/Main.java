@@ -31,7 +31,7 @@ import io.tidetable.cli.node.FoundCommand;
 import io.tidetable.cli.node.JobProcessCommand;
 import io.tidetable.cli.node.NodeCommand;
 import io.tidetable.cli.node.SecretsCommand;
-import io.tidetable.node.NativeFolder;
+import io.tidetable.node.process.NativeFolder;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;

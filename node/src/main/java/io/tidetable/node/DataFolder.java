@@ -1,5 +1,6 @@
 package io.tidetable.node;
 
+import io.tidetable.node.process.NativeFolder;
 import io.tidetable.node.security.PrivateFiles;
 import io.tidetable.storage.io.Presence;
 import java.io.IOException;

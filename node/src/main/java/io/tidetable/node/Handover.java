@@ -19,7 +19,8 @@ final class Handover {
     /** How long there may be no controller. One that drains hands over the lead too. */
     private static final Duration CONTROLLER_CHANGE = Duration.ofSeconds(3);
 
-    private static final String TIME_IS_UP = "the handover-limit has passed. Raise it to give the partitions more time to move";
+    private static final String TIME_IS_UP =
+            "the handover-limit has passed. Raise it to give the partitions more time to move";
 
     private final String id;
     private final BiConsumer<Request, Caller> node;
@@ -56,7 +57,8 @@ final class Handover {
         return switch (last) {
             case Reply.Refused refused -> refused.message();
             case Reply.Unknown unknown -> unknown.message();
-            case Reply.StatusReport(long _, Status status) when status.controller().isEmpty() -> "there is no controller";
+            case Reply.StatusReport(long _, Status status)
+            when status.controller().isEmpty() -> "there is no controller";
             default -> TIME_IS_UP;
         };
     }

@@ -2,17 +2,19 @@ package io.tidetable.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.codec.Codec;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import org.junit.jupiter.api.Test;
 
 class HandoverTest {
     @Test
     void theLimitIsBlamedWhileThereIsAController() {
-        assertThat(Handover.obstacle(reportNaming("n2"))).contains("handover-limit").doesNotContain("controller");
+        assertThat(Handover.obstacle(reportNaming("n2")))
+                .contains("handover-limit")
+                .doesNotContain("controller");
         assertThat(Handover.obstacle(reportNaming(""))).isEqualTo("there is no controller");
     }
 

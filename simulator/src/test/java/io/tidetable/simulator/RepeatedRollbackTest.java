@@ -61,7 +61,9 @@ class RepeatedRollbackTest extends Script {
     private void assertRefused(boolean undo, String reason) {
         int version = state.job().number();
         assertThat(rollBack(undo))
-                .isInstanceOfSatisfying(Reply.Refused.class, refused -> assertThat(refused.message()).contains(reason));
+                .isInstanceOfSatisfying(
+                        Reply.Refused.class,
+                        refused -> assertThat(refused.message()).contains(reason));
         assertThat(state.job().number()).isEqualTo(version);
     }
 
@@ -70,6 +72,7 @@ class RepeatedRollbackTest extends Script {
     }
 
     private void deploy(JobSpec job) {
-        assertThat(answer(leader(), new AdminRequest.Deploy(0, Deployment.of(job)))).isInstanceOf(Reply.Done.class);
+        assertThat(answer(leader(), new AdminRequest.Deploy(0, Deployment.of(job))))
+                .isInstanceOf(Reply.Done.class);
     }
 }

@@ -78,7 +78,11 @@ public sealed interface AdminRequest extends Request.ForController {
      * @param undo whether to return to the version that a rollback has left. Without it, a rollback after a rollback is refused.
      */
     @Tag(0x6a10)
-    record RollBack(long id, int from, List<Duty> droppedDuties, @Since(Format.V8) boolean undo) implements AdminRequest {
+    record RollBack(
+            long id,
+            int from,
+            List<Duty> droppedDuties,
+            @Since(Format.V8) boolean undo) implements AdminRequest {
         public RollBack(long id, int from, List<Duty> droppedDuties) {
             this(id, from, droppedDuties, false);
         }

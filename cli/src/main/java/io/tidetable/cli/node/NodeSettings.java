@@ -145,7 +145,8 @@ final class NodeSettings {
                 new ServerConfig.Protocol(
                         seedList(),
                         weight,
-                        domain.map(given -> name("domain", given)).orElse(advertised(bound).host()),
+                        domain.map(given -> name("domain", given))
+                                .orElse(advertised(bound).host()),
                         shared.memoryLimits(),
                         founding.isPresent()
                                 ? founding.get()

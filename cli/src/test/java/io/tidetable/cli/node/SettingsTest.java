@@ -116,7 +116,9 @@ class SettingsTest {
         Settings first = LEAST.with("bind", "0.0.0.0:7400").with("advertise", "east");
         Settings second = first.with("id", "n2").with("bind", "0.0.0.0:7500");
 
-        assertThat(domainOf(first)).isEqualTo(domainOf(second)).isNotEqualTo(domainOf(second.with("advertise", "west")));
+        assertThat(domainOf(first))
+                .isEqualTo(domainOf(second))
+                .isNotEqualTo(domainOf(second.with("advertise", "west")));
         assertThat(domainOf(second.with("domain", "rack-1"))).isEqualTo("rack-1");
     }
 

@@ -1,8 +1,8 @@
 package io.tidetable.core.metadata;
 
-import io.tidetable.wire.codec.Since;
-import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.codec.Format;
+import io.tidetable.wire.codec.Since;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -13,7 +13,8 @@ import java.util.Optional;
  * @param spec its jar is empty if that is the running job's, so that the jar is not kept twice
  * @param rejected whether a rollback has left it. It is then probably faulty.
  */
-record PreviousJob(boolean exists, JobSpec spec, @Since(Format.V8) boolean rejected) {
+record PreviousJob(
+        boolean exists, JobSpec spec, @Since(Format.V8) boolean rejected) {
     static final PreviousJob NONE = new PreviousJob(false, new JobSpec(new byte[0], List.of()), false);
 
     /** A pause, a resume or a deploy of the same job again is nothing to go back from. A restore starts afresh. */

@@ -80,8 +80,7 @@ final class Transitions {
                 state.stagedJar.add(part);
             }
             case Decision.UseJar use -> omittedJar = Optional.of(takeJar(use.origin()));
-            case Decision.Deploy deploy ->
-                deploy(deploy.withJob(whole(deploy.job())));
+            case Decision.Deploy deploy -> deploy(deploy.withJob(whole(deploy.job())));
             case Decision.AddJob add ->
                 state.namedJobs = state.namedJobs.with(
                         new Decision.AddJob(add.job(), add.seeds(), whole(add.first()), add.absent()));

@@ -1,6 +1,6 @@
 package io.tidetable.node.jobs;
 
-import io.tidetable.node.NativeFolder;
+import io.tidetable.node.process.NativeFolder;
 import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;

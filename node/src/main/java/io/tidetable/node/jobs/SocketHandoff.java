@@ -18,7 +18,7 @@ import io.netty.channel.unix.DomainSocketReadMode;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.channel.unix.UnixChannelOption;
-import io.tidetable.node.NativeFolder;
+import io.tidetable.node.process.NativeFolder;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.UUID;

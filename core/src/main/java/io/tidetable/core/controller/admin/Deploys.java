@@ -91,10 +91,11 @@ final class Deploys {
         if (context.state().previousJob().isEmpty()) return Optional.of("the job has no earlier version to go back to");
         if (version != asked.from()) return Optional.of("job version " + version + " has been deployed meanwhile");
         if (asked.undo() == context.state().isRolledBack()) return Optional.empty();
-        return Optional.of(asked.undo()
-                ? "the job has not been rolled back since its last deploy, so there is nothing to undo"
-                : "the job has been rolled back already, and nothing has changed now. To go further back, deploy that jar."
-                        + " To return to the version that the rollback left, add --undo");
+        return Optional.of(
+                asked.undo()
+                        ? "the job has not been rolled back since its last deploy, so there is nothing to undo"
+                        : "the job has been rolled back already, and nothing has changed now. To go further back, deploy that jar."
+                                + " To return to the version that the rollback left, add --undo");
     }
 
     /** The job is not tried first: it stays as it is, and may be paused because it fails. */
@@ -189,12 +190,15 @@ final class Deploys {
     /** The decision as it is proposed. Only now is it certain that the running job commits no further record. */
     Decision.Deploy takingEffect(Decision.Deploy deploy) {
         return new Decision.Deploy(
-                new Sinks(context.state()).withFixedStarts(deploy.job()),
-                OutputFields.dated(
-                        OutputFloors.raised(
-                                context.state().job().catalog(), deploy.catalog(), coordinator::lastOutputDeadline),
-                        context.state().committed() + 1,
-                        context.state().committedMillis())).switchingBack(deploy.switchesBack());
+                        new Sinks(context.state()).withFixedStarts(deploy.job()),
+                        OutputFields.dated(
+                                OutputFloors.raised(
+                                        context.state().job().catalog(),
+                                        deploy.catalog(),
+                                        coordinator::lastOutputDeadline),
+                                context.state().committed() + 1,
+                                context.state().committedMillis()))
+                .switchingBack(deploy.switchesBack());
     }
 
     void findKeyFields(AdminRequest.GetKeyFields get, Consumer<Reply> answer) {

@@ -142,7 +142,9 @@ public final class StatusReporter {
         if (state.members().size() < Planner.MIN_NODES && !controlLog.hasOneNode())
             problems.add(Problem.Code.TOO_FEW_NODES.fault("only %d nodes are up, and the promises need %d"
                     .formatted(state.members().size(), Planner.MIN_NODES)));
-        Machines.shortage(state.members().stream().map(member -> member.peer().address()).toList())
+        Machines.shortage(state.members().stream()
+                        .map(member -> member.peer().address())
+                        .toList())
                 .map(Problem.Code.TOO_FEW_NODES::note)
                 .ifPresent(problems::add);
         Drains.stuck(state, controlLog.voters())

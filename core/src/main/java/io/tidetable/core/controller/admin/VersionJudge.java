@@ -63,7 +63,8 @@ final class VersionJudge {
         JobNames running = context.state().job().catalog().names();
         JobNames wanted = next.catalog().names();
         Consumer<Optional<String>> propose = refusal -> {
-            var deploy = new Decision.Deploy(next.job(), next.catalog()).switchingBack(next.kind() == NextVersion.Kind.ROLLBACK);
+            var deploy = new Decision.Deploy(next.job(), next.catalog())
+                    .switchingBack(next.kind() == NextVersion.Kind.ROLLBACK);
             call.propose(deploy, () -> refusal.or(() -> objection(next)));
             wake.run();
         };

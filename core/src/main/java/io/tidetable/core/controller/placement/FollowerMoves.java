@@ -65,7 +65,8 @@ record FollowerMoves(ClusterState state, Placer placer, List<Member> fit, boolea
             for (int partition = 0; partition < state.partitions() && budget > 0; partition++) {
                 Placement placement = state.placement(partition);
                 if (moves.containsKey(partition) || placement.hasTransferTarget() || !placement.fullyCopied()) continue;
-                Optional<List<String>> better = improve(placement.assigned().names(), takers, quota, nearOnly, severalDomains);
+                Optional<List<String>> better =
+                        improve(placement.assigned().names(), takers, quota, nearOnly, severalDomains);
                 if (better.isEmpty()) continue;
                 placer.count(placement.assigned().names(), -1);
                 // If the standby leaves, either follower has to load the rows.
@@ -112,7 +113,11 @@ record FollowerMoves(ClusterState state, Placer placer, List<Member> fit, boolea
     }
 
     private Optional<List<String>> improve(
-            List<String> replicaSet, List<Member> takers, Map<String, Double> quota, boolean nearOnly, boolean severalDomains) {
+            List<String> replicaSet,
+            List<Member> takers,
+            Map<String, Double> quota,
+            boolean nearOnly,
+            boolean severalDomains) {
         String giver = Collections.max(
                 replicaSet.subList(1, ReplicaSet.SIZE),
                 Comparator.comparingDouble(node -> quota.containsKey(node) ? surplus(node, quota) : Double.MAX_VALUE));

@@ -106,7 +106,10 @@ public sealed interface Decision {
      */
     @Tag(0x5d07)
     record Deploy(
-            JobSpec job, Catalog catalog, @Since(Format.V7) boolean paused, @Since(Format.V8) boolean switchesBack) implements Disruptive {
+            JobSpec job,
+            Catalog catalog,
+            @Since(Format.V7) boolean paused,
+            @Since(Format.V8) boolean switchesBack) implements Disruptive {
         public Deploy(JobSpec job, Catalog catalog) {
             this(job, catalog, job.paused(), false);
         }

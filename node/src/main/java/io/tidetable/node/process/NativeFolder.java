@@ -1,4 +1,4 @@
-package io.tidetable.node;
+package io.tidetable.node.process;
 
 import io.tidetable.engine.jar.NativeLibraries;
 import io.tidetable.node.security.PrivateFiles;
