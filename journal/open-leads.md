@@ -8,7 +8,6 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - A resumed follower, or one that is restored alone, closes its gate only when a copy's feed finds that it must load again. A followed output may get in just before, and look up the old copy.
 - Two rival pumps may make a follower look fresh for an epoch.
 - A table that had the name of one of `main`'s `SOURCE_time` tables before the upgrade stays hidden.
-- A listing's cursor of another job passes by a chance of 1 in 5,000, since its 53 bits have no room for the job.
 - Records in backups of 0.7.0, and `Row.values()`, give a dropped output field's default.
 - A class that needs over a fifth of the heap fails for good if a greedy record first uses it.
 - An `export` by an account that may read only single tables does not say that a restore is unfinished. `erase` does not search other rows' fields, and says so.

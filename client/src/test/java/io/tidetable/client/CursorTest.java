@@ -2,10 +2,12 @@ package io.tidetable.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.jobs.JobDirectory;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -37,7 +39,7 @@ class CursorTest {
 
     @Test
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void aCursorSurvivesBeingHeldInADouble() throws IOException {
+    void aCursorSurvivesBeingHeldInADoubleAndFitsNoOtherJob() throws IOException {
         try (FakeCluster cluster = new FakeCluster()) {
             cluster.epoch.set(EPOCH);
             cluster.move(Collections.nCopies(PARTITIONS, 0).toArray(Integer[]::new));
@@ -56,6 +58,13 @@ class CursorTest {
             } while (cursor != Listing.NO_CURSOR && listed.size() < KEYS.size());
 
             assertThat(listed).isNotEmpty().isEqualTo(KEYS);
+
+            long ofMain = client.list("t", row -> true, 3, Listing.NO_CURSOR).cursor();
+            for (int slot = 1; slot <= JobDirectory.MAX_JOBS; slot++) {
+                long ofNamedJob = ofMain | slot;
+                assertThatThrownBy(() -> client.list("t", row -> true, 3, ofNamedJob))
+                        .hasMessageContaining("another job");
+            }
         }
     }
 

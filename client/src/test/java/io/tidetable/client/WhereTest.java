@@ -26,18 +26,41 @@ class WhereTest {
                 "note>a&sum>1",
                 "note>a,sum=100",
                 "note>a sum!=1",
-                "note>a and banned"
+                "note>a and banned",
+                "tier:'pro'",
+                "tier:\"pro\"",
+                "tier:`pro`",
+                "tier:pro or tier:free",
+                "tier:pro OR free",
+                "tier:pro,banned:true",
+                "tier:pro&banned:true",
+                "tier:pro||free",
+                "tier:=pro",
+                "tier:!pro",
+                "tier:>pro",
+                "tier: pro",
+                "tier:pro "
             })
     void aTestThatMayMeanSomethingElseIsRefused(String test) {
         assertThatThrownBy(() -> Where.parse(test))
                 .isInstanceOf(RefusedException.class)
                 .hasMessageContaining(test);
+
+        String literal = test.replaceFirst("^[a-z]+", "literal($0)");
+        assertThatThrownBy(() -> Where.parse(test)).hasMessageContaining(literal);
+        Where meant = Where.parse(literal);
+        assertThat(meant.field() + meant.comparison().symbol() + meant.value()).isEqualTo(test);
+        assertThat(meant).hasToString(literal);
     }
 
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "note:<b> and x>1 ",
+                "note:",
+                "note:O'Brien",
+                "note:a:b",
+                "note:green tea, hot",
+                "model:[1, 2]",
                 "note>",
                 "sum>=-5",
                 "note<green tea, hot",

@@ -8,6 +8,7 @@ import io.tidetable.net.auth.Account;
 import io.tidetable.net.auth.Accounts;
 import io.tidetable.net.auth.AccountsFile;
 import io.tidetable.net.auth.Right;
+import io.tidetable.wire.ReadOptions;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -97,6 +98,10 @@ class AccountsTest {
                     .isEqualTo(200);
 
             assertThat(updaters(gateway)).containsExactly("moderator");
+            assertThat(gateway.node.received(Request.Read.class))
+                    .as("the reads of an account that cannot update")
+                    .isNotEmpty()
+                    .allMatch(read -> read.options().equals(ReadOptions.PLAIN));
         }
     }
 

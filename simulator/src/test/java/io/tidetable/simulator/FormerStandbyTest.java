@@ -45,6 +45,13 @@ class FormerStandbyTest extends AccountScript {
                 askAs(former, SERVICE, read.from(ReadOptions.Copy.STANDBY).showing(ReadOptions.Updates.OWN, SERVICE));
         within(5, () -> !replies.isEmpty());
         assertThat(replies).noneMatch(reply -> reply instanceof Reply.Row row && !row.found());
+
+        List<Reply> orStale = askAs(
+                former,
+                SERVICE,
+                read.from(ReadOptions.Copy.STANDBY).showing(ReadOptions.Updates.OWN_OR_STALE, SERVICE));
+        within(5, () -> !orStale.isEmpty());
+        assertThat(orStale).noneMatch(reply -> reply instanceof Reply.Row row && !row.found() && !row.stale());
     }
 
     private Placement placement() {

@@ -1,7 +1,6 @@
 package io.tidetable.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.core.idempotency.RowTag;
 import io.tidetable.core.wal.RequestId;
@@ -161,29 +160,35 @@ class KeysFromFastClocksTest extends SmallEpochs {
         LateRetriesTest.assertExpired(add(usedMillis + stepMillis));
     }
 
-    /** Shows an open bug: once its date has come, such a key looks just like a new one. */
     @Test
-    void expectedToFailAKeyThat070TookEarlyIsRefusedAtItsDateToo() {
+    void aKeyThat070TookEarlyIsRefusedAtItsDateToo() {
         serve();
         answer(leader(), move(0));
         Duration lead = Duration.ofMinutes(6);
         long madeMillis = state.committedMillis() + lead.toMillis();
         eraseAfterUseUnder070(madeMillis);
         world.timeline.runFor(lead.toNanos());
-        Reply retry = add(madeMillis);
-        assertThatThrownBy(() -> LateRetriesTest.assertExpired(retry)).isInstanceOf(AssertionError.class);
+        LateRetriesTest.assertExpired(add(madeMillis));
+        assertThat(add(1, madeMillis)).isInstanceOf(Reply.Saved.class);
     }
 
-    /** Shows an open bug: many random keys read as such ULIDs, so they count as keys without a time. */
+    /** Many random keys read as such ULIDs. By the definition of a key's life, they carry no time. */
     @Test
-    void expectedToFailAUlidThatIsDatedAfter2100IsNeverAppliedAgain() {
+    void aUlidThatIsDatedAfter2100LivesAsAKeyWithoutATime() {
         serve();
         long madeMillis = Request.Update.LATEST_KEY_MILLIS + 1;
         add(madeMillis);
+        erase();
+        long events = 0;
+        while (events < 160) answer(leader(), move(events++));
+        LateRetriesTest.assertExpired(add(madeMillis));
+
         world.servers.forEach(server -> server.handicaps.mostKeyBytes = 0);
-        for (int event = 0; event < 60; event++) answer(leader(), move(event));
-        Reply retry = add(madeMillis);
-        assertThatThrownBy(() -> LateRetriesTest.assertExpired(retry)).isInstanceOf(AssertionError.class);
+        while (events < 170) answer(leader(), move(events++));
+        assertThat(add(madeMillis))
+                .isInstanceOfSatisfying(
+                        Reply.Saved.class,
+                        saved -> assertThat(saved.keysKnownSinceMillis()).isPositive());
     }
 
     /** That release gave a fingerprint the date of the key's use, and a tag without the table. */

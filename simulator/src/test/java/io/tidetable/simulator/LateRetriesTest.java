@@ -2,8 +2,8 @@ package io.tidetable.simulator;
 
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidetable.core.idempotency.RowTag;
 import io.tidetable.core.wal.RequestId;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
@@ -83,15 +83,45 @@ class LateRetriesTest extends SmallEpochs {
         assertThat(countNow()).isEqualTo(3 + events);
     }
 
+    /** The definition of a key's life: memory never shortens it, and the answers say from when later retries are still known. */
     @Test
-    void expectedToFailSoIsOneWithoutATime() {
+    void oneWithoutATimeHasItsWholeLifetimeWithoutMemoryAndIsANewKeyOnceItIsForgotten() {
+        world.servers.forEach(server -> server.handicaps.mostKeyBytes = 0);
+        long usedMillis = state.committedMillis();
+        long position = ((Reply.Saved) add(0, UNTIMED)).position();
+        while (state.committedMillis() < usedMillis + LIFETIME.toMillis()) {
+            assertThat(((Reply.Saved) add(0, UNTIMED)).position()).isEqualTo(position);
+            runEpochs(1);
+        }
+        runEpochs(20);
+        assertThat(countNow()).isEqualTo(1 + events);
+
+        Reply.Saved again = (Reply.Saved) add(0, UNTIMED);
+        assertThat(again.position()).isNotEqualTo(position);
+        assertThat(again.keysKnownSinceMillis()).isGreaterThan(usedMillis);
+    }
+
+    @Test
+    void itDoesNotBringAnErasedRowBackAlsoAfterARestart() {
         add(0, UNTIMED);
         runEpochs(10);
-        world.servers.forEach(server -> server.handicaps.mostKeyBytes = 0);
-        runEpochs(10);
-        Reply retry = add(0, UNTIMED);
-        assertThatThrownBy(() -> assertThat(retry).isNotInstanceOf(Reply.Saved.class))
-                .isInstanceOf(AssertionError.class);
+        // The erasure comes after the answer of one key has expired, and before that of the other.
+        add(1, UNTIMED);
+        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(ACCOUNT.table(), ACCOUNT.bytes(), true, List.of()));
+        answer(owner(partition(ACCOUNT)), new Request.Update(0, 0, 8, 8, state.committed(), body).erasing());
+        runEpochs(2);
+        restartAll();
+        runEpochs(160);
+        assertAllExpired(2);
+        restartAll();
+        assertAllExpired(2);
+
+        FingerprintPage.forEach(backedUp(state.committed()), (fingerprint, _, tag) -> {
+            assertThat(tag).isEqualTo(RowTag.NONE);
+            assertThat(fingerprint)
+                    .isNotEqualTo(RequestId.of(update(0, UNTIMED), "").fingerprint());
+        });
+        for (int key = 2; key < 12; key++) assertThat(add(key, UNTIMED)).isInstanceOf(Reply.Saved.class);
     }
 
     @Test

@@ -111,6 +111,29 @@ class OwnReadsTest extends AccountScript {
         assertThat(replies).noneMatch(reply -> reply instanceof Reply.Row row && !row.found());
     }
 
+    @Test
+    void withoutAQuorumOwnerAndStandbyGiveStaleRowsToAReadThatTakesThem() {
+        within(5, () -> state.committed() >= stamp);
+        world.timeline.runFor(SECOND);
+        Server owner = owner(partition(ACCOUNT));
+        Server standby =
+                world.serverAt(state.placement(partition(ACCOUNT)).standby().address());
+        for (Server other : world.servers) if (!other.equals(owner) && !other.equals(standby)) other.cutPower();
+        world.timeline.runFor(3 * SECOND);
+
+        for (Server server : List.of(owner, standby)) {
+            var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 1500)
+                    .showing(ReadOptions.Updates.OWN_OR_STALE, "moderation")
+                    .from(ReadOptions.Copy.STANDBY);
+            List<Reply> replies = askAs(server, "moderation", read);
+            within(5, () -> !replies.isEmpty());
+            assertThat(replies.getFirst())
+                    .isInstanceOfSatisfying(
+                            Reply.Row.class,
+                            row -> assertThat(row.found() && row.stale()).isTrue());
+        }
+    }
+
     private static Request readOwn(Ledger.Key key, String account) {
         return new Request.Read(0, 0, key.table(), key.bytes(), 0, false, 1500)
                 .showing(ReadOptions.Updates.OWN, account);

@@ -34,7 +34,7 @@ public record ReadOptions(Copy copy, Updates updates, boolean pooled, String acc
         ANY,
         /** Every update of the row that the account has had acknowledged, through any node. A node that is cut off refuses. */
         OWN,
-        /** As {@link #OWN}, but an owner that is cut off answers too, marked stale. It waits for the updates that it knows of. */
+        /** As {@link #OWN}, but an owner or standby that is cut off answers too, marked stale. It waits for the updates that it knows of. */
         OWN_OR_STALE
     }
 }

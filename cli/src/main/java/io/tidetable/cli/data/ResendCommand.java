@@ -150,7 +150,7 @@ public final class ResendCommand extends OneJobCommand {
             remark(
                     "%d firings of stage '%s' did nothing, because their timers have been set anew or their rows are gone"
                             .formatted(firings.size(), firings.getFirst().stage()));
-        List<Where> tests = new ArrayList<>(List.of(Where.parse("cause:" + Resent.OUTDATED_FIRING)));
+        List<Where> tests = new ArrayList<>(List.of(Where.parse("literal(cause):" + Resent.OUTDATED_FIRING)));
         if (stage != null) tests.add(Where.parse("stage:" + stage));
         client.admin().deleteRows(Catalog.DEAD_LETTERS, tests, _ -> {});
     }

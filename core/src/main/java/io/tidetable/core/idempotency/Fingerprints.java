@@ -113,8 +113,14 @@ public final class Fingerprints {
         return contains(undatedMark(tag));
     }
 
+    /** True for each fingerprint with that tag that an erasure has dropped, and for one in 65,536 others for each of those. */
+    boolean mayHaveErased(long fingerprint, long tag) {
+        return contains(keyMark(fingerprint, tag));
+    }
+
     /**
-     * Drops the fingerprints with those tags, and those of unknown rows. One mark stays for each tag, with the date of its newest.
+     * Drops the fingerprints with those tags, and those of unknown rows. One mark stays for each tag, with the date of its newest,
+     * and one for each key of a known row, by which {@link #mayHaveErased} knows its retry.
      *
      * @param undated the tags of 0.7.0, which stored an early key like any other. Each of those leaves a second mark.
      */
@@ -127,7 +133,10 @@ public final class Fingerprints {
                 if (kept.keeps(fingerprint, seconds, tag)) return;
                 dropsAny[0] = true;
                 if (RowTag.isUnknown(tag)) forgottenSeconds = Math.max(forgottenSeconds, seconds);
-                else marks.merge(erasureMark(tag), seconds, Math::max);
+                else {
+                    marks.merge(erasureMark(tag), seconds, Math::max);
+                    marks.merge(keyMark(fingerprint, tag), seconds, Math::max);
+                }
                 if (undated.test(tag)) marks.merge(undatedMark(tag), seconds, Math::max);
             });
             if (dropsAny[0]) rebuild(shard, kept, THINNED_LOAD);
@@ -139,6 +148,11 @@ public final class Fingerprints {
     /** Rows share a mark, so it says too little to confirm a guess. Another row's mark only shortens how far back a row's keys count as known. */
     private static long erasureMark(long tag) {
         return of(-1, -RowTag.blurred(tag));
+    }
+
+    /** It adds sixteen bits of the fingerprint to the row's mark. Whoever tries many keys finds a match for any row with that mark. */
+    private static long keyMark(long fingerprint, long tag) {
+        return of(-3, (long) RowTag.blurred(tag) << Character.SIZE | (char) fingerprint);
     }
 
     private static long undatedMark(long tag) {

@@ -216,6 +216,15 @@ public final class IdempotencyTable {
                                 RowTag.of(update, context.state().job().catalog())));
     }
 
+    /** Whether an erasure may have dropped that fingerprint of a key of the update's row. */
+    public boolean mayHaveErased(long fingerprint, RowUpdateReader update, Context context) {
+        return fingerprints.hasErasureMarks()
+                && (fingerprints.mayHaveErased(fingerprint, RowTag.inAnyTable(update.keyHash()))
+                        || fingerprints.mayHaveErased(
+                                fingerprint,
+                                RowTag.of(update, context.state().job().catalog())));
+    }
+
     private long withAnswers(long since, Context context) {
         return since == 0 ? 0 : Math.min(since, answersSinceMillis(context));
     }

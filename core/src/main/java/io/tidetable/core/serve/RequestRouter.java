@@ -140,8 +140,7 @@ public final class RequestRouter {
         switch (options.copy()) {
             case OWNER -> {
                 if (anyUpdates) reads.read(read, caller);
-                else if (options.updates() == ReadOptions.Updates.OWN) ownReads.read(read, options.account(), caller);
-                else ownReads.readAfterKnownUpdates(read, options.account(), caller);
+                else ownReads.read(read, options.account(), caller);
             }
             case STANDBY -> {
                 if (anyUpdates) reads.readAnyCopy(read, caller);

@@ -47,6 +47,12 @@ final class KnownKeys {
         if (fingerprints.contains(fingerprint(update)))
             return Optional.of("this key was used for this row before, and its answer has expired" + ADVICE);
         long madeMillis = update.request.keyMillis();
+        // A key's time tells whether an erasure may have dropped it, unless 0.7.0 took the key, which kept no such
+        // time.
+        boolean timeTells = carriesTime(update) && !idempotency.hasLostUndatedKey(update.body, context);
+        if (!timeTells && idempotency.mayHaveErased(fingerprint(update), update.body, context))
+            return Optional.of("this key seems to have been used for this row before an erasure."
+                    + " If this is a new update and no retry, send it under a new UUID of version 7");
         if (isFromFastClock(update) && idempotency.hasLostUndatedKey(update.body, context))
             return Optional.of(
                     ("this key is dated %s, ahead of the node's clock, and an erasure may have dropped such keys"
@@ -61,11 +67,14 @@ final class KnownKeys {
 
     /** The date that the key's fingerprint must have if it is an early key, which would outlast its answer as a new key. Otherwise 0. */
     long earlySeconds(IncomingUpdate update) {
-        long madeMillis = update.request.keyMillis();
-        if (!update.request.hasCallersKey() || madeMillis <= 0 || madeMillis > Request.Update.LATEST_KEY_MILLIS)
-            return 0;
-        long dateMillis = madeMillis - IdempotencyTable.clockLeadMillis(context);
+        if (!update.request.hasCallersKey() || !carriesTime(update)) return 0;
+        long dateMillis = update.request.keyMillis() - IdempotencyTable.clockLeadMillis(context);
         return dateMillis > context.state().committedMillis() ? FingerprintPage.seconds(dateMillis) : 0;
+    }
+
+    private static boolean carriesTime(IncomingUpdate update) {
+        long madeMillis = update.request.keyMillis();
+        return madeMillis > 0 && madeMillis <= Request.Update.LATEST_KEY_MILLIS;
     }
 
     private boolean isFromFastClock(IncomingUpdate update) {

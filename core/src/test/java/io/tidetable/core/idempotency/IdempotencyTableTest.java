@@ -2,7 +2,6 @@ package io.tidetable.core.idempotency;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.metadata.UncountedEpochs;
@@ -316,15 +315,16 @@ class IdempotencyTableTest {
         }
     }
 
-    /** Shows an open bug: the tag of a key that was used under 0.7.0 does not say that its row is a video, and no viewer. */
+    /** The tag of a key that was used under 0.7.0 does not say that its row is a video, and no viewer. */
     @Test
-    void expectedToFailAnErasureLeavesAReleasedKeyOfAnotherTable() {
+    void anErasureLeavesAMarkOfAReleasedKeyThatMayBeOfAnotherTable() {
         IdempotencyTable restored = restoredWith(RowTag.inAnyTable(hash("alice")));
         restored.add(applied(List.of(keyed(3, 6, LogEntry.IdKind.ERASURE))));
 
-        assertThatThrownBy(() -> assertThat(restored.fingerprints().contains(Fingerprints.of(7, 0)))
-                        .isTrue())
-                .isInstanceOf(AssertionError.class);
+        long tag = RowTag.inAnyTable(hash("alice"));
+        assertThat(LongStream.range(0, 1000)
+                        .filter(id -> restored.fingerprints().mayHaveErased(Fingerprints.of(7, id), tag)))
+                .containsExactly(0L);
     }
 
     @Test

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads, updates and events. */
 record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
     CompletableFuture<Response> get(Tidetable client, Exchange request, ReadSet row) {
-        Session session = request.openSession(client);
+        Session session = request.openSessionForReads(client);
         request.writes().showTo(session, row);
         return show(session, row, found -> found.found(0) ? 200 : 404);
     }
@@ -46,7 +46,7 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
     }
 
     CompletableFuture<Response> read(Tidetable client, Exchange request) {
-        Session session = request.openSession(client);
+        Session session = request.openSessionForReads(client);
         int counted = request.footprint().weight();
         return work.runIf(request.hasLargeBody(), () -> KeysJson.reads(request.takeBody()))
                 .thenCompose(reads -> {
@@ -73,7 +73,7 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
     }
 
     CompletableFuture<Response> list(Tidetable client, Exchange request, Route.ListRows list) {
-        Session session = request.openSession(client);
+        Session session = request.openSessionForReads(client);
         request.writes().showAllTo(session, client.jobId());
         return work.listings().page(session, list.query()).thenCompose(page -> {
             List<@Nullable Row> rows = new ArrayList<>();

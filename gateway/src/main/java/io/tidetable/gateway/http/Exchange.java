@@ -22,6 +22,8 @@ import io.tidetable.gateway.request.Call;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.gateway.request.Footprint;
 import io.tidetable.gateway.request.Operation;
+import io.tidetable.net.auth.Account;
+import io.tidetable.net.auth.Right;
 import io.tidetable.wire.jobs.NamedJob;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -182,6 +184,16 @@ final class Exchange implements Call {
         session = opened;
         if (!tokens.isEmpty()) opened.merge(tokens);
         return opened;
+    }
+
+    /**
+     * The same for a read, which shows the account's acknowledged updates even if the caller has passed no token on. An account that
+     * cannot update has none, so any copy of a hot row may answer it.
+     */
+    Session openSessionForReads(Tidetable client) {
+        Account account = login().account();
+        Session opened = openSession(client);
+        return account.maySomewhere(Right.UPDATE) ? opened.seeingUpdatesOrStale(account.name()) : opened;
     }
 
     /** The update with the caller's key. Without a key, a retry could not be told from a second update. */

@@ -28,6 +28,8 @@ class LateRetriesOnClusterTest {
         Path backup = folder.resolve("backup");
         try (var first = LocalCluster.start(folder.resolve("first"), options.with("partitions", 4))) {
             keys.forEach(key -> addOne(first, key).json());
+            addOne(first, "bob", "case-17").json();
+            Run.on(first, "erase", "totals", "bob").json();
             // Keys age only while epochs commit.
             for (int epoch = 0; epoch < 30; epoch++)
                 Run.on(first, "update", "totals", "ann", "--add", "sum=0").json();
@@ -38,6 +40,7 @@ class LateRetriesOnClusterTest {
             Run.on(second, "restore", backup).json();
 
             keys.forEach(key -> assertThat(addOne(second, key).error()).contains("its answer has expired"));
+            assertThat(addOne(second, "bob", "case-17").error()).contains("before an erasure");
             addOne(second, "case-18").json();
             assertThat(Run.on(second, "get", "totals", "ann", "--sync")
                             .json()
@@ -82,6 +85,10 @@ class LateRetriesOnClusterTest {
     }
 
     private static Run addOne(LocalCluster cluster, String key) {
-        return Run.on(cluster, "update", "totals", "ann", "--add", "sum=1", "--id", key);
+        return addOne(cluster, "ann", key);
+    }
+
+    private static Run addOne(LocalCluster cluster, String row, String key) {
+        return Run.on(cluster, "update", "totals", row, "--add", "sum=1", "--id", key);
     }
 }

@@ -2,6 +2,7 @@ package io.tidetable.system.data;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidetable.api.Job;
@@ -208,10 +209,7 @@ class PendingErasureTest extends LedgerCluster {
                     .isTrue();
             assertThat(filesWith(idle, RowTag.of("totals", RowUpdate.keyHash(body))))
                     .isEmpty();
-            // No fingerprint is left to refuse it, and the answer says so.
-            Saved again = client.session().update(update);
-            assertThat(again.position()).isNotEqualTo(first.position());
-            assertThat(again.keysKnownSince()).isPresent();
+            assertThatThrownBy(() -> client.session().update(update)).hasMessageContaining("before an erasure");
         }
     }
 

@@ -5,6 +5,7 @@ import io.tidetable.client.Query;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowPage;
 import io.tidetable.client.Schema;
+import io.tidetable.client.internal.net.ClusterView;
 import io.tidetable.client.internal.net.Topology;
 import io.tidetable.client.internal.read.AcknowledgedEpoch;
 import io.tidetable.client.internal.read.NewestEpoch;
@@ -31,13 +32,15 @@ import java.util.stream.IntStream;
  * The cursor has 53 bits, since some Redis clients hold it in a double, and a rounded one would leave rows out:
  *
  * <pre>
- * | the epoch's low bits, mixed with the job's id: 15 | partition, and the high bits of the next row's {@link Partitioning#rank}: 38 |
+ * | the epoch's low bits, mixed with the job's id: 15 | partition, and the high bits of the next row's {@link Partitioning#rank}: 34 | the job's slot: 4 |
  * </pre>
  *
  * So a page ends only at a multiple of {@link #step}.
  */
 public final class Lister {
-    private static final int PLACE_BITS = 38;
+    private static final int SLOT_BITS = 4;
+    private static final int PLACE_BITS = 34;
+    private static final int EPOCH_SHIFT = PLACE_BITS + SLOT_BITS;
     private static final long EPOCH_MASK = (1 << 15) - 1;
     private static final Duration LEASE = Duration.ofSeconds(60);
     /** A filter that few rows pass must not keep its caller waiting, so a page asks for no more rows after this time. */
@@ -92,12 +95,15 @@ public final class Lister {
     /** @param firstEpoch chooses the epoch of a first page */
     static Listing page(QueryCalls calls, Query query, Predicate<Listing.Entry> keep, LongSupplier firstEpoch) {
         long cursor = query.cursor();
-        long place = (cursor & (1L << PLACE_BITS) - 1) * step(calls);
+        long place = (cursor >>> SLOT_BITS & (1L << PLACE_BITS) - 1) * step(calls);
         if (cursor < 0 || place >>> Integer.SIZE >= calls.topology().partitions())
             throw RefusedException.invalid("that is no cursor of this cluster");
-        if (cursor >>> PLACE_BITS > EPOCH_MASK) throw gone();
+        if (cursor >>> EPOCH_SHIFT > EPOCH_MASK) throw gone();
         if (cursor == Listing.NO_CURSOR) return begin(calls, query, keep, firstEpoch);
-        long epoch = resume(calls, (cursor >>> PLACE_BITS) ^ salt(calls));
+        if ((cursor & (1 << SLOT_BITS) - 1) != slot(calls))
+            throw new RefusedException(
+                    Refusal.EPOCH_GONE, "this cursor is from a listing of another job: start again without a cursor");
+        long epoch = resume(calls, (cursor >>> EPOCH_SHIFT) ^ salt(calls));
         var pinned = new Request.Query.Pinned(Request.Pin.ofListings(epoch));
         return new Lister(calls, query, keep, pinned, epoch, place).fill(query.limit());
     }
@@ -136,14 +142,22 @@ public final class Lister {
         }
     }
 
-    /** Two jobs' epochs may have the same numbers. With this, another job's cursor names an epoch that this job is most unlikely to keep. */
-    private static long salt(QueryCalls calls) {
-        return calls.dispatcher().view().job().isMain()
-                ? 0
-                : 1 + Math.floorMod(calls.topology().cluster(), EPOCH_MASK);
+    /** Two jobs' epochs may have the same numbers. This tells the cluster's jobs apart, and is 0 for main. */
+    private static int slot(QueryCalls calls) {
+        ClusterView view = calls.dispatcher().view();
+        return view.mainMap().jobs().jobs().stream()
+                .filter(job -> job.number() == view.job().number())
+                .mapToInt(job -> job.slot() + 1)
+                .findAny()
+                .orElse(0);
     }
 
-    /** How many ranks one value of the cursor covers: 1 up to 64 partitions, and 64 with 4,096. */
+    /** A job may have the slot of a removed one. With this, that job's cursor names an epoch that this job is most unlikely to keep. */
+    private static long salt(QueryCalls calls) {
+        return calls.dispatcher().view().job().isMain() ? 0 : calls.topology().cluster() & EPOCH_MASK;
+    }
+
+    /** How many ranks one value of the cursor covers: 1 up to 4 partitions, and 1,024 with 4,096. */
     private static long step(QueryCalls calls) {
         int partitionBits =
                 Integer.SIZE - Integer.numberOfLeadingZeros(calls.topology().partitions() - 1);
@@ -182,11 +196,11 @@ public final class Lister {
                         || streamOf((int) (place >>> Integer.SIZE)).hasAsked()));
         // The epoch ages while the page is made. If any owner found it fresh, it was fresh when the page was asked for.
         boolean stale = byOwner.values().stream().noneMatch(PartStream::foundFresh);
-        return new Listing(
-                epoch,
-                rows,
-                place == end ? Listing.NO_CURSOR : ((epoch & EPOCH_MASK) ^ salt(calls)) << PLACE_BITS | place / step,
-                stale);
+        return new Listing(epoch, rows, place == end ? Listing.NO_CURSOR : cursor(), stale);
+    }
+
+    private long cursor() {
+        return ((epoch & EPOCH_MASK) ^ salt(calls)) << EPOCH_SHIFT | (place / step) << SLOT_BITS | slot(calls);
     }
 
     /** Returns whether the page has room for more. */
