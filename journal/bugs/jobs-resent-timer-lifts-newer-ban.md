@@ -13,7 +13,13 @@ A tester showed that the letters must go: while they stayed, a later `resend` fo
 
 **Cost.** Two reads of the open row for each firing.
 
-**Later.** A row does not record that its timer was set and cleared again, or that it was deleted and made anew, so such a firing still ran. The letter lies in its row's partition, so the owner now marks it as outdated in the epoch of that write.
-A negative time in the timer's field would have been simpler, but clients read that field. The owner watches about 260,000 such rows in all, shared out among the partitions. Letters beyond that, letters that a restore or an import has put elsewhere, and one that is being resent at that moment are judged by their rows alone.
+**Later.** A row did not record that its timer was set and cleared again, or that it was deleted and made anew, so such a firing still ran. 0.8.0 had each owner watch the rows of up to 260,000 letters in memory, and mark the letters as outdated.
+That missed further letters, letters that a restore had put in another partition, and a timer that was set to 0.
 
-**Tests.** `TimersTest.aResentFiringDoesNothingOnceItsTimerIsSetAnewOrItsRowIsGone`, `.aFiringsLetterIsOutdatedByAWriteThatLeavesNoTraceInTheRow` and `ResentFiringsTest`.
+**Now.** A failed firing leaves a reserved value in the timer's own field, and a resent firing runs only if that value is there. Every write to the timer replaces it, and backups keep it. The watch is deleted.
+
+- The plain negative of the due time would be easier to read. But a negative timer is legal and fires at once, so old lineage would replay differently. A value near 2^63 would lose digits in JSON readers. The marks lie between -9 and -8 times 10^15.
+- Old lineage clears the timer through the timer's own stage, and still does. Marking and resending have new stages, whose ids come after all earlier ones.
+- An old letter's row has 0, and so has the row of a new letter whose timer was cancelled. New letters' keys therefore end in `-timer`. `resend` keeps the others until it is given `--out-of-order`.
+
+**Tests.** `TimersTest.aResentFiringRunsOnlyIfNoWriteHasTouchedItsTimer`, `.theRowAloneSaysWhetherAResentFiringRuns`, `.aFiringThatLeftNoMarkStaysALetterUntilItsOrderIsAccepted` and `ResentFiringsTest`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.api.Changes;
 import io.tidetable.api.ChoiceField;
+import io.tidetable.api.Flow;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
 import io.tidetable.api.Row;
@@ -28,6 +29,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** R5. */
 class DeadLetterTest {
@@ -284,17 +287,56 @@ class DeadLetterTest {
         try (Rig rig = new Rig(totalling(1), 4, 2)) {
             rig.send("events", Packing.pack("a", 1L), Packing.pack("a", 13L), Packing.pack("a", 2L))
                     .commit();
-            resend(rig).commit();
+            resend(rig, true).commit();
             assertThat(rig.scan("dead_letters", rig.committed)).hasSize(1);
             rig.deploy(totalling(2));
             rig.send("events", Packing.pack("a", 13L)).commit();
             assertThat(rig.read("totals", "a")).containsExactly(3L);
 
             rig.deploy(totalling(3));
-            resend(rig).commit();
+            resend(rig, true).commit();
             rig.recoverAll();
             assertThat(rig.read("totals", "a")).containsExactly(29L);
             assertThat(rig.scan("dead_letters", rig.committed)).isEmpty();
+        }
+    }
+
+    /** A ban is copied to one table, and from there to another. The step of that number throws on a ban. */
+    private static Job mirroring(int broken) {
+        return job -> {
+            Table accounts = job.table("accounts");
+            IntegerField banned = accounts.integer("banned");
+            Changes changes = accounts.changes();
+            IntegerField after = changes.after(banned);
+            Flow flow = changes.filter(change -> {
+                if (broken == 0 && change.get(after) == 1) throw new IllegalStateException("a bug");
+                return true;
+            });
+            for (int step : List.of(1, 2)) {
+                Table mirror = job.table("mirror" + step);
+                IntegerField blocked = mirror.integer("blocked");
+                flow = flow.keyBy(changes.key()).fold("copy" + step, mirror, (change, row, context) -> {
+                    if (broken == step && change.get(after) == 1) throw new IllegalStateException("a bug");
+                    row.set(blocked, change.get(after));
+                    context.emit(change);
+                });
+            }
+        };
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aChangeStaysALetterUntilItsOrderIsAccepted(int broken) {
+        try (Rig rig = new Rig(mirroring(broken), 4, 2)) {
+            rig.send("import:accounts", Packing.pack("ann", 1L)).commit();
+            rig.send("import:accounts", Packing.pack("ann", 0L)).commit();
+            rig.deploy(mirroring(-1));
+
+            assertThat(rig.scan("dead_letters", resend(rig).commit())).hasSize(1);
+            assertThat(rig.read("mirror2", "ann")).containsExactly(0L);
+
+            assertThat(rig.scan("dead_letters", resend(rig, true).commit())).isEmpty();
+            assertThat(rig.read("mirror2", "ann")).containsExactly(1L);
         }
     }
 
@@ -325,7 +367,7 @@ class DeadLetterTest {
             rig.catalog = rig.engine.nameChanges(
                     new JobSpec(new byte[0], List.of()), rig.catalog, rig.committed + epochsLater);
             rig.deploy(totalling(3));
-            resend(rig).commit();
+            resend(rig, true).commit();
             return rig.read("totals", "a");
         }
     }
@@ -410,6 +452,10 @@ class DeadLetterTest {
     }
 
     static Rig resend(Rig rig) {
+        return resend(rig, false);
+    }
+
+    static Rig resend(Rig rig, boolean outOfOrder) {
         return rig.send(
                 "import:dead_letters",
                 BatchKind.RESENT_LETTERS,
@@ -418,7 +464,8 @@ class DeadLetterTest {
                                 Packing.utf8(letter.getKey()),
                                 (String) letter.getValue().get(1),
                                 sourceOf(letter.getValue(), rig),
-                                ((String) letter.getValue().get(3)).getBytes(StandardCharsets.ISO_8859_1)))
+                                ((String) letter.getValue().get(3)).getBytes(StandardCharsets.ISO_8859_1),
+                                outOfOrder))
                         .toArray(byte[][]::new));
     }
 

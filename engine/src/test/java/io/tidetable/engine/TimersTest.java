@@ -1,5 +1,6 @@
 package io.tidetable.engine;
 
+import static io.tidetable.engine.DeadLetterTest.resend;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,7 +16,9 @@ import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.catalog.FailureMark;
 import io.tidetable.wire.frame.Resent;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -124,21 +127,97 @@ class TimersTest {
             assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed).values())
                     .singleElement()
                     .satisfies(letter -> assertThat(letter).contains("ring", "retry:timer:ring"));
-            assertThat(rig.read("alarms", "broken")).containsExactly(0L);
+            assertThat(rig.read("alarms", "broken")).containsExactly(-8_000_000_000_001_500L);
             assertThat(rig.scan("rings", rig.committed)).isEmpty();
         }
     }
 
-    @Test
-    void aResentFiringDoesNothingOnceItsTimerIsSetAnewOrItsRowIsGone() {
-        try (Rig rig = new Rig(TimersTest::alarms, 2, 1)) {
-            rig.send("import:alarms", Packing.pack("cleared", 0L), Packing.pack("anew", 900_000L))
-                    .commit();
-            for (String key : List.of("cleared", "anew", "gone")) rig.send("retry:timer:ring", Packing.pack(key, 500L));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aResentFiringRunsOnlyIfNoWriteHasTouchedItsTimer(boolean spills) {
+        try (Rig rig = new Rig(job -> bells(job, false), 2, 1)) {
+            rig.spills = spills;
+            List<String> keys = List.of(
+                    "untouched", "undone", "anew", "gone", "cancelled", "zeroed", "cleared", "remade", "imported");
+            for (String key : keys) rig.send("settings", Packing.pack(key, 500L));
             rig.commit();
             rig.recoverAll();
+            // A second failure leaves the mark, and a letter that still counts.
+            assertThat(rig.scan(Catalog.DEAD_LETTERS, resend(rig).commit())).hasSameSizeAs(keys);
+            rig.update("alarms", "zeroed", new RowUpdate.Edit(DUE, false, Packing.pack(0L)));
+            rig.send(
+                    "settings",
+                    Packing.pack("undone", 13L),
+                    Packing.pack("anew", 900_000L),
+                    Packing.pack("gone", DELETE),
+                    Packing.pack("cancelled", CANCEL),
+                    Packing.pack("cleared", 900_000L),
+                    Packing.pack("cleared", CANCEL),
+                    Packing.pack("remade", DELETE));
+            rig.send("import:alarms", Packing.pack("imported", 900_000L)).commit();
+            rig.send("import:alarms", Packing.pack("remade", 0L), Packing.pack("imported", 0L))
+                    .commit();
 
-            assertThat(rig.scan("rings", rig.committed)).containsOnlyKeys("cleared");
+            rig.deploy(job -> bells(job, true));
+            resend(rig, true).commit();
+            rig.recoverAll();
+
+            assertThat(rig.scan("rings", rig.committed)).containsOnlyKeys("untouched", "undone");
+            assertThat(rig.read("alarms", "untouched")).containsExactly(0L);
+            assertThat(rig.read("alarms", "anew")).containsExactly(900_000L);
+            assertThat(rig.read("alarms", "gone")).isNull();
+            assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed).values())
+                    .filteredOn(letter -> letter.contains(Resent.OUTDATED_FIRING))
+                    .hasSize(keys.size() - 2);
+        }
+    }
+
+    /** As after a restore: the rows were loaded, and the letters lie in any partition. */
+    @Test
+    void theRowAloneSaysWhetherAResentFiringRuns() {
+        try (Rig rig = new Rig(TimersTest::alarms, 2, 1)) {
+            rig.send(
+                    "import:alarms",
+                    Packing.pack("failed", FailureMark.of(500)),
+                    Packing.pack("later", FailureMark.of(600)));
+            rig.send("settings", Packing.pack("cleared", 900_000L), Packing.pack("cleared", CANCEL));
+            assertThat(rig.scan("rings", rig.commit())).isEmpty();
+            for (String key : List.of("failed", "later", "cleared"))
+                rig.send("retry:timer:ring", Packing.pack(key, 500L));
+            assertThat(rig.scan("rings", rig.commit())).containsOnlyKeys("failed");
+        }
+    }
+
+    @Test
+    void aTimerThatIsSetOverAMarkFires() {
+        try (Rig rig = new Rig(job -> bells(job, false), 2, 1)) {
+            rig.send("settings", Packing.pack("k", 500L)).commit();
+            rig.send("settings", Packing.pack("k", 600L)).commit();
+            assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed)).hasSize(2);
+            assertThat(rig.read("alarms", "k")).containsExactly(FailureMark.of(600));
+        }
+    }
+
+    @Test
+    void aFiringThatLeftNoMarkStaysALetterUntilItsOrderIsAccepted() {
+        try (Rig rig = new Rig(TimersTest::alarms, 2, 1)) {
+            rig.send("import:alarms", Packing.pack("cleared", 0L), Packing.pack("anew", 900_000L));
+            for (String key : List.of("cleared", "anew", "gone"))
+                rig.send(
+                        Catalog.LETTER_SOURCE,
+                        Packing.pack(
+                                "0-1-0-" + key,
+                                "a bug",
+                                "ring",
+                                "retry:timer:ring",
+                                new String(Packing.pack(key, 5L), StandardCharsets.UTF_8),
+                                1000L));
+            rig.commit();
+            assertThat(rig.scan("rings", resend(rig).commit())).isEmpty();
+            assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed)).containsKey("0-1-0-cleared");
+
+            assertThat(rig.scan("rings", resend(rig, true).commit())).containsOnlyKeys("cleared");
+            rig.recoverAll();
             assertThat(rig.read("alarms", "anew")).containsExactly(900_000L);
             assertThat(rig.read("alarms", "gone")).isNull();
             assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed).values())
@@ -147,53 +226,17 @@ class TimersTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aFiringsLetterIsOutdatedByAWriteThatLeavesNoTraceInTheRow(boolean withAnotherOwner) {
-        try (Rig rig = new Rig(TimersTest::brokenAlarms, 2, 1)) {
-            List<String> keys = List.of("untouched", "undone", "cancelled", "remade", "imported");
-            for (String key : keys) rig.send("settings", Packing.pack(key, 500L));
-            rig.commit();
-            if (withAnotherOwner) rig.recoverAll();
-            rig.send(
-                    "settings",
-                    Packing.pack("undone", 13L),
-                    Packing.pack("cancelled", 900_000L),
-                    Packing.pack("cancelled", CANCEL),
-                    Packing.pack("remade", DELETE));
-            rig.send("import:alarms", Packing.pack("imported", 900_000L)).commit();
-            rig.send("import:alarms", Packing.pack("remade", 0L), Packing.pack("imported", 0L))
-                    .commit();
-            rig.recoverAll();
-
-            var letters = rig.scan(Catalog.DEAD_LETTERS, rig.committed).values();
-            assertThat(letters).hasSize(keys.size() + 1);
-            assertThat(keys)
-                    .filteredOn(key -> letters.stream()
-                            .anyMatch(letter -> letter.contains(Resent.OUTDATED_FIRING)
-                                    && letter.toString().contains(key)))
-                    .containsExactly("cancelled", "remade", "imported");
-        }
-    }
-
-    /** As after a restore, the letter did not lie in its row's partition. The row looks as the failed firing left it. */
-    @Test
-    void expectedToFailAFiringFromAnotherPartitionsLetterDoesNothingThenEither() {
-        try (Rig rig = new Rig(TimersTest::alarms, 2, 1)) {
-            rig.send("settings", Packing.pack("k", 900_000L), Packing.pack("k", CANCEL))
-                    .commit();
-            rig.send("retry:timer:ring", Packing.pack("k", 500L));
-            var rings = rig.scan("rings", rig.commit());
-            assertThatThrownBy(() -> assertThat(rings).isEmpty()).isInstanceOf(AssertionError.class);
-        }
-    }
-
-    /** Every firing fails, and so does the setting 13, once it has set the timer. */
-    private static void brokenAlarms(JobBuilder job) {
+    /** Every firing fails until it is mended. So does the setting 13, once it has set the timer. */
+    private static void bells(JobBuilder job, boolean mended) {
         Timer due = setByEvents(job, at -> at == 13);
-        due.onFire("ring", (_, _, _) -> {
-            throw new IllegalStateException("no bell");
-        });
+        Table rings = job.table("rings");
+        IntegerField times = rings.integer("times");
+        due.onFire("ring", (timer, row, context) -> {
+                    if (!mended || row.timer(due) != 0) throw new IllegalStateException("no bell");
+                    context.emit(timer);
+                })
+                .keyBy(due.key())
+                .fold("count", rings, (_, row, _) -> row.add(times, 1));
     }
 
     @Test

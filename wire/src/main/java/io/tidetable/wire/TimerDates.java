@@ -1,5 +1,6 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.catalog.FailureMark;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -96,7 +97,7 @@ public record TimerDates(Kind kind, Map<String, Long> byTimer, long allMillis, l
 
     /** Whether a timer that has yet to fire keeps a row with that deadline. */
     public static boolean keeps(long timerMillis, long sinceMillis, long deadline) {
-        return timerMillis != 0 && timerMillis < deadline && deadline > sinceMillis;
+        return FailureMark.dueTime(timerMillis) != 0 && timerMillis < deadline && deadline > sinceMillis;
     }
 
     /**

@@ -10,6 +10,7 @@ import io.tidetable.client.Where;
 import io.tidetable.kafka.record.RecordDecoder;
 import io.tidetable.kafka.sink.SinkResends;
 import io.tidetable.tools.deadletter.DeadLetter;
+import io.tidetable.tools.deadletter.LetterOrder;
 import io.tidetable.tools.deadletter.OldestLetters;
 import io.tidetable.tools.deadletter.ResendMarks;
 import io.tidetable.tools.text.JsonObjects;
@@ -76,6 +77,12 @@ public final class ResendCommand extends OneJobCommand {
             paramLabel = "NAME",
             description = "Keep track under this name, for imported letters that are older than an earlier resend.")
     private String marksName = Catalog.RESEND_STREAM;
+
+    @Option(
+            names = "--out-of-order",
+            description =
+                    "Also send letters that may undo something newer, such as a table's changes, which then come after the row's later changes.")
+    private boolean outOfOrder;
 
     private final Map<String, Optional<RecordDecoder>> decoders = new HashMap<>();
 
@@ -202,7 +209,7 @@ public final class ResendCommand extends OneJobCommand {
         byte[] key = letter.identity().array();
         if (!letter.undecoded()) {
             ReleasedBatch.Letter held = letter.held();
-            return Optional.of(Resent.entryOf(key, held.stage(), letter.taker(), held.record()));
+            return Optional.of(Resent.entryOf(key, held.stage(), letter.taker(), held.record(), outOfOrder));
         }
         var resent = new Resent(key, letter.stage(), letter.taker(), BatchKind.KAFKA_RECORDS);
         return decoder(client, letter).map(decoder -> {
@@ -240,6 +247,10 @@ public final class ResendCommand extends OneJobCommand {
             return "they are records of an output, which Kafka refused. Once the output's sink can write them to the topic that refused them, send them with --stage '(sink)', or delete them";
         if (letter.undecoded() && decoder(client, letter).isEmpty())
             return "source '" + letter.taker() + "' reads no Kafka topic now, so they cannot be decoded";
+        Optional<String> doubt = outOfOrder
+                ? Optional.empty()
+                : LetterOrder.doubt(letter, client.map().catalog());
+        if (doubt.isPresent()) return doubt.get();
         return "the running job has no source '" + letter.taker()
                 + "' to take them, and no stage of that name whose input can hold their records."
                 + " If they have a value in a field that the job has dropped, deploy a job that declares that field too";

@@ -4,12 +4,15 @@ import io.tidetable.engine.heap.JobFrames;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.plan.Catalogs;
 import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.task.TaskState;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Limits;
+import io.tidetable.wire.catalog.FailureMark;
 import io.tidetable.wire.codec.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.regex.Pattern;
 
 /** Makes the dead letter for a record that failed (R5). Each call reuses the one that it returns. */
@@ -23,11 +26,19 @@ public final class DeadLetters {
      */
     private static final int KEY_VERSION = 1;
 
+    /** As {@link #KEY_VERSION}, for a firing that leaves a {@link FailureMark}. */
+    private static final int MARKED_KEY_VERSION = 2;
+
+    private final BitSet leavesMark = new BitSet();
     private final Slots letter;
     private final Buffer packed = new Buffer();
 
     public DeadLetters(Plan plan) {
         letter = new Slots(plan.stages().get(Plan.DEAD_LETTER_STAGE).input());
+        for (Timing.Retry retry : plan.timing().retries()) {
+            leavesMark.set(retry.firing());
+            leavesMark.set(retry.ifMarked());
+        }
     }
 
     /**
@@ -61,7 +72,9 @@ public final class DeadLetters {
     public static byte[] stamp(Slots letter, TaskState task) {
         int time = letter.shape().slot(Catalogs.TIME);
         String key = task.partition.partition() + "-" + task.epoch + "-" + task.deadLetters++;
-        if (letter.number(time) == KEY_VERSION) key += "-" + task.timeMillis;
+        long version = letter.number(time);
+        if (version == KEY_VERSION) key += "-" + task.timeMillis;
+        if (version == MARKED_KEY_VERSION) key += "-" + task.timeMillis + FailureMark.LETTER_SUFFIX;
         letter.setNumber(time, task.timeMillis);
         return key.getBytes(StandardCharsets.UTF_8);
     }
@@ -69,7 +82,9 @@ public final class DeadLetters {
     public Slots of(Plan.Stage stage, Slots record, Throwable cause) {
         packed.truncate(0);
         record.encode(packed);
-        return of(describe(cause), stage.name(), stage.retrySource(), packed.toArray(), 0, packed.size());
+        of(describe(cause), stage.name(), stage.retrySource(), packed.toArray(), 0, packed.size());
+        if (leavesMark.get(stage.id())) letter.setNumber(letter.shape().slot(Catalogs.TIME), MARKED_KEY_VERSION);
+        return letter;
     }
 
     public Slots of(String cause, String stage, String source, byte[] record, int at, int length) {

@@ -162,7 +162,7 @@ final class FoldExecutor {
         shuffle.sendFrom(task.partition.partition(), round + 1);
         sums.replaying(task.replaying);
         if (round == 0) {
-            if (task.timers != null && !beingRestored) timerService.firingLetters.prepare(task);
+
             // Earlier releases let an update saturate. One that fails now leaves a dead letter, and so a recorded
             // input.
             boolean saturating = task.replaying && !RecordedInput.isOne(input.packed());
@@ -413,7 +413,11 @@ final class FoldExecutor {
         if (!(failure instanceof OutdatedFiring)) activity.counts.of(stage).failed();
         Slots letter = letters.of(stage, record, failure);
         recorded.add(deadLetterStage, letter);
-        if (timerService.made.failed(stage, record)) activity.counts.of(stage).leaveOutOne();
+        timerService
+                .made
+                .failed(stage, record)
+                .ifPresent(marking ->
+                        activity.counts.of(plan.stages().get(marking)).leaveOutOne());
         keep(task, letter);
     }
 
@@ -464,7 +468,6 @@ final class FoldExecutor {
         RowEditor row = open(task, probes.set(ProbeBatch.SIZE, 0, Partitioning.hash(name, 0, name.length)), name);
         row.replace(letter, 0);
         row.commit();
-        if (task.timers != null && !beingRestored) timerService.firingLetters.watch(task, name);
     }
 
     private RowEditor open(TaskState task, long probe, byte[] bytes) {

@@ -9,7 +9,6 @@ import io.tidetable.engine.flow.RecordFailedError;
 import io.tidetable.engine.flow.Shuffle;
 import io.tidetable.engine.heap.HeapBudget;
 import io.tidetable.engine.plan.EventTimeBuffer;
-import io.tidetable.engine.plan.OutdatedFiring;
 import io.tidetable.engine.plan.Plan;
 import io.tidetable.engine.store.RowEditor;
 import io.tidetable.engine.task.TaskState;
@@ -21,7 +20,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a stage's fold on one thread, and is what the fold sees of its epoch. */
-final class StageContext extends Pipe implements Context, EventTimeBuffer.Lateness, OutdatedFiring.Occasion {
+final class StageContext extends Pipe implements Context, EventTimeBuffer.Lateness {
     private final KeyedFlow.@Nullable Fold fold;
     private final int key;
     private final Shuffle shuffle;
@@ -84,11 +83,6 @@ final class StageContext extends Pipe implements Context, EventTimeBuffer.Latene
     @Override
     public long timeMillis() {
         return timeMillis;
-    }
-
-    @Override
-    public boolean isReplay() {
-        return replaying;
     }
 
     @Override

@@ -11,6 +11,8 @@ import io.tidetable.api.StringField;
 import io.tidetable.api.Tuple;
 import io.tidetable.engine.store.RowEditor;
 import io.tidetable.engine.store.TimerField;
+import io.tidetable.wire.catalog.FailureMark;
+import java.util.function.LongUnaryOperator;
 
 /** A timer as the job declared it. */
 final class DeclaredTimer implements TimerField {
@@ -86,9 +88,6 @@ final class DeclaredTimer implements TimerField {
 
     private void fire(KeyedFlow.Fold fold, Tuple firing, Row row, Context context) {
         long due = firing.get(time);
-        // Lineage holds only the firings that were folded, and earlier releases folded outdated ones too.
-        if (!firing.get(cancels) && isOutdated(due, row) && !((OutdatedFiring.Occasion) context).isReplay())
-            throw new OutdatedFiring();
         RowEditor editor = (RowEditor) row;
         long passedDeadline = inEventTime ? 0 : editor.deadlineBeforeRestore();
         if (row.timer(this) == due) row.cancelTimer(this);
@@ -101,9 +100,26 @@ final class DeclaredTimer implements TimerField {
             throw new IllegalStateException(this + " fired for " + due + ", and can only be set to a later time");
     }
 
-    /** Only a dead letter that is sent again can be. Its failure left the timer cleared. */
-    private boolean isOutdated(long due, Row row) {
-        return !builtIn && (!row.exists() || (row.timer(this) != 0 && row.timer(this) != due));
+    /** Follows a firing whose fold has thrown, and has been undone. */
+    void markFailed(Tuple firing, Row row, Context context) {
+        long due = firing.get(time);
+        RowEditor editor = (RowEditor) row;
+        long passedDeadline = inEventTime ? 0 : editor.deadlineBeforeRestore();
+        if (row.timer(this) == due) row.set(field, FailureMark.of(due));
+        if (passedDeadline != 0) editor.backdate(due, passedDeadline);
+    }
+
+    /**
+     * The fold for a firing that is sent again.
+     *
+     * @param left gives, for the due time, what the failure left in the timer's field. Any other value shows a later write.
+     */
+    KeyedFlow.Fold again(KeyedFlow.Fold fire, LongUnaryOperator left) {
+        return (firing, row, context) -> {
+            if (!row.exists() || row.get(field) != left.applyAsLong(firing.get(time))) throw new OutdatedFiring();
+            if (row.get(field) != 0) row.cancelTimer(this);
+            fire.apply(firing, row, context);
+        };
     }
 
     String name() {

@@ -169,11 +169,20 @@ final class DeclaredTiming {
                     catalog.sourceIndex(clock.source.name),
                     planner.stageId(clock.stage),
                     firstReportStage + plannedClocks.size() * SourceWatermark.Report.values().length));
+        int firstRetryStage = firstReportStage + plannedClocks.size() * SourceWatermark.Report.values().length;
+        List<Timing.Retry> retries = new ArrayList<>();
+        for (Timing.Timer timer : planned.stream()
+                .sorted(Comparator.comparingInt(Timing.Timer::stage))
+                .toList())
+            if (!timer.builtIn())
+                retries.add(new Timing.Retry(
+                        timer.number(), timer.stage(), firstRetryStage + retries.size() * Timing.Retry.STAGES));
         return new Timing(
                 paused,
                 TimerDates.deployed(catalog),
                 TimerDates.gap(catalog),
                 planned,
+                retries,
                 plannedClocks,
                 new Sequences(stages, watches, planned).plan(this, planner, catalog),
                 dropped(catalog));

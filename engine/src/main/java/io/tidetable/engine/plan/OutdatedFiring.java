@@ -6,11 +6,6 @@ import io.tidetable.wire.frame.Resent;
 public final class OutdatedFiring extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    /** What a timer's stage needs to know beyond a fold's context. */
-    public interface Occasion {
-        boolean isReplay();
-    }
-
     OutdatedFiring() {
         super(Resent.OUTDATED_FIRING, null, false, false);
     }

@@ -1,10 +1,12 @@
 package io.tidetable.engine.plan;
 
+import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.catalog.Deadlines;
+import io.tidetable.wire.catalog.FailureMark;
 import io.tidetable.wire.catalog.OutputFloors;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -131,6 +133,7 @@ public final class Planner {
             for (SourceWatermark.Report kind : SourceWatermark.Report.values())
                 stages.add(stages.get(clock.stage())
                         .with(clock.stageOf(kind), clock.row().foldOf(kind)));
+        for (Timing.Retry retry : timing.retries()) takeFailedFirings(retry, stages, inlets);
         return new Plan(
                 catalog.version(),
                 rounds,
@@ -154,6 +157,18 @@ public final class Planner {
             inlets.set(
                     catalog.sourceIndex(source),
                     new Plan.Inlet(source, own.input(), List.of(new Step.Send(taker.id()))));
+    }
+
+    private void takeFailedFirings(Timing.Retry retry, List<Plan.Stage> stages, List<Plan.Inlet> inlets) {
+        DeclaredTimer timer = job.timing.timers.get(retry.timer());
+        Plan.Stage own = stages.get(retry.firing());
+        KeyedFlow.Fold fire = Objects.requireNonNull(own.fold());
+        stages.add(own.with(retry.marking(), timer::markFailed));
+        stages.add(own.with(retry.ifMarked(), timer.again(fire, FailureMark::of)));
+        stages.add(own.with(retry.ifCleared(), timer.again(fire, _ -> 0)));
+        inlets.set(
+                catalog.sourceIndex(own.retrySource()),
+                new Plan.Inlet(own.retrySource(), own.input(), List.of(new Step.Send(retry.ifMarked()))));
     }
 
     private static Plan.Stage builtIn(int id, int table, Shape input, int key) {

@@ -1,6 +1,5 @@
 package io.tidetable.engine.plan;
 
-import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.wire.Catalog;
 import java.util.ArrayList;
@@ -16,14 +15,14 @@ final class Sequences {
     private record Place(int round, int table) {}
 
     private final List<Plan.Stage> stages;
-    private final List<Watch> watches;
+    private final Reach reach;
     private final List<Timing.Timer> timers;
     private final Map<Place, List<Timing.Waiting>> byPlace =
             new TreeMap<>(Comparator.comparingInt(Place::round).thenComparingInt(Place::table));
 
     Sequences(List<Plan.Stage> stages, List<Watch> watches, List<Timing.Timer> timers) {
         this.stages = stages;
-        this.watches = watches;
+        reach = new Reach(stages, watches);
         this.timers = timers;
     }
 
@@ -45,7 +44,7 @@ final class Sequences {
         List<BitSet> reachedBySource = planner.clocks().stream()
                 .map(clock -> {
                     BitSet ids = new BitSet();
-                    visit(planner.steps(clock.source.flow), ids);
+                    reach.visit(planner.steps(clock.source.flow), ids);
                     return ids;
                 })
                 .toList();
@@ -86,29 +85,8 @@ final class Sequences {
     /** The ids of the stages to which its records and timers can lead within an epoch, without waiting again. */
     private BitSet reachedFrom(Timing.Sequence sequence) {
         BitSet reached = new BitSet();
-        sequence.stages().forEach(stage -> visit(stage.stage(), reached));
-        sequence.timers().forEach(timer -> visit(timer.stage(), reached));
+        sequence.stages().forEach(stage -> reach.visit(stage.stage(), reached));
+        sequence.timers().forEach(timer -> reach.visit(timer.stage(), reached));
         return reached;
-    }
-
-    private void visit(int id, BitSet reached) {
-        if (reached.get(id)) return;
-        reached.set(id);
-        Plan.Stage stage = stages.get(id);
-        visit(stage.then(), reached);
-        for (Watch watch : watches) if (watch.table() == stage.table()) visit(watch.then(), reached);
-    }
-
-    private void visit(List<Step> steps, BitSet reached) {
-        for (Step step : steps) {
-            switch (step) {
-                case Step.Send send -> visit(send.stage(), reached);
-                case Step.Filter filter -> visit(filter.then(), reached);
-                case Step.Mapping mapping -> visit(mapping.then(), reached);
-                case Step.FlatMapping mapping -> visit(mapping.then(), reached);
-                case Step.Wrapping wrapping -> visit(wrapping.then(), reached);
-                case Step.Progress _ -> {}
-            }
-        }
     }
 }

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  * @param deployedMillis as {@link TimerDates#deployed}
  * @param gap that of the cluster's restore, if it had one
  * @param timers all of them, by number
+ * @param retries one for each of the job's own timers, in the order of their stages
  * @param clocks the sources' watermarks, by number
  */
 public record Timing(
@@ -20,10 +21,11 @@ public record Timing(
         long deployedMillis,
         TimerDates.Gap gap,
         List<Timer> timers,
+        List<Retry> retries,
         List<Clock> clocks,
         List<Sequence> sequences,
         List<Dropped> dropped) {
-    /** The positions of the fields in the record of a timer's stage. A firing that failed is sent again as a cancellation. */
+    /** The positions of the fields in the record of a timer's stage. Only the lineage of 0.8.0 and earlier has firings that cancel. */
     public static final int KEY = 0, TIME = 1, CANCELS = 2;
 
     /** The position of the stream in a record for a clock's stage, which starts with a key and a time too. */
@@ -43,6 +45,27 @@ public record Timing(
         /** Whether its row outlives its deadline until it has fired, if it is set for a time before that deadline. */
         public boolean keepsRow() {
             return !builtIn;
+        }
+    }
+
+    /**
+     * The stages that deal with the failed firings of one timer. All take the record of a firing.
+     *
+     * @param timer its number
+     * @param firing the id of the timer's own stage
+     * @param marking the id of the stage that leaves a {@link io.tidetable.wire.catalog.FailureMark}
+     */
+    public record Retry(int timer, int firing, int marking) {
+        static final int STAGES = 3;
+
+        /** The stage that fires again if the mark is still there. */
+        public int ifMarked() {
+            return marking + 1;
+        }
+
+        /** The stage that fires again if the row exists and its timer is 0. It is for a firing that left no mark. */
+        public int ifCleared() {
+            return marking + 2;
         }
     }
 

@@ -322,7 +322,8 @@ public final class ReadTask {
             } catch (MalformedException _) {
                 return;
             }
-            routeRecord(input, offset, record);
+            resent.stageOfUnmarkedFiring(letter, taker)
+                    .ifPresentOrElse(stage -> shuffle.send(stage, record), () -> routeRecord(input, offset, record));
         }
         resent.remove(letter.key());
     }

@@ -2,6 +2,8 @@ package io.tidetable.engine.read;
 
 import io.tidetable.engine.flow.Shuffle;
 import io.tidetable.engine.plan.Plan;
+import io.tidetable.engine.plan.Reach;
+import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.engine.tuple.Conversion;
 import io.tidetable.engine.tuple.Shape;
@@ -9,14 +11,17 @@ import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.batch.BatchKind;
+import io.tidetable.wire.catalog.FailureMark;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.frame.Resent;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** For one thread's read tasks: finds the source that takes a {@link Resent} letter in this job, and removes the letter. */
 final class ResentLetters {
@@ -41,11 +46,27 @@ final class ResentLetters {
     private final Map<Integer, Conversion> eventChecks = new HashMap<>();
     private final Slots removal;
 
+    /** The numbers of the sources whose records are changes, or were made from changes. */
+    private final BitSet ofChanges = new BitSet();
+
+    /** By the number of a timer's source, the stage for a firing that left no mark. */
+    private final Map<Integer, Plan.Stage> unmarkedTakers = new HashMap<>();
+
     ResentLetters(Plan plan, Shuffle shuffle) {
         this.plan = plan;
         this.shuffle = shuffle;
         sources = plan.inlets().stream().map(Plan.Inlet::name).toList();
         removal = new Slots(plan.restoring(0).input());
+        Stream.concat(
+                        plan.watches().stream().map(Watch::letterSource),
+                        Reach.ofChanges(plan).stream()
+                                .mapToObj(id -> plan.stages().get(id).retrySource()))
+                .filter(sources::contains)
+                .forEach(source -> ofChanges.set(sources.indexOf(source)));
+        for (Timing.Retry retry : plan.timing().retries()) {
+            Plan.Stage taker = plan.stages().get(retry.ifCleared());
+            unmarkedTakers.put(sources.indexOf(taker.retrySource()), taker);
+        }
     }
 
     /** @throws MalformedException if no letter can have that key */
@@ -53,7 +74,19 @@ final class ResentLetters {
         if (letter.key().length == 0 || letter.key().length > Limits.KEY_BYTES)
             throw new MalformedException("a dead letter's key takes 1 to " + Limits.KEY_BYTES + " bytes");
         if (!sources.contains(letter.source())) return Optional.empty();
-        return takers.computeIfAbsent(new Origin(letter.stage(), letter.source()), this::find);
+        return takers.computeIfAbsent(new Origin(letter.stage(), letter.source()), this::find)
+                .filter(taker -> letter.outOfOrder() || !mayUndoNewer(letter, taker));
+    }
+
+    /** A change was made before its row's later ones, and would arrive after them. Only the job's author knows if that does harm. */
+    private boolean mayUndoNewer(Resent letter, Taker taker) {
+        return ofChanges.get(taker.source)
+                || stageOfUnmarkedFiring(letter, taker).isPresent();
+    }
+
+    /** For such a firing, the row cannot show whether its timer has been set and cleared since. */
+    Optional<Plan.Stage> stageOfUnmarkedFiring(Resent letter, Taker taker) {
+        return Optional.ofNullable(unmarkedTakers.get(taker.source)).filter(_ -> !FailureMark.wasLeftBy(letter.key()));
     }
 
     /** Whether the letter has an event, between those addresses, whose source may have renamed a field since. */

@@ -3,6 +3,7 @@ package io.tidetable.engine.spill;
 import io.tidetable.core.spi.storage.SpillFile;
 import io.tidetable.engine.store.row.Version;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.catalog.FailureMark;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Optional;
@@ -60,8 +61,12 @@ public final class SpilledRecords {
         return fetch.version(0);
     }
 
-    /** A timer of a version, cold or not. It waits for the disk only if the version is a stub that {@linkplain Stub#lacks lacks} the field. */
+    /** When a version's timer is due, or 0. It waits for the disk only if the version is a stub that {@linkplain Stub#lacks lacks} the field. */
     public long timer(long row, int field, int offset) {
+        return FailureMark.dueTime(timerField(row, field, offset));
+    }
+
+    private long timerField(long row, int field, int offset) {
         int form = Version.form(row);
         if (!Version.isStub(form)) return Version.integer(row, form, field, offset);
         return Stub.lacks(row, field) ? Version.integer(fetch(row), form, field, offset) : Stub.timer(row, field);

@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** All tables of one partition, the epochs that they keep readable, and the gate that guards their memory. */
 public final class Partition implements Rows {
-    public final FailedFirings failedFirings = new FailedFirings();
 
     private static final VersionedTable[] NO_TABLES = {};
 
@@ -239,7 +238,6 @@ public final class Partition implements Rows {
     public void keepTimersOf(int version) {
         if (version == timersVersion) return;
         timersVersion = version;
-        failedFirings.clear();
         for (VersionedTable table : tables) if (table != null) table.timers.close();
     }
 
@@ -483,7 +481,6 @@ public final class Partition implements Rows {
     public void abort(long epoch) {
         write(() -> {
             sweepRules.abort(epoch);
-            failedFirings.clear();
             for (VersionedTable table : tables) if (table != null) table.abort(epoch);
             holdsAborted = true;
             if (store.writersSpill(false)) freeAborted();

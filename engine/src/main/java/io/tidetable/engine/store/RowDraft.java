@@ -344,11 +344,8 @@ public class RowDraft {
         }
     }
 
-    /** A write is about to make the row anew. */
-    void onCreation() {}
-
     private void startMissing(int tailRoom) {
-        onCreation();
+
         startBlank(tailRoom);
         Memory.zero(fields, fixedBytes);
     }

@@ -28,8 +28,8 @@ import io.tidetable.wire.Packed;
 import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.RowUpdateReader;
 import io.tidetable.wire.catalog.Deadlines;
+import io.tidetable.wire.catalog.FailureMark;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +59,6 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     private final Buffer ownKey = new Buffer();
     private long digest;
     private long committedDigest;
-    private FailedFirings failedFirings = new FailedFirings();
 
     /** @param shape the table's fields as the job knows them */
     public RowEditor(
@@ -88,7 +87,6 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
         bind(partition, table, epoch, timeMillis, overwrites);
         expireAt(expiryMillis == 0 ? Long.MAX_VALUE : Sums.saturated(timeMillis, expiryMillis));
         this.digest = committedDigest = digest;
-        failedFirings = partition.failedFirings;
     }
 
     /** Moves to a row that is in no batch. */
@@ -112,16 +110,6 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     public void rollBack() {
         super.rollBack();
         digest = committedDigest;
-        failedFirings.onRollBack(table, committedDigest);
-    }
-
-    @Override
-    void onCreation() {
-        if (failedFirings.rows() > 0) overtakeFirings(_ -> true);
-    }
-
-    private void overtakeFirings(IntPredicate timers) {
-        failedFirings.onWrite(keyHash, table, timers, committedDigest);
     }
 
     /** Gives the row a record's fields, from {@code first} on. */
@@ -133,7 +121,6 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
         }
         fill(record, filling);
         largeIntegers.markRow(table, layout, fields);
-        if (failedFirings.rows() > 0) overtakeFirings(timer -> integerAt(timer) != 0);
         table().timers.replaced((int) keyHash, fields);
         note(DELETION, 0);
         for (int i = first; i < record.shape().width(); i++) {
@@ -180,14 +167,22 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
 
     @Override
     public void delete() {
-        if (failedFirings.rows() > 0) overtakeFirings(_ -> true);
         drop();
         note(DELETION, 0);
     }
 
     @Override
     public long timer(Timer timer) {
+        return FailureMark.dueTime(timerField(timer));
+    }
+
+    private long timerField(Timer timer) {
         return get(((TimerField) timer).field());
+    }
+
+    /** As {@link #timer}, for the timer at that position among the table's fields. */
+    public long timerAt(int position) {
+        return FailureMark.dueTime(integerAt(position));
     }
 
     @Override
@@ -199,7 +194,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
 
     @Override
     public void cancelTimer(Timer timer) {
-        if (timer(timer) != 0) set(((TimerField) timer).field(), 0);
+        if (timerField(timer) != 0) set(((TimerField) timer).field(), 0);
         else renew();
     }
 
@@ -414,7 +409,6 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
 
     /** Writes an integer that is or may be a timer. */
     private void putTimer(int offset, long value) {
-        if (failedFirings.rows() > 0 && value != 0) overtakeFirings(timer -> layout.offset(timer) == offset);
         table().timers.changed(offset, (int) keyHash, longAt(offset), value);
         putInteger(offset, value);
     }

@@ -2,6 +2,7 @@ package io.tidetable.engine.store;
 
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Memory;
+import io.tidetable.wire.catalog.FailureMark;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +35,14 @@ final class TableTimers {
 
     /** A row's integer at that offset has changed, which may be a timer. */
     void changed(int offset, int hash, long from, long to) {
-        for (TimerQueue queue : queues) if (queue.offset == offset) queue.moved(hash, from, to);
+        for (TimerQueue queue : queues)
+            if (queue.offset == offset) queue.moved(hash, FailureMark.dueTime(from), FailureMark.dueTime(to));
     }
 
     /** A row has been written whole, with all its fields at that address. */
     void replaced(int hash, long fields) {
-        for (TimerQueue queue : queues) queue.moved(hash, 0, Memory.getLong(fields + queue.offset));
+        for (TimerQueue queue : queues)
+            queue.moved(hash, 0, FailureMark.dueTime(Memory.getLong(fields + queue.offset)));
     }
 
     void abort() {

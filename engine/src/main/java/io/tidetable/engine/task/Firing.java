@@ -11,7 +11,7 @@ public record Firing(Timing.Timer timer, byte[] key, long time) {
     public static @Nullable Firing earliest(List<Timing.Timer> timers, byte[] key, RowEditor row, long latest) {
         Firing earliest = null;
         for (Timing.Timer timer : timers) {
-            long time = row.integerAt(timer.field());
+            long time = row.timerAt(timer.field());
             if (time != 0 && time <= latest && (earliest == null || time < earliest.time))
                 earliest = new Firing(timer, key, time);
         }

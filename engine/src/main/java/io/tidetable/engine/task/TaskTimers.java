@@ -90,7 +90,7 @@ public final class TaskTimers {
      * @return the time for which it is set, or 0
      */
     public long putBack(Firing taken, RowEditor row) {
-        long time = row.integerAt(taken.timer().field());
+        long time = row.timerAt(taken.timer().field());
         queue(taken.timer()).moved((int) Partitioning.hash(taken.key(), 0, taken.key().length), 0, time);
         return time;
     }

@@ -8,6 +8,9 @@ import io.tidetable.engine.task.Editors;
 import io.tidetable.engine.task.TaskState;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Packed;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalInt;
 
 /**
  * The records that one thread makes up when their time has come. They are folded as input is, and so get into lineage.
@@ -23,21 +26,22 @@ public final class MadeRecords {
     private final Editors editors;
     private final Folding folding;
     private final Buffer records = new Buffer();
-    private final Buffer cancellations = new Buffer();
+    private final Buffer marks = new Buffer();
     private final Buffer key = new Buffer();
-    private final boolean[] firesTimer;
+    /** By the id of a timer's stage, that of the stage which marks its failures. */
+    private final Map<Integer, Integer> marking = new HashMap<>();
+
     private long fired;
 
     MadeRecords(Plan plan, Editors editors, Folding folding) {
         this.editors = editors;
         this.folding = folding;
-        firesTimer = new boolean[plan.stages().size()];
-        for (Timing.Timer timer : plan.timing().timers()) firesTimer[timer.stage()] = !timer.builtIn();
+        for (Timing.Retry retry : plan.timing().retries()) marking.put(retry.firing(), retry.marking());
     }
 
     void addFiring(Timing.Timer timer, byte[] name, long time) {
         if (!timer.builtIn()) fired++;
-        addFiring(records, timer.stage(), key.fill(name, 0, name.length), name.length, time, false);
+        addFiring(records, timer.stage(), key.fill(name, 0, name.length), name.length, time);
     }
 
     void add(int stage, Slots record) {
@@ -46,19 +50,20 @@ public final class MadeRecords {
     }
 
     /** A live fold has thrown. If it was a timer's, undoing it has set the timer again, which must not fire twice.
-     * Returns whether a record will pass the stage to cancel it. */
-    public boolean failed(Plan.Stage stage, Slots record) {
-        if (!firesTimer[stage.id()]) return false;
+     * Returns the id of the stage that will then get a record, and mark the timer as failed. */
+    public OptionalInt failed(Plan.Stage stage, Slots record) {
+        Integer marker = marking.get(stage.id());
+        if (marker == null) return OptionalInt.empty();
         long time = record.number(record.shape().slot(Timing.TIME));
-        addFiring(cancellations, stage.id(), record.address(stage.key()), record.length(stage.key()), time, true);
-        return true;
+        addFiring(marks, marker, record.address(stage.key()), record.length(stage.key()), time);
+        return OptionalInt.of(marker);
     }
 
     void fold(TaskState task, int round) {
         if (records.size() > 0) folding.fold(task, round, records);
         records.truncate(0);
-        if (cancellations.size() > 0) folding.fold(task, round, cancellations);
-        cancellations.truncate(0);
+        if (marks.size() > 0) folding.fold(task, round, marks);
+        marks.truncate(0);
     }
 
     /** How many of the job's timers have fired since the last call. */
@@ -75,10 +80,10 @@ public final class MadeRecords {
         return row;
     }
 
-    private static void addFiring(Buffer out, int stage, long key, int length, long time, boolean cancels) {
+    private static void addFiring(Buffer out, int stage, long key, int length, long time) {
         out.addSmall(stage);
         out.addSized(key, length);
         out.addVarint(Packed.zigzag(time));
-        out.addSmall(cancels ? 1 : 0);
+        out.addSmall(0); // Timing.CANCELS
     }
 }

@@ -21,7 +21,6 @@ import java.util.Map;
 /** Runs what has fallen due in a partition, on one thread, after each round's input. Only a live epoch comes here. */
 public final class TimerService {
     public final MadeRecords made;
-    public final FiringLetters firingLetters;
 
     private final Plan plan;
     private final Timing timing;
@@ -34,7 +33,7 @@ public final class TimerService {
         timing = plan.timing();
         this.partitions = partitions;
         made = new MadeRecords(plan, editors, folding);
-        firingLetters = new FiringLetters(plan, partitions, made);
+
         batchTimers = new BatchTimers(timing, made);
         sequencers = timing.sequences().stream()
                 .map(sequence -> new Sequencer(plan, sequence, made, letters))
@@ -43,7 +42,7 @@ public final class TimerService {
 
     public void run(TaskState task, TaskTimers timers, int round) {
         timers.startRound(round);
-        made.fold(task, round); // A dead letter of a timer may have been sent again, and have failed again.
+
         if (round == 0) {
             long[] before = watermarks(task);
             if (before.length > 0) tellClocks(task, timers.epoch.news.finished(), SourceWatermark.Report.FINISHED);
@@ -58,7 +57,6 @@ public final class TimerService {
             for (Sequencer sequencer : sequencers) if (sequencer.round() == round) sequencer.run(task, timers);
             timers.epoch.fired.add(made.takeFired());
         }
-        firingLetters.markOvertaken(task, round);
     }
 
     private void announce(long[] before, long[] now, EpochTimers epoch) {

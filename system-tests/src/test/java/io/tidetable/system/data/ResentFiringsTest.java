@@ -23,11 +23,20 @@ class ResentFiringsTest {
     public static final class Mutes implements Job {
         @Override
         public void define(JobBuilder job) {
-            boolean mended = job.intParameter("mended", 0) == 1;
+            int mended = job.intParameter("mended", 0);
+            var accounts = job.table("accounts");
+            accounts.integer("bans");
+            var changes = accounts.changes();
+            var counts = job.table("counts");
+            var count = counts.integer("changes");
+            changes.keyBy(changes.key()).fold("count", counts, (_, row, _) -> {
+                if (mended < 2) throw new IllegalStateException("another bug");
+                row.add(count, 1);
+            });
             var mutes = job.table("mutes");
             var muted = mutes.bool("muted");
             mutes.timer("lifts_at").onFire("lift", (_, row, _) -> {
-                if (!mended) throw new IllegalStateException("a bug");
+                if (mended == 0) throw new IllegalStateException("a bug");
                 row.set(muted, false);
             });
         }
@@ -38,21 +47,37 @@ class ResentFiringsTest {
         try (var dev = DevCluster.start(dir, Mutes.class);
                 Tidetable client = dev.connect()) {
             Session session = client.session();
-            for (String who : List.of("ann", "bob", "eve"))
+            for (String who : List.of("ann", "bob", "eve", "joe"))
                 session.update(Update.of("mutes", who).set("muted", true).set("lifts_at", 1));
-            await().atMost(Duration.ofMinutes(1)).until(() -> lettersIn(dir) == 3);
+            await().atMost(Duration.ofMinutes(1)).until(() -> lettersIn(dir) == 4);
+            session.update(Update.of("mutes", "joe").set("lifts_at", 0));
             session.update(Update.of("mutes", "bob").delete());
             session.update(Update.of("mutes", "eve").set("lifts_at", System.currentTimeMillis() + 86_400_000));
             Run.in(dir, "job", "deploy", "--param=mended=1").json();
 
             Run resend = Run.in(dir, "dead-letters", "resend");
-            assertThat(resend.json().get("outdated").asInt()).isEqualTo(2);
-            assertThat(resend.err()).contains("2 firings of stage 'lift' did nothing");
+            assertThat(resend.json().get("outdated").asInt()).isEqualTo(3);
+            assertThat(resend.err()).contains("3 firings of stage 'lift' did nothing");
             session.sync();
             assertThat(session.get("mutes", "ann").row().getBoolean("muted")).isFalse();
             assertThat(session.get("mutes", "bob").row()).isNull();
             assertThat(session.get("mutes", "eve").row().getBoolean("muted")).isTrue();
+            assertThat(session.get("mutes", "joe").row().getBoolean("muted")).isTrue();
             assertThat(lettersIn(dir)).isZero();
+
+            session.update(Update.of("accounts", "ann").set("bans", 13));
+            session.sync();
+            Run.in(dir, "job", "deploy", "--param=mended=2").json();
+            Run kept = Run.in(dir, "dead-letters", "resend");
+            assertThat(kept.json().get("kept").asInt()).isOne();
+            assertThat(kept.err()).contains("they come from a table's changes", "--stage 'count' --out-of-order");
+            assertThat(Run.in(dir, "dead-letters", "resend", "--stage=count", "--out-of-order")
+                            .json()
+                            .get("resent")
+                            .asInt())
+                    .isOne();
+            session.sync();
+            assertThat(session.get("counts", "ann").row().getLong("changes")).isOne();
         }
     }
 

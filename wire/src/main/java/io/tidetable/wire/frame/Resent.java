@@ -14,14 +14,19 @@ import java.util.Arrays;
  * job also removes the letter, so a letter is gone if and only if it has been taken.
  *
  * <pre>
- * the letter's key, stage and source, each behind its length | the kind's ordinal | a {@link Packed} batch of that kind
+ * the letter's key, stage and source, each behind its length | the kind's ordinal, plus 64 if out of order | a {@link Packed} batch of that kind
  * </pre>
  *
  * The batch is the letter's record, or what was decoded from it.
  *
  * @param source the source by whose fields the batch is packed
+ * @param outOfOrder whether the user accepts that the record may undo a newer one. Otherwise a change stays a letter, and so does a
+ *     firing that left no mark in its row.
  */
-public record Resent(byte[] key, String stage, String source, BatchKind kind) {
+public record Resent(byte[] key, String stage, String source, BatchKind kind, boolean outOfOrder) {
+    /** Added to the kind's ordinal. */
+    private static final int OUT_OF_ORDER = 64;
+
     /** The one stream that carries letters which are sent again. */
     public static final String STREAM = Catalog.RESEND_PREFIX + "again";
 
@@ -41,6 +46,10 @@ public record Resent(byte[] key, String stage, String source, BatchKind kind) {
     public static final String OUTDATED_FIRING =
             "the timer has been set anew or its row is gone, so the firing did nothing";
 
+    public Resent(byte[] key, String stage, String source, BatchKind kind) {
+        this(key, stage, source, kind, false);
+    }
+
     /** Whether a letter of that stage failed in a read task, after its sender had packed it. */
     public static boolean isReading(String stage) {
         return stage.equals(READING) || stage.equals(READING_BUNDLE) || stage.equals(READING_DATED_ROW);
@@ -48,8 +57,12 @@ public record Resent(byte[] key, String stage, String source, BatchKind kind) {
 
     /** The entry that sends a letter again whose record is packed. */
     public static byte[] entryOf(byte[] key, String stage, String source, byte[] record) {
+        return entryOf(key, stage, source, record, false);
+    }
+
+    public static byte[] entryOf(byte[] key, String stage, String source, byte[] record, boolean outOfOrder) {
         BatchKind kind = stage.equals(READING_DATED_ROW) ? BatchKind.DATED_ROWS : BatchKind.EVENTS;
-        return new Resent(key, isReading(stage) ? READING : stage, source, kind)
+        return new Resent(key, isReading(stage) ? READING : stage, source, kind, outOfOrder)
                 .toEntry(stage.equals(READING_BUNDLE) ? record : Packed.sized(record));
     }
 
@@ -62,10 +75,11 @@ public record Resent(byte[] key, String stage, String source, BatchKind kind) {
         byte[] key = next(bytes, in);
         String stage = new String(next(bytes, in), StandardCharsets.UTF_8);
         String source = new String(next(bytes, in), StandardCharsets.UTF_8);
-        int kind = bytes[in.skip(1)];
+        int form = bytes[in.skip(1)];
+        int kind = form & ~OUT_OF_ORDER;
         if (kind < 0 || kind >= BatchKind.values().length || kind == BatchKind.RESENT_LETTERS.ordinal())
             throw new MalformedException("a dead letter holds no batch of kind " + kind);
-        return new Resent(key, stage, source, BatchKind.values()[kind]);
+        return new Resent(key, stage, source, BatchKind.values()[kind], kind != form);
     }
 
     public byte[] toEntry(byte[] batch) {
@@ -73,7 +87,7 @@ public record Resent(byte[] key, String stage, String source, BatchKind kind) {
                 Packed.sized(key),
                 Packed.sized(stage.getBytes(StandardCharsets.UTF_8)),
                 Packed.sized(source.getBytes(StandardCharsets.UTF_8)),
-                new byte[] {(byte) kind.ordinal()},
+                new byte[] {(byte) (kind.ordinal() + (outOfOrder ? OUT_OF_ORDER : 0))},
                 batch);
     }
 
