@@ -7,7 +7,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.Future;
@@ -61,10 +60,10 @@ public final class Acceptor implements AutoCloseable {
         ChannelFuture bound = new ServerBootstrap()
                 .group(acceptor.sorting)
                 .channel(Transport.serverSocket())
-                .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        Transport.keepAlive(channel);
                         acceptor.greet(channel);
                     }
                 })

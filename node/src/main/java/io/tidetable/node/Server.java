@@ -61,6 +61,9 @@ import org.slf4j.LoggerFactory;
 public final class Server {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
+    /** For how long a node goes on serving after {@code /readyz} has begun to fail, so that load balancers notice and requests end. */
+    private static final Duration STOP_NOTICE = Duration.ofSeconds(5);
+
     private final ServerConfig config;
     private final Gathering gathering;
     private final Parentage parentage;
@@ -69,6 +72,7 @@ public final class Server {
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private volatile Optional<Supervisor> supervisor = Optional.empty();
     private volatile Optional<ProcessRole> playing = Optional.empty();
+    private volatile boolean stopping;
 
     public Server(ServerConfig config, Parentage parentage) {
         this.parentage = parentage;
@@ -158,6 +162,8 @@ public final class Server {
 
     /** Hands this node's partitions over, for at most that long, and then makes {@link #run} return. */
     public void stop(Duration handover) throws InterruptedException {
+        stopping = true;
+        long noticeEndsNanos = System.nanoTime() + Math.min(handover.toNanos(), STOP_NOTICE.toNanos());
         CompletableFuture<?> children = playing.map(ProcessRole::beginStop)
                 .orElse(CompletableFuture.completedFuture(null))
                 .completeOnTimeout(null, handover.toNanos(), TimeUnit.NANOSECONDS);
@@ -165,12 +171,14 @@ public final class Server {
         if (serving.isPresent() && handover.isPositive())
             new Handover(config.id(), serving.get()::handle, handover).run();
         children.join();
+        if (serving.isPresent() && parentage instanceof Parentage.Node)
+            TimeUnit.NANOSECONDS.sleep(noticeEndsNanos - System.nanoTime());
         stopped.complete(null);
     }
 
     /** As the probe {@code /readyz}. */
     public boolean ready() {
-        return current().filter(Incarnation::ready).isPresent();
+        return !stopping && current().filter(Incarnation::ready).isPresent();
     }
 
     private boolean isForDev() {

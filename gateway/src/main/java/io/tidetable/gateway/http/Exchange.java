@@ -187,13 +187,15 @@ final class Exchange implements Call {
     }
 
     /**
-     * The same for a read, which shows the account's acknowledged updates even if the caller has passed no token on. An account that
-     * cannot update has none, so any copy of a hot row may answer it.
+     * The same for a read. A token says which updates the caller must see. Without one, any of the account's updates may be the caller's
+     * own. An account that cannot update has none, so any copy of a hot row may answer it.
      */
     Session openSessionForReads(Tidetable client) {
         Account account = login().account();
         Session opened = openSession(client);
-        return account.maySomewhere(Right.UPDATE) ? opened.seeingUpdatesOrStale(account.name()) : opened;
+        return tokens().isEmpty() && account.maySomewhere(Right.UPDATE)
+                ? opened.seeingUpdatesOrStale(account.name())
+                : opened;
     }
 
     /** The update with the caller's key. Without a key, a retry could not be told from a second update. */

@@ -29,6 +29,7 @@ import io.tidetable.gateway.request.Latencies;
 import io.tidetable.gateway.request.RequestMeters;
 import io.tidetable.net.transport.Gathering;
 import io.tidetable.net.transport.Sockets;
+import io.tidetable.net.transport.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -94,11 +95,11 @@ public final class Listener {
                 .group(loops)
                 .channel(sockets.server())
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-                .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(2048, 2048, READ_BYTES))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        Transport.keepAlive(channel);
                         if (connections.tryTake(1)) {
                             channel.closeFuture().addListener(_ -> connections.giveBack(1));
                             serve(channel, protocol, protocol.handlers(channel, budgets.uploads()), meters);

@@ -15,8 +15,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * What a client in cluster mode asks. Every node answers for every key, so the slots say nothing of where rows are. They
- * only spread the client's commands over the nodes that own partitions, and no command is ever redirected.
+ * What a client in cluster mode asks. Every node answers for every key, so the slots say nothing of where rows are, and no command is ever
+ * redirected. Such a client scans each master that has slots, and a node cannot tell it from a plain client that scans only there. So a client
+ * is told of one master with all slots, and of the other nodes for when that one is lost. Different clients get different masters.
  *
  * @param self this node's base address
  */
@@ -26,33 +27,33 @@ record ClusterCommands(Connection connection, String self) {
     /** A node without a quorum gets no current map, and then gives its last one. */
     private static final long MAP_WAIT_MILLIS = 500;
 
-    private record Shard(Reply.Endpoint node, int firstSlot, int lastSlot) {
+    private record Server(Reply.Endpoint node) {
         Address port() {
             return Address.parse(node.address()).resp();
         }
 
         /** Clients expect forty hexadecimal digits. */
         String id() {
-            byte[] name = node.node().getBytes(StandardCharsets.UTF_8);
-            return "%040x".formatted(Partitioning.hash(name, 0, name.length));
+            return "%040x".formatted(hash(node.node()));
         }
     }
 
     private interface Description {
-        void write(List<Shard> shards, long version, RespWriter out);
+        /** @param servers the caller's master, and then the others */
+        void write(List<Server> servers, long version, RespWriter out);
     }
 
     Plan cluster(Command command) {
         command.expectArguments(1, Integer.MAX_VALUE);
         Description description = switch (command.keyword(0)) {
-            case "SLOTS" -> (shards, _, out) -> slots(shards, out);
-            case "SHARDS" -> (shards, _, out) -> shards(shards, out);
+            case "SLOTS" -> (servers, _, out) -> slots(servers, out);
+            case "SHARDS" -> (servers, _, out) -> shards(servers, out);
             case "NODES" -> this::nodes;
             case "INFO" -> ClusterCommands::info;
             case "MYID" ->
-                (shards, _, out) -> out.bulk(shards.stream()
+                (servers, _, out) -> out.bulk(servers.stream()
                         .filter(this::isSelf)
-                        .map(Shard::id)
+                        .map(Server::id)
                         .findAny()
                         .orElse("0".repeat(40)));
             default -> throw command.unknownSubcommand();
@@ -67,67 +68,79 @@ record ClusterCommands(Connection connection, String self) {
                             .orTimeout(MAP_WAIT_MILLIS, TimeUnit.MILLISECONDS)
                             .handle((_, _) -> {
                                 Reply.ClusterMap map = open.client().map();
-                                description.write(shardsOf(map), map.generation(), out);
+                                description.write(serversOf(map, connection.caller()), map.generation(), out);
                                 return out;
                             }));
         });
     }
 
-    private static List<Shard> shardsOf(Reply.ClusterMap map) {
+    /** Every node gives a caller the same order, and the loss of a node changes only its own callers' master. */
+    private static List<Server> serversOf(Reply.ClusterMap map, String caller) {
         // During a recovery no partition may have an owner, and some clients take an error here for a server without
         // cluster mode.
         Set<Integer> owning = map.owners().stream().filter(owner -> owner >= 0).collect(Collectors.toSet());
-        List<Reply.Endpoint> owners = IntStream.range(0, map.nodes().size())
+        List<Server> owners = IntStream.range(0, map.nodes().size())
                 .filter(node -> owning.isEmpty() || owning.contains(node))
                 .mapToObj(map.nodes()::get)
-                .sorted(Comparator.comparing(Reply.Endpoint::node))
+                .sorted(Comparator.comparingLong(node -> hash(node.node() + " " + caller)))
+                .map(Server::new)
                 .toList();
         if (owners.isEmpty()) throw Failure.Kind.UNAVAILABLE.because("no node has joined the cluster yet");
-        return IntStream.range(0, owners.size())
-                .mapToObj(i -> new Shard(owners.get(i), i * SLOTS / owners.size(), (i + 1) * SLOTS / owners.size() - 1))
-                .toList();
+        return owners;
     }
 
-    private boolean isSelf(Shard shard) {
-        return shard.node.address().equals(self);
+    private static long hash(String text) {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        return Partitioning.hash(bytes, 0, bytes.length);
     }
 
-    private static void slots(List<Shard> shards, RespWriter out) {
-        out.array(shards.size());
-        for (Shard shard : shards) {
-            out.array(3).integer(shard.firstSlot).integer(shard.lastSlot);
-            out.array(3).bulk(shard.port().host()).integer(shard.port().port()).bulk(shard.id());
-        }
+    private boolean isSelf(Server server) {
+        return server.node.address().equals(self);
     }
 
-    private static void shards(List<Shard> shards, RespWriter out) {
-        out.array(shards.size());
-        for (Shard shard : shards) {
-            Address port = shard.port();
-            out.map(2).bulk("slots").array(2).integer(shard.firstSlot).integer(shard.lastSlot);
-            out.bulk("nodes").array(1).map(7).bulk("id").bulk(shard.id());
+    private static void slots(List<Server> servers, RespWriter out) {
+        out.array(1).array(2 + servers.size()).integer(0).integer(SLOTS - 1);
+        for (Server server : servers)
+            out.array(3)
+                    .bulk(server.port().host())
+                    .integer(server.port().port())
+                    .bulk(server.id());
+    }
+
+    private static void shards(List<Server> servers, RespWriter out) {
+        out.array(1).map(2).bulk("slots").array(2).integer(0).integer(SLOTS - 1);
+        out.bulk("nodes").array(servers.size());
+        for (Server server : servers) {
+            Address port = server.port();
+            out.map(7).bulk("id").bulk(server.id());
             out.bulk("port").integer(port.port());
             out.bulk("ip").bulk(port.host()).bulk("endpoint").bulk(port.host());
-            out.bulk("role").bulk("master").bulk("replication-offset").integer(0);
+            out.bulk("role").bulk(server.equals(servers.getFirst()) ? "master" : "replica");
+            out.bulk("replication-offset").integer(0);
             out.bulk("health").bulk("online");
         }
     }
 
-    private void nodes(List<Shard> shards, long version, RespWriter out) {
-        out.bulk(shards.stream()
-                .map(shard -> "%s %s:%d@0 %smaster - 0 0 %d connected %d-%d\n"
-                        .formatted(
-                                shard.id(),
-                                shard.port().host(),
-                                shard.port().port(),
-                                isSelf(shard) ? "myself," : "",
-                                version,
-                                shard.firstSlot,
-                                shard.lastSlot))
-                .collect(Collectors.joining()));
+    /** Here the others have no role. Lettuce would scan a master without slots, and Redisson by default reads from replicas, after READONLY. */
+    private void nodes(List<Server> servers, long version, RespWriter out) {
+        var lines = new StringBuilder();
+        for (Server server : servers) {
+            boolean isMaster = server.equals(servers.getFirst());
+            String flags =
+                    isMaster ? (isSelf(server) ? "myself,master" : "master") : isSelf(server) ? "myself" : "noflags";
+            lines.append("%s %s:%d@0 %s - 0 0 %d connected%s\n"
+                    .formatted(
+                            server.id(),
+                            server.port().host(),
+                            server.port().port(),
+                            flags,
+                            version,
+                            isMaster ? " 0-" + (SLOTS - 1) : ""));
+        }
+        out.bulk(lines.toString());
     }
 
-    private static void info(List<Shard> shards, long version, RespWriter out) {
+    private static void info(List<Server> servers, long version, RespWriter out) {
         out.bulk(String.join(
                 "\r\n",
                 "cluster_state:ok",
@@ -135,8 +148,8 @@ record ClusterCommands(Connection connection, String self) {
                 "cluster_slots_ok:" + SLOTS,
                 "cluster_slots_pfail:0",
                 "cluster_slots_fail:0",
-                "cluster_known_nodes:" + shards.size(),
-                "cluster_size:" + shards.size(),
+                "cluster_known_nodes:" + servers.size(),
+                "cluster_size:1",
                 "cluster_current_epoch:" + version,
                 ""));
     }

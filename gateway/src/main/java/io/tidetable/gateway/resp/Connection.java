@@ -7,12 +7,20 @@ import io.tidetable.gateway.pipeline.Login;
 import io.tidetable.gateway.request.Failure;
 import io.tidetable.net.auth.Accounts;
 import io.tidetable.net.auth.Right;
+import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Who is on a connection, and how it is spoken to. Belongs to the connection's thread. */
 final class Connection {
+    /**
+     * In cluster mode these libraries send READONLY on every connection, since a Redis master ignores it. Their users have not asked for
+     * stale rows, so the first READONLY does not count.
+     */
+    private static final List<String> GREET_WITH_READONLY = List.of("redis-rs", "valkey-swift");
+
     private final long id;
     private final Channel channel;
     private final Accounts accounts;
@@ -21,6 +29,7 @@ final class Connection {
     private String name = "";
     private boolean resp3;
     private boolean readOnly;
+    private boolean greetsWithReadOnly;
     private boolean crowded;
 
     Connection(long id, Channel channel, Accounts accounts, SharedSessions sessions) {
@@ -51,6 +60,11 @@ final class Connection {
         return name;
     }
 
+    /** The caller's machine and client name, which all nodes see alike. */
+    String caller() {
+        return (channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getHostString() : "") + " " + name;
+    }
+
     boolean speaksResp3() {
         return resp3;
     }
@@ -64,8 +78,13 @@ final class Connection {
         return readOnly;
     }
 
+    void setLibrary(String library) {
+        greetsWithReadOnly = GREET_WITH_READONLY.stream().anyMatch(library::startsWith);
+    }
+
     void setReadOnly(boolean wanted) {
-        readOnly = wanted;
+        readOnly = wanted && !greetsWithReadOnly;
+        greetsWithReadOnly = false;
     }
 
     /** Null until the connection has authenticated, and its client has connected. */

@@ -74,7 +74,12 @@ record ConnectionCommands(Connection connection) {
                                 connection.name(),
                                 login.account().name(),
                                 connection.speaksResp3() ? 3 : 2));
-            case "SETINFO", "NO-EVICT", "NO-TOUCH" -> out.ok();
+            case "SETINFO" -> {
+                if (command.count() == 3 && command.keyword(1).equals("LIB-NAME"))
+                    connection.setLibrary(command.text(2));
+                yield out.ok();
+            }
+            case "NO-EVICT", "NO-TOUCH" -> out.ok();
             default -> throw command.unknownSubcommand();
         };
     }

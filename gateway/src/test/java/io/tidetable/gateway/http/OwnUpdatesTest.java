@@ -32,6 +32,16 @@ class OwnUpdatesTest {
     }
 
     @Test
+    void aCallerWithATokenWaitsForNoOtherCallerOfItsAccount() {
+        String token = gateway.update(ANN, "{\"delete\": true}").header("Tidetable-Session");
+        gateway.get(ANN, "Tidetable-Session", token);
+
+        assertThat(gateway.node.received(Request.Read.class))
+                .singleElement()
+                .matches(read -> read.options().equals(ReadOptions.PLAIN));
+    }
+
+    @Test
     void anOrderedQueryWaitsForAnEpochThatHoldsTheTablesUpdates() {
         gateway.node.interceptor = request -> switch (request) {
             case Request.GetEpoch get -> new Reply.AtEpoch(get.id(), STAMP);

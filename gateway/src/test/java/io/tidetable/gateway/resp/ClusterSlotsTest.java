@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class ClusterSlotsTest {
     @Test
-    void whileNoPartitionHasAnOwnerTheMembersShareTheSlots() throws IOException {
+    void whileNoPartitionHasAnOwnerAMemberHasTheSlots() throws IOException {
         try (var gateway = new TestGateway()) {
             gateway.node.ownsPartition = false;
 

@@ -60,6 +60,18 @@ class RespReadsTest {
     }
 
     @Test
+    void theReadOnlyThatALibrarySendsByItselfAcceptsNoStaleRow() throws IOException {
+        gateway.node.stale = true;
+        String read = "READONLY\r\nHMGET viewers:a views\r\n";
+
+        for (String library : List.of("redis-rs", "valkey-swift"))
+            assertThat(talk("CLIENT SETINFO LIB-NAME " + library + "\r\n" + read + read))
+                    .matches("\\+OK\r\n\\+OK\r\n-STALE .*\r\n\\+OK\r\n\\*1\r\n\\$1\r\n3\r\n");
+        assertThat(talk("CLIENT SETINFO LIB-NAME redis-py\r\n" + read)).endsWith("$1\r\n3\r\n");
+        assertThat(talk("READONLY\r\nHMGET viewers:a views _epoch _stale\r\n")).endsWith("$1\r\n2\r\n$4\r\ntrue\r\n");
+    }
+
+    @Test
     void aNewConnectionGetsAStaleRowWhileNoEpochCommits() throws IOException {
         gateway.node.stale = true;
         gateway.node.interceptor = request -> request instanceof Request.Sync ? unavailable(request) : null;

@@ -2,25 +2,32 @@ package io.tidetable.net.transport;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import jdk.net.ExtendedSocketOptions;
 
 /** Netty's transport for this platform: epoll on Linux, NIO elsewhere. */
 public final class Transport {
     public static final Sockets SOCKETS = Epoll.isAvailable()
             ? new Sockets(EpollIoHandler.newFactory(), EpollServerSocketChannel.class, EpollSocketChannel.class)
             : Sockets.NIO;
+
+    /** Some load balancers drop a connection after four idle minutes. */
+    private static final int IDLE_SECONDS = 120;
 
     private Transport() {}
 
@@ -34,6 +41,17 @@ public final class Transport {
 
     public static Class<? extends ServerChannel> serverSocket() {
         return SOCKETS.server();
+    }
+
+    /** Has TCP probe a client's idle connection often enough to keep it open through a load balancer. Linux would wait two hours. */
+    public static void keepAlive(Channel channel) {
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        channel.config()
+                .setOption(
+                        channel instanceof EpollSocketChannel
+                                ? EpollChannelOption.TCP_KEEPIDLE
+                                : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
+                        IDLE_SECONDS);
     }
 
     /** Whether the connection is open and TCP is not backing off; false on a platform that does not say. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.lettuce.core.ScanArgs;
+import io.lettuce.core.ScanIterator;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.DatedKey;
 import io.tidetable.client.EventBatch;
@@ -415,11 +417,78 @@ class GatewayOnClusterTest {
             for (String row : rows)
                 assertThat(commands.hmget(row, "_epoch", "last_video").getLast().getValue())
                         .isEqualTo(row);
+
+            ScanArgs slotted = ScanArgs.Builder.matches("viewers:slotted-*");
+            assertThat(ScanIterator.scan(commands, slotted).stream()).containsExactlyInAnyOrderElementsOf(rows);
+            assertThat(jedis.scanIteration(100, "viewers:slotted-*").collect(new ArrayList<>()))
+                    .as("Jedis scans the replicas too, and each scan is of the whole table")
+                    .hasSize(nodes.size() * rows.size())
+                    .hasSameElementsAs(rows);
         }
     }
 
     @Test
+    void allNodesGiveAClientTheSameMasterAndClientsAreSpreadOverTheNodes() {
+        Set<String> masters = new HashSet<>();
+        for (int client = 0; client < 20; client++) {
+            Set<String> told = new HashSet<>();
+            for (int node = 0; node < nodes.size(); node++)
+                try (Jedis jedis = redis(node)) {
+                    jedis.clientSetname("service-" + client);
+                    told.addAll(jedis.clusterNodes()
+                            .lines()
+                            .filter(line -> line.endsWith(" 0-16383"))
+                            .map(line -> line.split(" ", 2)[0])
+                            .toList());
+                }
+            assertThat(told).hasSize(1);
+            masters.addAll(told);
+        }
+        assertThat(masters).hasSizeGreaterThan(2);
+    }
+
+    @Test
     @Order(Integer.MAX_VALUE)
+    void aStoppingNodeFailsItsProbeWhileItStillServesAndItsClientsFindAnotherMaster() throws IOException {
+        int master = IntStream.range(0, nodes.size() - 1)
+                .filter(GatewayOnClusterTest::callsItselfMaster)
+                .findFirst()
+                .orElseThrow();
+        Address seed = nodes.get(master).address().resp();
+        try (var jedis = RedisClusterClient.create(new HostAndPort(seed.host(), seed.port()));
+                var lettuce = io.lettuce.core.cluster.RedisClusterClient.create("redis://" + seed)) {
+            var commands = lettuce.connect().sync();
+            var probe = HttpRequest.newBuilder(
+                            URI.create("http://" + nodes.get(master).address().http() + "/readyz"))
+                    .build();
+            nodes.get(master).process().orElseThrow().destroy();
+
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> HTTP.send(probe, HttpResponse.BodyHandlers.discarding())
+                                    .statusCode()
+                            == 503);
+            assertThat(call(master, VIEWERS + "stopping", STRIKE, KEY, "k").statusCode())
+                    .isEqualTo(200);
+
+            nodes.get(master).kill();
+            await().atMost(Duration.ofMinutes(1)).ignoreExceptions().untilAsserted(() -> {
+                assertThat(jedis.hget("viewers:stopping", "strikes")).isEqualTo("1");
+                lettuce.refreshPartitions();
+                assertThat(lettuce.getPartitions().getMasterBySlot(0).getUri().getPort())
+                        .isNotEqualTo(seed.port());
+                assertThat(commands.hget("viewers:stopping", "strikes")).isEqualTo("1");
+            });
+        }
+    }
+
+    private static boolean callsItselfMaster(int node) {
+        try (Jedis jedis = redis(node)) {
+            return jedis.clusterNodes().contains("myself,master");
+        }
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE - 1)
     void updatesResentAcrossANodesDeathApplyOnce() throws IOException {
         List<String> keys =
                 IntStream.range(0, 40).mapToObj(i -> VIEWERS + "crash-" + i).toList();

@@ -49,7 +49,7 @@ public final class Dispatcher {
                         : options.addresses().stream().map(route::processOn).toList(),
                 route);
         Packets packets = new Packets(loop);
-        links = new Links(options, loop, packets, view, network.channelType());
+        links = new Links(options, loop, packets, view, network.channelType(), HostNames.SYSTEM);
         outbox = new Outbox(loop, packets, options.gather());
     }
 

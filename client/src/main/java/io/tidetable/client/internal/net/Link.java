@@ -13,14 +13,17 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.Future;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Credentials;
 import io.tidetable.client.RefusedException;
 import io.tidetable.wire.Limits;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.frame.RemoteClock;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long NAME_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long HELLO_ID = 0;
 
     private record Pending(long id, Exchange exchange, long sentNanos) {}
@@ -49,6 +53,7 @@ public final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     private final EventLoop loop;
     private final Packets packets;
     private final ClusterView view;
+    private final HostNames names;
     private final RemoteClock nodeClock = new RemoteClock();
     private final Packets.Next nextPacket = new Packets.Next(this::flush);
     /** Not an open-addressed map, in which consecutive ids form one run that each removal walks. Linked, or after one burst each sweep would walk a huge table. */
@@ -61,6 +66,10 @@ public final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     /** Why trying again is of no use, if that is so. */
     private Reply.@Nullable Refused refusal;
 
+    private @Nullable InetAddress reached;
+    private int turn;
+    private boolean checkingName;
+    private long nameCheckedNanos = System.nanoTime() - NAME_CHECK_NANOS;
     private long failedNanos;
     private boolean ready;
     private boolean namedCluster;
@@ -69,7 +78,8 @@ public final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     private long lastId = HELLO_ID;
     private long highestAnswered = HELLO_ID;
 
-    Link(String address, ClientOptions options, EventLoop loop, Packets packets, ClusterView view) {
+    Link(String address, ClientOptions options, EventLoop loop, Packets packets, ClusterView view, HostNames names) {
+        this.names = names;
         this.view = view;
         this.packets = packets;
         this.address = address;
@@ -86,13 +96,51 @@ public final class Link extends SimpleChannelInboundHandler<ByteBuf> {
         return InetSocketAddress.createUnresolved(host, Integer.parseInt(address.substring(colon + 1)));
     }
 
-    void connect(Class<? extends SocketChannel> channelType) {
+    /** @param turn chooses among the addresses of a name that has several */
+    void connect(Class<? extends SocketChannel> channelType, int turn) {
+        this.turn = turn;
+        InetSocketAddress remote = remote();
+        Future<List<InetAddress>> found = names.find(remote.getHostString(), loop);
+        var unused = found.addListener(done -> {
+            if (!done.isSuccess()) notConnected(done.cause());
+            else if (!failed())
+                connect(
+                        channelType,
+                        remote,
+                        found.getNow().get(Math.floorMod(turn, found.getNow().size())));
+        });
+    }
+
+    /** For the link that replaces this one: the same address of the name if a node has answered there, and otherwise the next. */
+    int nextTurn() {
+        return ready ? turn : turn + 1;
+    }
+
+    private InetSocketAddress remote() {
         JobRoute route = view.route();
-        InetSocketAddress remote = parse(route == null ? address : route.nodeOf(address));
+        return parse(route == null ? address : route.nodeOf(address));
+    }
+
+    /** Nodes may restart on each other's addresses. The one that says it is not the owner may then be another than the one of this name. */
+    private void checkName() {
+        long now = System.nanoTime();
+        if (checkingName || now - nameCheckedNanos < NAME_CHECK_NANOS) return;
+        checkingName = true;
+        Future<List<InetAddress>> found = names.find(remote().getHostString(), loop);
+        var unused = found.addListener(done -> {
+            checkingName = false;
+            nameCheckedNanos = System.nanoTime();
+            if (done.isSuccess() && !found.getNow().contains(reached)) fail("its name has another address now");
+        });
+    }
+
+    private void connect(Class<? extends SocketChannel> channelType, InetSocketAddress remote, InetAddress host) {
+        JobRoute route = view.route();
+        reached = host;
         ChannelFuture connecting = new Bootstrap()
                 .group(loop)
                 .channel(channelType)
-                .resolver(HostNames.SYSTEM)
+                .disableResolver()
                 .option(ChannelOption.TCP_NODELAY, true)
                 // A buffer that shrank to the usual packet would often be filled, which costs another system call.
                 .option(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(2048, 2048, 64 << 10))
@@ -112,7 +160,7 @@ public final class Link extends SimpleChannelInboundHandler<ByteBuf> {
                                         Link.this);
                     }
                 })
-                .connect(remote);
+                .connect(host, remote.getPort());
         // With no socket to be had, Netty returns a stand-in that cannot be closed, and would tell another thread.
         if (connecting.cause() != null) {
             notConnected(connecting.cause());
@@ -225,6 +273,7 @@ public final class Link extends SimpleChannelInboundHandler<ByteBuf> {
             return;
         }
         highestAnswered = Math.max(highestAnswered, reply.id());
+        if (reply instanceof Reply.Refused refused && refused.reason() == Refusal.NOT_OWNER) checkName();
         Pending entry = pending.remove(reply.id());
         if (entry != null) entry.exchange.onReply(reply);
     }

@@ -25,6 +25,7 @@ public final class Links {
     private final Packets packets;
     private final ClusterView view;
     private final Class<? extends SocketChannel> channelType;
+    private final HostNames names;
     private final List<Map<String, Link>> trafficClasses = List.of(new HashMap<>(), new HashMap<>());
     private final Map<String, Long> suspectedAt = new HashMap<>();
 
@@ -33,7 +34,9 @@ public final class Links {
             EventLoop loop,
             Packets packets,
             ClusterView view,
-            Class<? extends SocketChannel> channelType) {
+            Class<? extends SocketChannel> channelType,
+            HostNames names) {
+        this.names = names;
         this.options = options;
         this.loop = loop;
         this.packets = packets;
@@ -45,9 +48,10 @@ public final class Links {
         Map<String, Link> links = trafficClasses.get(trafficClass.ordinal());
         Link link = links.get(address);
         if (link == null || (link.failed() && now - link.failedNanos() > RECONNECT_NANOS)) {
-            link = new Link(address, options, loop, packets, view);
+            int turn = link == null ? 0 : link.nextTurn();
+            link = new Link(address, options, loop, packets, view, names);
             links.put(address, link);
-            link.connect(channelType);
+            link.connect(channelType, turn);
         }
         return link;
     }

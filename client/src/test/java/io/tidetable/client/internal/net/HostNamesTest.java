@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.util.concurrent.Future;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -18,16 +18,16 @@ class HostNamesTest {
     void aSlowNameHoldsUpNeitherItsCallerNorOtherNames() throws Exception {
         var answers = new Semaphore(0);
         var names = new HostNames(host -> {
-            if (host.equals("quick")) return InetAddress.getLoopbackAddress();
+            if (host.equals("quick")) return List.of(InetAddress.getLoopbackAddress());
             answers.acquireUninterruptibly();
             throw new UnknownHostException(host);
         });
         var loop = new DefaultEventLoop();
         try {
-            Future<InetSocketAddress> slow = names.getResolver(loop).resolve(Link.parse("slow:1"));
-            Future<InetSocketAddress> quick = names.getResolver(loop).resolve(Link.parse("quick:2"));
+            Future<List<InetAddress>> slow = names.find("slow", loop);
+            Future<List<InetAddress>> quick = names.find("quick", loop);
 
-            assertThat(quick.get()).isEqualTo(new InetSocketAddress(InetAddress.getLoopbackAddress(), 2));
+            assertThat(quick.get()).containsExactly(InetAddress.getLoopbackAddress());
             assertThat(slow.isDone()).isFalse();
             answers.release();
             assertThat(slow.await().cause()).isInstanceOf(UnknownHostException.class);
