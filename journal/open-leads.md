@@ -24,7 +24,7 @@ No test shows these. Each was seen once, or only read in the code, by a model. A
 - In a job without expiring rows, a quiet standby keeps the tombstones of deleted rows.
 - A thread that `main` starts keeps its version's static data, so repeated deploys can fill the heap. The heap's guard does not check methods of over 8,000 bytes.
 - Before the guard refuses a record, it clears soft references by an allocation that must fail. If the heap fills up just then, the collector may refuse a thread of the node too, which ends the node. A record may still wait 30 s for heap if it blocks the heap's holder through a semaphore or a chain of locks.
-- A new named job waits for a node that is up but cannot start the job's process, as when its port is taken. A named job's first jar still goes through the control log in one record.
+- A named job's first jar still goes through the control log in one record.
 
 ## Seen once
 

@@ -38,6 +38,7 @@ public final class NewCluster implements AutoCloseable {
     private final PooledDialer dialer;
     private boolean allowed;
     private String obstacle = "";
+    private List<String> unanswering = List.of();
 
     public NewCluster(List<String> seeds, Optional<ControlConfig.Tls> tls) throws IOException {
         this(seeds, Map.of(), tls);
@@ -77,6 +78,11 @@ public final class NewCluster implements AutoCloseable {
         return obstacle;
     }
 
+    /** The seeds that did not answer when they were last asked. */
+    public List<String> unanswering() {
+        return unanswering;
+    }
+
     @Override
     public void close() {
         dialer.close();
@@ -85,15 +91,18 @@ public final class NewCluster implements AutoCloseable {
     private Outcome step() {
         List<Report> reports = new ArrayList<>();
         List<String> silent = new ArrayList<>();
+        List<String> answering = new ArrayList<>();
         for (String seed : founders) {
             try {
                 byte[] report = dialer.call(
                         seed, allowed ? Kind.FOUND : Kind.REPORT, allowed ? permit : new byte[0], CALL_TIMEOUT);
                 reports.add(VoterDriver.REPORT.decode(report));
+                answering.add(seed);
             } catch (IOException e) {
                 silent.add(seed + " (" + e.getMessage() + ")");
             }
         }
+        unanswering = founders.stream().filter(seed -> !answering.contains(seed)).toList();
         Optional<Report> used =
                 reports.stream().filter(report -> !report.blank()).findFirst();
         if (!allowed && used.isPresent()) {

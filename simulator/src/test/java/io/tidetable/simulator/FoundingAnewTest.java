@@ -42,9 +42,25 @@ class FoundingAnewTest extends Script {
     }
 
     @Test
+    void theJobIsListedAnewWithoutEachNodeThatCannotRunItsProcess() {
+        List<String> seeds = state.namedJobs().founding(1).orElseThrow().seeds();
+        for (int job = 1; job <= 3; job++) {
+            assertThat(answer(leader(), new AdminRequest.StartWithout(0, job, List.of(seeds.get(job)))))
+                    .isInstanceOf(Reply.Done.class);
+            world.timeline.runFor(5 * SECOND);
+        }
+
+        assertThat(listed().number()).as("three nodes must be left").isEqualTo(3);
+        assertThat(state.namedJobs().founding(3).orElseThrow().absent())
+                .extracting(Peer::address)
+                .containsExactlyInAnyOrder(seeds.get(1), seeds.get(2));
+    }
+
+    @Test
     void aJobThatHasStartedIsNeverListedAnew() {
         assertThat(reportStartOfTheFirst()).isInstanceOf(Reply.Done.class);
 
+        answer(leader(), new AdminRequest.StartWithout(0, 1, List.of(follower().name)));
         follower().kill();
         world.timeline.runFor(30 * SECOND);
 

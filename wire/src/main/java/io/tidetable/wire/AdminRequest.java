@@ -88,6 +88,14 @@ public sealed interface AdminRequest extends Request.ForController {
         }
     }
 
+    /**
+     * A named job is starting, and these nodes are up but its processes there do not answer. The job is listed anew without them.
+     *
+     * @param nodes their addresses
+     */
+    @Tag(0x6a9f)
+    record StartWithout(long id, long job, List<String> nodes) implements AdminRequest {}
+
     /** Sets or clears {@link JobSpec#PAUSED}. */
     @Tag(0x6a11)
     record Pause(long id, boolean paused) implements AdminRequest {}

@@ -118,7 +118,7 @@ public final class ChildRole implements ProcessRole {
                 .get()
                 .filter(own -> own.drained() != bulletin.drained())
                 .isPresent())
-            process.requests().accept(new AdminRequest.Drain(0, process.id(), bulletin.drained()), new Unheard());
+            process.request(new AdminRequest.Drain(0, process.id(), bulletin.drained()));
     }
 
     /** This ends the start of a new job, and frees the names that a deploy reserved and did not use. */
@@ -134,14 +134,4 @@ public final class ChildRole implements ProcessRole {
                 .ifPresent(claims::report);
     }
 
-    /** A request that fails is made again at the next look. */
-    private static final class Unheard implements Caller {
-        @Override
-        public void reply(Reply reply) {}
-
-        @Override
-        public String account() {
-            return Account.JOBS.name();
-        }
-    }
 }

@@ -48,7 +48,7 @@ final class Children implements AutoCloseable {
         this.node = node;
         this.share = share;
         this.posted = posted;
-        founder = new Founder(node.controlTls(), () -> known);
+        founder = new Founder(node, () -> known);
         var _ = thread.scheduleWithFixedDelay(this::review, 0, PERIOD.toMillis(), TimeUnit.MILLISECONDS);
     }
 

@@ -1,5 +1,8 @@
 package io.tidetable.node.jobs;
 
+import io.tidetable.wire.AdminRequest;
+import io.tidetable.core.spi.cluster.ControlLog;
+import io.tidetable.core.metadata.ReplicaSet;
 import io.tidetable.consensus.ControlConfig;
 import io.tidetable.consensus.NewCluster;
 import io.tidetable.core.metadata.ClusterOutline;
@@ -27,12 +30,15 @@ final class Founder {
     private static final SparseLog LOG = new SparseLog(Founder.class);
     private static final Duration STEP = Duration.ofSeconds(1);
 
-    private final ControlConfig.Tls tls;
+    /** For how long a job waits for a node's process, once its processes on enough other nodes run. */
+    static final Duration PATIENCE = Duration.ofSeconds(15);
+
+    private final OwnProcess node;
     private final Supplier<Optional<ClusterOutline>> known;
     private final Set<Long> underWay = ConcurrentHashMap.newKeySet();
 
-    Founder(ControlConfig.Tls tls, Supplier<Optional<ClusterOutline>> known) {
-        this.tls = tls;
+    Founder(OwnProcess node, Supplier<Optional<ClusterOutline>> known) {
+        this.node = node;
         this.known = known;
     }
 
@@ -58,9 +64,19 @@ final class Founder {
         Map<String, String> absent = founding.absent().stream()
                 .collect(Collectors.toMap(node -> addressOf(job, node.address()), Peer::name));
         try (var cluster =
-                new NewCluster(addressesOf(job, founding.seeds()), absent, Optional.of(tls.ofJob(job.number())))) {
+                new NewCluster(addressesOf(job, founding.seeds()), absent, Optional.of(node.controlTls().ofJob(job.number())))) {
+            long patientSinceNanos = System.nanoTime();
             while (isDue(job)) {
                 NewCluster.Outcome outcome = cluster.found(STEP);
+                List<String> silent = founding.seeds().stream()
+                        .filter(seed -> cluster.unanswering().contains(addressOf(job, seed)))
+                        .toList();
+                int answering = ControlLog.VOTERS - absent.size() - silent.size();
+                if (silent.isEmpty() || answering < ReplicaSet.SIZE) patientSinceNanos = System.nanoTime();
+                else if (System.nanoTime() - patientSinceNanos > PATIENCE.toNanos()) {
+                    LOG.warn("job '{}' will start without the nodes at {}, where its process does not answer", job.name(), silent);
+                    node.request(new AdminRequest.StartWithout(0, job.number(), silent));
+                }
                 if (outcome == NewCluster.Outcome.REFUSED)
                     LOG.warn("job '{}' cannot start: {}", job.name(), cluster.obstacle());
                 if (outcome != NewCluster.Outcome.WAITING) LockSupport.parkNanos(STEP.toNanos());

@@ -1,5 +1,6 @@
 package io.tidetable.node.jobs;
 
+import java.util.OptionalLong;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Operator;
 import io.tidetable.client.TidetableException;
@@ -10,8 +11,21 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Tells the job main which names a named job has, or is about to have. A claim blocks. */
-record NameClaims(long job, ClientOptions main, Supplier<Bulletin> bulletin) implements NameRegistry {
+final class NameClaims implements NameRegistry {
     private static final SparseLog LOG = new SparseLog(NameClaims.class);
+
+    private final long job;
+    private final ClientOptions main;
+    private final Supplier<Bulletin> bulletin;
+
+    /** Only the protocol's thread uses it. */
+    private OptionalLong waitingSinceNanos = OptionalLong.empty();
+
+    NameClaims(long job, ClientOptions main, Supplier<Bulletin> bulletin) {
+        this.job = job;
+        this.main = main;
+        this.bulletin = bulletin;
+    }
 
     @Override
     public Optional<String> reserve(JobNames names) {
@@ -23,15 +37,17 @@ record NameClaims(long job, ClientOptions main, Supplier<Bulletin> bulletin) imp
         }
     }
 
-    /** The job main may replace a job that is listed as starting. Nodes that have gone down since are not waited for. */
+    /**
+     * The job main may replace a job that is listed as starting. Nodes that have gone down since are not waited for, and those
+     * whose process does not join are waited for only a while.
+     */
     @Override
     public boolean mayStart(int members, int seeds) {
         Bulletin latest = bulletin.get();
-        return latest.directory()
-                        .numbered(job)
-                        .filter(listed -> !listed.isStarting())
-                        .isPresent()
-                && members >= Math.min(seeds, latest.founders());
+        if (latest.directory().numbered(job).filter(listed -> !listed.isStarting()).isEmpty()) return false;
+        if (waitingSinceNanos.isEmpty()) waitingSinceNanos = OptionalLong.of(System.nanoTime());
+        return members >= Math.min(seeds, latest.founders())
+                || System.nanoTime() - waitingSinceNanos.getAsLong() > Founder.PATIENCE.toNanos();
     }
 
     void report(JobNames deployed) {

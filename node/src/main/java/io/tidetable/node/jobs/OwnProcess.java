@@ -1,5 +1,7 @@
 package io.tidetable.node.jobs;
 
+import io.tidetable.wire.Reply;
+import io.tidetable.net.auth.Account;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.consensus.ControlConfig;
 import io.tidetable.core.metadata.ClusterOutline;
@@ -30,4 +32,17 @@ public record OwnProcess(
         MemoryAccount memory,
         Supplier<Optional<ClusterOutline>> outline,
         BiConsumer<Request, Caller> requests,
-        Function<Address, ClientOptions> clients) {}
+        Function<Address, ClientOptions> clients) {
+    /** Does not wait for the answer. The caller must make the request again for as long as it is needed. */
+    void request(Request request) {
+        requests.accept(request, new Caller() {
+            @Override
+            public void reply(Reply reply) {}
+
+            @Override
+            public String account() {
+                return Account.JOBS.name();
+            }
+        });
+    }
+}

@@ -30,6 +30,7 @@ final class AdminActions {
             case AdminRequest.RollBack back -> back.undo() ? "undo the job's rollback" : "roll the job back";
             case AdminRequest.Pause pause -> pause.paused() ? "pause the job" : "resume the job";
             case AdminRequest.AddJob add -> "add job " + printable(add.job().name());
+            case AdminRequest.StartWithout start -> "start job number " + start.job() + " without some nodes";
             case AdminRequest.ChangeJob(long _, JobChange change) ->
                 switch (change) {
                             case JobChange.Claim _ -> "claim names for";

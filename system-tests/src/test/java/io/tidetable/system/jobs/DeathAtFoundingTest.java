@@ -1,5 +1,7 @@
 package io.tidetable.system.jobs;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -15,6 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(300)
 class DeathAtFoundingTest {
+    private static final int SECOND_JOBS_OFFSET = 6;
+
     @Test
     void aNewJobServesWithoutTheNodeWhichJoinsItLater(@TempDir Path folder) throws IOException {
         try (Teams teams = Teams.start(folder.resolve("cluster"), options -> options.with("interval", "1s"))) {
@@ -33,6 +37,18 @@ class DeathAtFoundingTest {
                 teams.awaitHealthy();
                 assertThat(Teams.sums(client, "team")).containsEntry("kept", 3L);
             }
+            startsWithoutANodeWhosePortsAreTaken(teams);
         }
+    }
+
+    private static void startsWithoutANodeWhosePortsAreTaken(Teams teams) throws IOException {
+        int port = teams.cluster().node("n2").address().port() + SECOND_JOBS_OFFSET;
+        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+                Tidetable client = teams.connect()) {
+            teams.deploy("second").json();
+            Teams.add(client.job("second"), "kept", 4);
+            assertThat(teams.run("status").out()).contains("the process of job 'second' ended");
+        }
+        teams.awaitHealthy();
     }
 }

@@ -140,6 +140,7 @@ public final class AdminService {
             case AdminRequest.Pause pause -> deploys.pause(call, pause.paused());
             case AdminRequest.AddJob add -> directory.add(call, add);
             case AdminRequest.ChangeJob change -> directory.change(call, change.change());
+            case AdminRequest.StartWithout start -> directory.startWithout(call, start);
             case AdminRequest.RecordJointErasure record -> purges.record(call, record);
             case AdminRequest.DropTable drop -> deploys.dropTable(call, drop);
             case AdminRequest.GetKeyFields get -> {

@@ -1,5 +1,8 @@
 package io.tidetable.core.controller.admin;
 
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.NamedJobs;
 import io.tidetable.core.metadata.ReplicaSet;
@@ -25,12 +28,16 @@ import java.util.stream.Stream;
 final class DirectoryChanges {
     private final ClusterState state;
 
+    /** By the name of a job that is starting, the addresses of the nodes that have failed to run its process. */
+    private final Map<String, Set<String>> unable = new HashMap<>();
+
     DirectoryChanges(ClusterState state) {
         this.state = state;
     }
 
     void add(AdminCall call, AdminRequest.AddJob add) {
         List<String> seeds = addressesOf(state.nodes().founders());
+        if (directory().named(add.job().name()).isEmpty()) unable.remove(add.job().name());
         if (add.first().jar().length > Limits.JAR_BYTES)
             call.refuse("a jar takes at most " + Limits.JAR_BYTES + " bytes");
         else if (seeds.size() < ControlLog.VOTERS)
@@ -42,13 +49,24 @@ final class DirectoryChanges {
                     () -> directory().objectionToAdding(add.job(), add.roomBytes(), namesOfMain()));
     }
 
+    /** The request is repeated for as long as the job waits, so a new controller need not know of it. */
+    void startWithout(AdminCall call, AdminRequest.StartWithout start) {
+        directory()
+                .numbered(start.job())
+                .filter(NamedJob::isStarting)
+                .ifPresent(job -> unable.computeIfAbsent(job.name(), _ -> new HashSet<>()).addAll(start.nodes()));
+        call.done();
+    }
+
     /**
-     * Lists a starting job anew if a node that was to found it is down. Such a job has done no work yet, and under a new number it
+     * Lists a starting job anew if a node that was to found it is down, or cannot run its process. Such a job has done no work yet, and under a new number it
      * has new processes and folders, so nothing is left of a founding that got halfway.
      */
     List<Decision> foundAnew() {
         for (NamedJobs.Founding founding : state.namedJobs().foundings()) {
-            List<String> up = addressesOf(state.nodes().founders());
+            NamedJob job = directory().numbered(founding.job()).orElseThrow();
+            List<String> up = new ArrayList<>(addressesOf(state.nodes().founders()));
+            up.removeAll(unable.getOrDefault(job.name(), Set.of()));
             List<String> excused = addressesOf(founding.absent());
             if (founding.seeds().stream()
                     .limit(ControlLog.VOTERS)
@@ -58,7 +76,6 @@ final class DirectoryChanges {
             for (Peer node : knownNodes())
                 if (seeds.size() < ControlLog.VOTERS && seeds.add(node.address())) absent.add(node);
             if (up.size() < ReplicaSet.SIZE || seeds.size() < ControlLog.VOTERS) continue;
-            NamedJob job = directory().numbered(founding.job()).orElseThrow();
             var again = new NewJob(job.name(), job.resources(), job.names());
             return List.of(
                     new Decision.ChangeJob(new JobChange.Remove(job.number())),
