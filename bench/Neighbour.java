@@ -4,13 +4,14 @@ import io.tidetable.client.EventBatch;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /** The job that bench/several-jobs runs beside Tidewater. It counts events by key, and goes wrong on the key "poison". */
@@ -41,12 +42,11 @@ public final class Neighbour implements Job {
     /** Stands for a crash in native code. A plain call would only throw. */
     private static void crash() {
         try {
-            MethodHandles.lookup()
-                    .findVirtual(Runtime.class, "halt", MethodType.methodType(void.class, int.class))
-                    .invoke(Runtime.getRuntime(), 1);
-        } catch (Throwable e) {
-            throw new LinkageError(e.getMessage(), e);
+            new ProcessBuilder("sh", "-c", "kill -SEGV " + ProcessHandle.current().pid()).start();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
+        while (true) LockSupport.park();
     }
 
     /** Sends a backfill. The arguments are a node's address, and the number of events. */

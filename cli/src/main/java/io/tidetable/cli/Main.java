@@ -31,6 +31,7 @@ import io.tidetable.cli.node.FoundCommand;
 import io.tidetable.cli.node.JobProcessCommand;
 import io.tidetable.cli.node.NodeCommand;
 import io.tidetable.cli.node.SecretsCommand;
+import io.tidetable.cli.node.TuningApart;
 import io.tidetable.node.process.NativeFolder;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -116,6 +117,7 @@ public final class Main {
     private static CommandLine commandLine(List<Class<?>> commands) {
         CommandLine root = new CommandLine(new Main());
         commands.forEach(root::addSubcommand);
+        TuningApart.install(root);
         return root.setExpandAtFiles(false) // a key may start with @
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Path.class, LocalPaths::parse)

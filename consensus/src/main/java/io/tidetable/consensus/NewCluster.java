@@ -102,7 +102,8 @@ public final class NewCluster implements AutoCloseable {
                 silent.add(seed + " (" + e.getMessage() + ")");
             }
         }
-        unanswering = founders.stream().filter(seed -> !answering.contains(seed)).toList();
+        unanswering =
+                founders.stream().filter(seed -> !answering.contains(seed)).toList();
         Optional<Report> used =
                 reports.stream().filter(report -> !report.blank()).findFirst();
         if (!allowed && used.isPresent()) {

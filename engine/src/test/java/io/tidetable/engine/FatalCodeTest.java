@@ -7,6 +7,8 @@ import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.wire.JobSpec;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -37,7 +39,13 @@ class FatalCodeTest {
             "reflection",
             "through reflection",
             "reference",
-            "exit code 9");
+            "exit code 9",
+            "handle",
+            "exit code 10",
+            "static handle",
+            "exit code 11",
+            "bound handle",
+            "exit code 12");
 
     public static final class Fatal implements Job {
         /** The system property that counts the calls for which the heap is still short. */
@@ -93,6 +101,22 @@ class FatalCodeTest {
             return null;
         }
 
+        private static void exitThroughHandle(String way) {
+            MethodType type = MethodType.methodType(void.class, int.class);
+            MethodHandles.Lookup lookup = MethodHandles.lookup();
+            try {
+                switch (way) {
+                    case "handle" ->
+                        lookup.findVirtual(Runtime.class, "halt", type).invokeExact(Runtime.getRuntime(), 10);
+                    case "static handle" ->
+                        lookup.findStatic(System.class, "exit", type).invokeExact(11);
+                    default -> lookup.bind(Runtime.getRuntime(), "halt", type).invokeExact(12);
+                }
+            } catch (Throwable e) {
+                throw new LinkageError(e.getMessage(), e);
+            }
+        }
+
         private static int fail(String way) {
             int huge = Integer.MAX_VALUE;
             IntConsumer exit = Runtime.getRuntime()::exit;
@@ -119,6 +143,7 @@ class FatalCodeTest {
                     }
                 }
                 case "reference" -> exit.accept(9);
+                case "handle", "static handle", "bound handle" -> exitThroughHandle(way);
                 case "for a while" -> {
                     if (System.getProperties().get(SHORTAGES) instanceof AtomicInteger left
                             && left.getAndDecrement() > 0) return fail("matrix");

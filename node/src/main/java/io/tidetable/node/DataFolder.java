@@ -1,5 +1,6 @@
 package io.tidetable.node;
 
+import io.tidetable.node.process.CrashReports;
 import io.tidetable.node.process.NativeFolder;
 import io.tidetable.node.security.PrivateFiles;
 import io.tidetable.storage.io.Presence;
@@ -91,6 +92,7 @@ public record DataFolder(Path root, boolean mayBeInMemory) {
                         danger.get() + ": set data to a folder on a disk, or set data-in-memory for a trial");
             danger.ifPresent(LOG::warn);
         }
+        PrivateFiles.closeFolder(CrashReports.in(root).folder());
         FileChannel file = FileChannel.open(PrivateFiles.closeFile(root.resolve("lock")), StandardOpenOption.WRITE);
         if (file.tryLock() != null) return file;
         file.close();

@@ -24,6 +24,8 @@ import io.tidetable.node.link.TcpLinks;
 import io.tidetable.node.memory.MemoryAccount;
 import io.tidetable.node.port.ClientPolicy;
 import io.tidetable.node.port.ClientPort;
+import io.tidetable.node.process.ChunksAndReports;
+import io.tidetable.node.process.CrashReports;
 import io.tidetable.node.security.PrivateFiles;
 import io.tidetable.node.threads.FreeTime;
 import io.tidetable.node.threads.ProcessUsage;
@@ -106,7 +108,8 @@ final class Incarnation implements AutoCloseable {
                 links,
                 around.controlLog,
                 storage.journal(),
-                storage.chunks(),
+                new ChunksAndReports(
+                        storage.chunks(), CrashReports.in(config.folder().root())),
                 spill::temporary,
                 storage.clusterIdFile(),
                 storage.scrubber(),

@@ -29,6 +29,7 @@ record NodeSources(Sources fetched, ProcessRole role, KafkaSinks sinks, Supplier
 
     @Override
     public void probe(NextVersion next) {
+        role.check(next);
         fetched.probe(next);
         sinks.probe(next);
     }

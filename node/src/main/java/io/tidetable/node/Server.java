@@ -270,7 +270,7 @@ public final class Server {
                 config.advertised().toString(),
                 config.protocol().seeds(),
                 Optional.of(controlTls()),
-                new FirstJob(config.protocol().founding().job())::objection,
+                new FirstJob(config.protocol().founding().job(), parentage.job().isEmpty())::objection,
                 damage,
                 stopped::completeExceptionally);
     }

@@ -37,7 +37,7 @@ class DataFolderTest {
 
         try (Stream<Path> made = Files.list(mountPoint)) {
             assertThat(made.toList())
-                    .hasSize(3)
+                    .hasSize(4)
                     .allSatisfy(path -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
                             .endsWith("------"));
         }

@@ -20,6 +20,9 @@ public record JobSpec(byte[] jar, List<Parameter> parameters) {
     /** While a job has this parameter, it takes no events, reads no Kafka topic and fires no timer. Reads and updates go on. */
     public static final Parameter PAUSED = new Parameter("tidetable.paused", "true");
 
+    /** Lets the job main have native code, whose crash ends the node's process. Every job takes it. */
+    public static final Parameter NATIVE_CODE = new Parameter("tidetable.native-code", "true");
+
     public record Parameter(String name, String value) {}
 
     /** A job that was backed up while paused takes its rows back first. */

@@ -37,7 +37,6 @@ public final class ClusterCommand {
             name = "start",
             sortOptions = false,
             abbreviateSynopsis = true,
- modelTransformer = TuningApart.class,
             description = {
                 "Starts a cluster on loopback, one process a node, and returns once it serves.",
                 "On a used folder it starts the nodes that are not running. The folder remembers settings; running nodes keep theirs."

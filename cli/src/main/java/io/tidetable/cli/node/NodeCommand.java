@@ -23,7 +23,6 @@ import picocli.CommandLine.Spec;
         name = "node",
         sortOptions = false,
         abbreviateSynopsis = true,
- modelTransformer = TuningApart.class,
         description = {
             "Runs one node in the foreground. A new cluster's nodes wait for 'tidetable found'.",
             "Each flag is also a key of the settings file (memory-limit = 8GiB) and a variable (TIDETABLE_NODE_MEMORY_LIMIT)."

@@ -3,25 +3,43 @@ package io.tidetable.cli.node;
 import static java.util.stream.Collectors.partitioningBy;
 
 import io.tidetable.tools.settings.SharedSettings;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import picocli.CommandLine;
 import picocli.CommandLine.Help;
-import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Model.UsageMessageSpec;
 
 /** Has a command's help list the flags that most users need first, and the tuning flags under a heading of their own. */
-final class TuningApart implements IModelTransformer {
+public final class TuningApart {
     /** Every other one of the {@link SharedSettings} is for tuning. */
     private static final Set<String> EVERYDAY = Set.of(
-            "--job", "--param", "--empty-main", "--partitions", "--interval", "--tls", "--memory-limit", "--nodes-per-machine");
+            "--job",
+            "--param",
+            "--empty-main",
+            "--partitions",
+            "--interval",
+            "--tls",
+            "--memory-limit",
+            "--nodes-per-machine");
 
-    @Override
-    public CommandSpec transform(CommandSpec command) {
-        command.usageMessage().sectionMap().put(UsageMessageSpec.SECTION_KEY_OPTION_LIST, TuningApart::render);
-        return command;
+    private TuningApart() {}
+
+    /** For that command, and those of its subcommands that take the settings. */
+    public static void install(CommandLine command) {
+        command.getSubcommands().values().forEach(TuningApart::install);
+        if (takesSettings(command.getCommandSpec())) {
+            var sections = new HashMap<>(command.getHelpSectionMap());
+            sections.put(UsageMessageSpec.SECTION_KEY_OPTION_LIST, TuningApart::render);
+            command.setHelpSectionMap(sections);
+        }
+    }
+
+    private static boolean takesSettings(CommandSpec command) {
+        return command.userObject() instanceof NodeCommand || command.userObject() instanceof ClusterCommand.Start;
     }
 
     private static String render(Help help) {
@@ -30,7 +48,8 @@ final class TuningApart implements IModelTransformer {
                 .collect(partitioningBy(flag ->
                         shared.findOption(flag.longestName()) != null && !EVERYDAY.contains(flag.longestName())));
         return help.optionListExcludingGroups(byTuning.get(false))
-                + help.createHeading("%nTuning. The defaults suit most clusters, and docs/settings.md explains each flag:%n")
+                + help.createHeading(
+                        "%nTuning. The defaults suit most clusters, and docs/settings.md explains each flag:%n")
                 + help.optionListExcludingGroups(byTuning.get(true));
     }
 }

@@ -1,5 +1,6 @@
 package io.tidetable.engine.jar;
 
+import static java.lang.constant.ConstantDescs.CD_MethodHandles_Lookup;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
@@ -35,7 +36,7 @@ import java.util.stream.Stream;
 
 /**
  * Changes a job's class so that it cannot end its process, checks the heap as it allocates, and loads its own copy of each native
- * library. Its thread locals become {@link JobThreadLocal}s. This guards against accidents: method handles and native code get past it.
+ * library. Its thread locals become {@link JobThreadLocal}s. This guards against accidents: native code gets past it.
  */
 final class ClassRewriter {
     /** The classes that the changed code calls. */
@@ -51,6 +52,7 @@ final class ClassRewriter {
     private static final ClassDesc JOB_LOCAL = ClassDesc.of(JobThreadLocal.class.getName());
     static final Set<String> EXITS =
             Set.of("java.lang.System.exit", "java.lang.Runtime.exit", "java.lang.Runtime.halt");
+    private static final Set<String> HANDLE_FINDERS = Set.of("findStatic", "findVirtual", "unreflect", "bind");
     private static final Set<String> LOADS = Set.of("java.lang.System.load", "java.lang.Runtime.load");
     private static final Set<String> STREAMS_OF_NEW_OBJECTS = Set.of("boxed", "mapToObj", "generate", "iterate");
 
@@ -163,6 +165,10 @@ final class ClassRewriter {
         }
         if (owner.equals(THREAD_LOCAL) && call.opcode() != Opcode.INVOKEVIRTUAL) {
             out.invoke(call.opcode(), JOB_LOCAL, name, type, false);
+            return;
+        }
+        if (owner.equals(CD_MethodHandles_Lookup) && HANDLE_FINDERS.contains(name)) {
+            out.invokestatic(CALLS, name, type.insertParameterTypes(0, owner));
             return;
         }
         // The method lies under its receiver and arguments. The call itself stays, since it checks its caller's access.

@@ -78,7 +78,7 @@ public final class JarLoader extends ClassLoader {
         return jobs.getFirst().get();
     }
 
-    private static synchronized Map<String, byte[]> filesOf(byte[] jar) {
+    static synchronized Map<String, byte[]> filesOf(byte[] jar) {
         Map<String, byte[]> files = CACHE.computeIfAbsent(ByteBuffer.wrap(jar), _ -> unpack(jar));
         if (CACHE.size() > CACHED_JARS) CACHE.pollFirstEntry();
         return files;

@@ -1,6 +1,10 @@
 package io.tidetable.engine.jar;
 
 import io.tidetable.engine.heap.HeapBudget;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodHandles.Lookup;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.util.stream.Stream;
 
@@ -59,11 +63,39 @@ public final class JobCalls {
 
     /** Returns the method, which the job is about to call through reflection. */
     public static Method unlessExit(Method method) {
-        Class<?> owner = method.getDeclaringClass();
-        if ((owner == System.class || owner == Runtime.class)
-                && ClassRewriter.EXITS.contains(owner.getName() + "." + method.getName()))
-            throw new ExitError("through reflection");
+        if (isExit(method.getDeclaringClass(), method.getName())) throw new ExitError("through reflection");
         return method;
+    }
+
+    public static MethodHandle findStatic(Lookup lookup, Class<?> owner, String name, MethodType type)
+            throws ReflectiveOperationException {
+        return unlessExit(lookup.findStatic(owner, name, type), owner, name);
+    }
+
+    public static MethodHandle findVirtual(Lookup lookup, Class<?> owner, String name, MethodType type)
+            throws ReflectiveOperationException {
+        return unlessExit(lookup.findVirtual(owner, name, type), owner, name);
+    }
+
+    public static MethodHandle bind(Lookup lookup, Object receiver, String name, MethodType type)
+            throws ReflectiveOperationException {
+        return unlessExit(lookup.bind(receiver, name, type), receiver.getClass(), name);
+    }
+
+    public static MethodHandle unreflect(Lookup lookup, Method method) throws ReflectiveOperationException {
+        return unlessExit(lookup.unreflect(method), method.getDeclaringClass(), method.getName());
+    }
+
+    /** A library may look such a method up and never call it, so only the call fails. */
+    private static MethodHandle unlessExit(MethodHandle handle, Class<?> owner, String name)
+            throws ReflectiveOperationException {
+        if (!isExit(owner, name)) return handle;
+        return MethodHandles.lookup().findStatic(JobCalls.class, "exit", handle.type());
+    }
+
+    private static boolean isExit(Class<?> owner, String name) {
+        return (owner == System.class || owner == Runtime.class)
+                && ClassRewriter.EXITS.contains(owner.getName() + "." + name);
     }
 
     /** An error, since the code after a call of exit does not expect to run. */

@@ -1,5 +1,6 @@
 package io.tidetable.node.jobs;
 
+import io.tidetable.node.process.CrashReports;
 import io.tidetable.node.security.PrivateFiles;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -104,6 +105,7 @@ final class Child {
         arguments.add("-XX:ConcGCThreads=" + task.workers());
         // Compilers run ahead of all jobs' workers, and a job that keeps crashing compiles all the time.
         arguments.add("-XX:CICompilerCount=" + Math.max(2, task.workers() / 2));
+        arguments.add(CrashReports.in(folder).jvmOption());
         Collections.addAll(arguments, SocketHandoff.CHILD_OPTION, MAIN_CLASS, "job-process", name);
         Process process = JavaCommand.with(task.job().resources().memoryBytes(), arguments)
                 .directory(folder.toFile())

@@ -1,11 +1,11 @@
 package io.tidetable.node.jobs;
 
 import io.tidetable.core.metadata.ClusterOutline;
-import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.cluster.NameRegistry;
+import io.tidetable.core.spi.input.NextVersion;
 import io.tidetable.core.spi.input.Sources;
 import io.tidetable.engine.jar.LoadGuard;
-import io.tidetable.net.auth.Account;
+import io.tidetable.node.process.CrashReports;
 import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -46,7 +46,13 @@ public final class ChildRole implements ProcessRole {
         this.process = process;
         this.lifeline = lifeline;
         job = assignment.job().number();
-        guard = new CrashGuard(process.folder(), Duration.ofMillis(assignment.holdMillis()));
+        // Its node has counted the crash.
+        var _ = CrashReports.in(process.folder()).collect();
+        guard = new CrashGuard(
+                new Trials(process.folder()),
+                process.folder(),
+                Duration.ofMillis(assignment.holdMillis()),
+                ChildRole::endStrayThreads);
         claims = new NameClaims(
                 job,
                 process.clients().apply(process.address().plus(-assignment.job().portOffset())),
@@ -60,6 +66,9 @@ public final class ChildRole implements ProcessRole {
     public LoadGuard loadGuard() {
         return guard;
     }
+
+    @Override
+    public void check(NextVersion next) {}
 
     @Override
     public NameRegistry names() {
@@ -106,6 +115,10 @@ public final class ChildRole implements ProcessRole {
         threads.shutdownNow();
     }
 
+    private static void endStrayThreads() {
+        if (StrayThreads.areLeft()) Lifeline.exitForRestart("a thread of a replaced version is still running");
+    }
+
     private void followNode() {
         Bulletin bulletin = lifeline.bulletin();
         bulletin.directory()
@@ -117,8 +130,7 @@ public final class ChildRole implements ProcessRole {
         if (process.outline()
                 .get()
                 .filter(own -> own.drained() != bulletin.drained())
-                .isPresent())
-            process.request(new AdminRequest.Drain(0, process.id(), bulletin.drained()));
+                .isPresent()) process.request(new AdminRequest.Drain(0, process.id(), bulletin.drained()));
     }
 
     /** This ends the start of a new job, and frees the names that a deploy reserved and did not use. */
@@ -133,5 +145,4 @@ public final class ChildRole implements ProcessRole {
                         listed.isPresent() && !listed.get().after(deployed).equals(listed.get()))
                 .ifPresent(claims::report);
     }
-
 }

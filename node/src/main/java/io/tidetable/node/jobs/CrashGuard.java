@@ -20,6 +20,7 @@ final class CrashGuard implements LoadGuard {
     private static final Logger LOG = LoggerFactory.getLogger(CrashGuard.class);
 
     private final TrialGuard trials;
+    private final Runnable replaced;
     private final Path note;
     private final long holdNanos;
     private final int suspect;
@@ -27,8 +28,10 @@ final class CrashGuard implements LoadGuard {
     private int newest;
     private OptionalLong firstAskedNanos = OptionalLong.empty();
 
-    CrashGuard(Path folder, Duration hold) throws IOException {
-        trials = new TrialGuard(new Trials(folder));
+    /** @param replaced runs when a newer version is about to load after another has run */
+    CrashGuard(Trials trials, Path folder, Duration hold, Runnable replaced) throws IOException {
+        this.trials = new TrialGuard(trials);
+        this.replaced = replaced;
         note = folder.resolve("loaded-version");
         holdNanos = hold.toNanos();
         String text = Files.exists(note) ? Files.readString(note, StandardCharsets.ISO_8859_1) : "";
@@ -47,8 +50,7 @@ final class CrashGuard implements LoadGuard {
         if (version > newest) {
             boolean replaces = newest > 0 && firstAskedNanos.isPresent();
             remember(version);
-            if (replaces && StrayThreads.areLeft())
-                Lifeline.exitForRestart("a thread of a replaced version is still running");
+            if (replaces) replaced.run();
         }
         if (firstAskedNanos.isEmpty()) firstAskedNanos = OptionalLong.of(System.nanoTime());
         if (newest == suspect && System.nanoTime() - firstAskedNanos.getAsLong() < holdNanos)

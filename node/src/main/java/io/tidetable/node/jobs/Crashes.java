@@ -10,7 +10,7 @@ final class Crashes {
     private static final int PAUSE_DOUBLINGS = 4;
 
     /** A process that has run the job for this long shows that the trouble has passed. */
-    private static final Duration SETTLED = Duration.ofMinutes(1);
+    static final Duration SETTLED = Duration.ofMinutes(1);
 
     /** An operator's kill says nothing against the job. */
     private static final int EXIT_BY_SIGKILL = 128 + 9;
@@ -35,6 +35,10 @@ final class Crashes {
 
     /** For the next process's {@link CrashGuard}. */
     synchronized Duration hold() {
+        return holdAfter(inARow);
+    }
+
+    static Duration holdAfter(int inARow) {
         return inARow == 0 ? Duration.ZERO : FIRST_HOLD.multipliedBy(1L << Math.min(inARow - 1, HOLD_DOUBLINGS));
     }
 }

@@ -30,9 +30,11 @@ public final class FirstJob {
     };
 
     private final JobSpec job;
+    private final boolean isMain;
     private @Nullable String objection;
 
-    public FirstJob(JobSpec job) {
+    public FirstJob(JobSpec job, boolean isMain) {
+        this.isMain = isMain;
         this.job = job;
     }
 
@@ -45,6 +47,7 @@ public final class FirstJob {
 
     /** @throws IllegalArgumentException with the cause, if this release would not deploy the job */
     public static Catalog checkDeploysAndFitsInput(JobSpec job) {
+        MainGuard.refuseNativeCode(job);
         Catalog catalog = check(NextVersion.Kind.FOUNDING, job);
         KafkaSources.probeFields(job.parameters(), catalog);
         return catalog;
@@ -72,6 +75,7 @@ public final class FirstJob {
     public synchronized Optional<String> objection() {
         if (objection == null) {
             try {
+                if (isMain) MainGuard.refuseNativeCode(job);
                 check(NextVersion.Kind.FOUNDING, job);
                 objection = "";
             } catch (IllegalArgumentException e) {

@@ -1,15 +1,14 @@
 package io.tidetable.node.jobs;
 
-import io.tidetable.wire.AdminRequest;
-import io.tidetable.core.spi.cluster.ControlLog;
-import io.tidetable.core.metadata.ReplicaSet;
-import io.tidetable.consensus.ControlConfig;
 import io.tidetable.consensus.NewCluster;
 import io.tidetable.core.metadata.ClusterOutline;
 import io.tidetable.core.metadata.NamedJobs;
+import io.tidetable.core.metadata.ReplicaSet;
+import io.tidetable.core.spi.cluster.ControlLog;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.net.transport.Address;
 import io.tidetable.net.transport.SparseLog;
+import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.jobs.NamedJob;
 import java.io.IOException;
 import java.time.Duration;
@@ -63,8 +62,10 @@ final class Founder {
     private void found(NamedJob job, NamedJobs.Founding founding) {
         Map<String, String> absent = founding.absent().stream()
                 .collect(Collectors.toMap(node -> addressOf(job, node.address()), Peer::name));
-        try (var cluster =
-                new NewCluster(addressesOf(job, founding.seeds()), absent, Optional.of(node.controlTls().ofJob(job.number())))) {
+        try (var cluster = new NewCluster(
+                addressesOf(job, founding.seeds()),
+                absent,
+                Optional.of(node.controlTls().ofJob(job.number())))) {
             long patientSinceNanos = System.nanoTime();
             while (isDue(job)) {
                 NewCluster.Outcome outcome = cluster.found(STEP);
@@ -74,7 +75,10 @@ final class Founder {
                 int answering = ControlLog.VOTERS - absent.size() - silent.size();
                 if (silent.isEmpty() || answering < ReplicaSet.SIZE) patientSinceNanos = System.nanoTime();
                 else if (System.nanoTime() - patientSinceNanos > PATIENCE.toNanos()) {
-                    LOG.warn("job '{}' will start without the nodes at {}, where its process does not answer", job.name(), silent);
+                    LOG.warn(
+                            "job '{}' will start without the nodes at {}, where its process does not answer",
+                            job.name(),
+                            silent);
                     node.request(new AdminRequest.StartWithout(0, job.number(), silent));
                 }
                 if (outcome == NewCluster.Outcome.REFUSED)

@@ -1,6 +1,7 @@
 package io.tidetable.node.jobs;
 
 import io.tidetable.core.spi.input.NextVersion;
+import io.tidetable.node.process.CrashReports;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.codec.Codec;
@@ -39,7 +40,7 @@ public final class JobTrial {
         try {
             Path answer = Files.createTempFile(folder, "trial", null);
             try {
-                return switch (verdict(job, answer, isNew, memoryBytes)) {
+                return switch (verdict(job, answer, CrashReports.in(folder), isNew, memoryBytes)) {
                     case Loads(Catalog catalog) -> catalog;
                     case Fails(String cause) -> throw new IllegalArgumentException(cause);
                 };
@@ -54,13 +55,14 @@ public final class JobTrial {
         }
     }
 
-    private static Verdict verdict(JobSpec job, Path answer, boolean isNew, long memoryBytes)
+    private static Verdict verdict(JobSpec job, Path answer, CrashReports reports, boolean isNew, long memoryBytes)
             throws IOException, InterruptedException {
         Process process = JavaCommand.with(
                         memoryBytes,
                         List.of(
                                 "-Xms16m",
                                 "-XX:TieredStopAtLevel=1",
+                                reports.jvmOptionOfTrial(),
                                 JobTrial.class.getName(),
                                 answer.toString(),
                                 Boolean.toString(isNew)))

@@ -1,6 +1,5 @@
 package io.tidetable.node.jobs;
 
-import java.util.OptionalLong;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Operator;
 import io.tidetable.client.TidetableException;
@@ -8,6 +7,7 @@ import io.tidetable.core.spi.cluster.NameRegistry;
 import io.tidetable.net.transport.SparseLog;
 import io.tidetable.wire.jobs.JobNames;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /** Tells the job main which names a named job has, or is about to have. A claim blocks. */
@@ -44,7 +44,10 @@ final class NameClaims implements NameRegistry {
     @Override
     public boolean mayStart(int members, int seeds) {
         Bulletin latest = bulletin.get();
-        if (latest.directory().numbered(job).filter(listed -> !listed.isStarting()).isEmpty()) return false;
+        if (latest.directory()
+                .numbered(job)
+                .filter(listed -> !listed.isStarting())
+                .isEmpty()) return false;
         if (waitingSinceNanos.isEmpty()) waitingSinceNanos = OptionalLong.of(System.nanoTime());
         return members >= Math.min(seeds, latest.founders())
                 || System.nanoTime() - waitingSinceNanos.getAsLong() > Founder.PATIENCE.toNanos();

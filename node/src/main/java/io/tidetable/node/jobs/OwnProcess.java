@@ -1,14 +1,14 @@
 package io.tidetable.node.jobs;
 
-import io.tidetable.wire.Reply;
-import io.tidetable.net.auth.Account;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.consensus.ControlConfig;
 import io.tidetable.core.metadata.ClusterOutline;
 import io.tidetable.core.spi.Caller;
 import io.tidetable.core.spi.cluster.ControlLog;
+import io.tidetable.net.auth.Account;
 import io.tidetable.net.transport.Address;
 import io.tidetable.node.memory.MemoryAccount;
+import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.nio.file.Path;
 import java.util.Optional;

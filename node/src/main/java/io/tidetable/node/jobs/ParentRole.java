@@ -2,6 +2,7 @@ package io.tidetable.node.jobs;
 
 import io.netty.channel.Channel;
 import io.tidetable.core.spi.cluster.NameRegistry;
+import io.tidetable.core.spi.input.NextVersion;
 import io.tidetable.core.spi.input.Sources;
 import io.tidetable.engine.jar.LoadGuard;
 import io.tidetable.gateway.Gateway;
@@ -13,6 +14,8 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.view.Problem;
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -24,15 +27,15 @@ public final class ParentRole implements ProcessRole {
     private final Gateway gateway;
     private final Children children;
     private final Trials trials;
-    private final TrialGuard guard;
+    private final MainGuard guard;
 
     /** It closes the gateway when it is closed. */
-    public ParentRole(OwnProcess node, NodeShare share, Gateway gateway) {
+    public ParentRole(OwnProcess node, NodeShare share, Gateway gateway) throws IOException {
         this.node = node;
         this.share = share;
         this.gateway = gateway;
         trials = new Trials(node.folder());
-        guard = new TrialGuard(trials);
+        guard = new MainGuard(node, trials);
         children = new Children(node, share, this::postedTo);
     }
 
@@ -46,6 +49,16 @@ public final class ParentRole implements ProcessRole {
     @Override
     public LoadGuard loadGuard() {
         return guard;
+    }
+
+    /** A jar that runs already has been accepted, perhaps by an earlier release or in a backup. So has that of a rollback. */
+    @Override
+    public void check(NextVersion next) {
+        boolean newJar = node.outline()
+                .get()
+                .filter(own -> Arrays.equals(own.job().spec().jar(), next.job().jar()))
+                .isEmpty();
+        if (next.kind() == NextVersion.Kind.DEPLOY && newJar) MainGuard.refuseNativeCode(next.job());
     }
 
     @Override
@@ -90,11 +103,13 @@ public final class ParentRole implements ProcessRole {
 
     @Override
     public CompletableFuture<?> beginStop() {
+        guard.close();
         return children.endAll(true);
     }
 
     @Override
     public void close() {
+        guard.close();
         children.close();
         gateway.close();
     }

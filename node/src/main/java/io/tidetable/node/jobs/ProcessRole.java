@@ -1,6 +1,7 @@
 package io.tidetable.node.jobs;
 
 import io.tidetable.core.spi.cluster.NameRegistry;
+import io.tidetable.core.spi.input.NextVersion;
 import io.tidetable.core.spi.input.Sources;
 import io.tidetable.engine.jar.LoadGuard;
 import io.tidetable.wire.Reply;
@@ -12,6 +13,9 @@ import java.util.concurrent.CompletableFuture;
 /** What differs between a node's own process and the process of a named job. */
 public sealed interface ProcessRole extends AutoCloseable permits ParentRole, ChildRole {
     LoadGuard loadGuard();
+
+    /** @throws IllegalArgumentException with the cause, if that version may not run in this kind of process */
+    void check(NextVersion next);
 
     NameRegistry names();
 

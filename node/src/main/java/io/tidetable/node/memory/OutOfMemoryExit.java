@@ -40,6 +40,8 @@ public final class OutOfMemoryExit {
             FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_LONG);
 
     private static boolean readingStack;
+    private static boolean exiting;
+    private static volatile Runnable beforeExit = () -> {};
 
     private OutOfMemoryExit() {}
 
@@ -62,6 +64,11 @@ public final class OutOfMemoryExit {
             call(function(tool, SET_EVENT_CALLBACKS), tool, callbacks, (int) callbacks.byteSize());
             call(function(tool, SET_EVENT_NOTIFICATION_MODE), tool, ENABLE, RESOURCE_EXHAUSTED, MemorySegment.NULL);
         }
+    }
+
+    /** @param task must take no memory */
+    public static void beforeExit(Runnable task) {
+        beforeExit = task;
     }
 
     /** The node needs no thread that a job has started. */
@@ -99,8 +106,12 @@ public final class OutOfMemoryExit {
         Runtime.getRuntime().removeShutdownHook(hook);
     }
 
-    /** The JVM has logged the event. */
+    /** The JVM has logged the event. If the task is refused memory after all, this is called again and skips it. */
     private static void exit() {
+        if (!exiting) {
+            exiting = true;
+            beforeExit.run();
+        }
         Runtime.getRuntime().halt(EXIT_CODE);
     }
 

@@ -1,13 +1,14 @@
 package io.tidetable.system.jobs;
 
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidetable.client.Futures;
 import io.tidetable.client.Tidetable;
 import io.tidetable.tools.cluster.LocalNode;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(300)
 class DeathAtFoundingTest {
-    private static final int SECOND_JOBS_OFFSET = 6;
+    private static final int SECOND_JOBS_OFFSET = 5;
 
     @Test
     void aNewJobServesWithoutTheNodeWhichJoinsItLater(@TempDir Path folder) throws IOException {
@@ -49,6 +50,11 @@ class DeathAtFoundingTest {
             Teams.add(client.job("second"), "kept", 4);
             assertThat(teams.run("status").out()).contains("the process of job 'second' ended");
         }
-        teams.awaitHealthy();
+        try (Tidetable client = teams.connect()) {
+            await().atMost(Teams.PATIENCE)
+                    .until(() -> Futures.await(client.status("second")).nodes().stream()
+                            .anyMatch(node ->
+                                    node.id().equals("n2") && node.state().equals("up")));
+        }
     }
 }

@@ -2,13 +2,14 @@ package io.tidetable.system.support;
 
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -134,11 +135,12 @@ public final class GreedyJob implements Job {
 
     private static void crash() {
         try {
-            MethodHandles.lookup()
-                    .findVirtual(Runtime.class, "halt", MethodType.methodType(void.class, int.class))
-                    .invoke(Runtime.getRuntime(), 1);
-        } catch (Throwable e) {
-            throw new LinkageError(e.getMessage(), e);
+            new ProcessBuilder(
+                            "sh", "-c", "kill -SEGV " + ProcessHandle.current().pid())
+                    .start();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
+        while (true) LockSupport.park();
     }
 }

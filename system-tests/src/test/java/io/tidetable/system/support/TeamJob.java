@@ -4,8 +4,8 @@ import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -95,14 +95,15 @@ public final class TeamJob implements Job {
         while (true) Thread.onSpinWait();
     }
 
-    /** Stands for a crash in native code. A plain call would only throw. */
+    /** The JVM takes the signal for a crash in native code, and writes its report. */
     static void crash() {
         try {
-            MethodHandles.lookup()
-                    .findVirtual(Runtime.class, "halt", MethodType.methodType(void.class, int.class))
-                    .invoke(Runtime.getRuntime(), 1);
-        } catch (Throwable e) {
-            throw new LinkageError(e.getMessage(), e);
+            new ProcessBuilder(
+                            "sh", "-c", "kill -SEGV " + ProcessHandle.current().pid())
+                    .start();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
+        while (true) LockSupport.park();
     }
 }

@@ -1,6 +1,7 @@
 package io.tidetable.tools.cluster;
 
 import io.tidetable.net.transport.Address;
+import io.tidetable.node.process.CrashReports;
 import io.tidetable.node.security.PrivateFiles;
 import io.tidetable.storage.io.Presence;
 import io.tidetable.tools.settings.Settings;
@@ -88,6 +89,7 @@ public record LocalNode(String id, Path dir, Address address, long pid) {
         Collections.addAll(
                 command,
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                CrashReports.in(dir).jvmOption(),
                 "@" + options,
                 MAIN_CLASS,
                 "node",

@@ -1,8 +1,5 @@
 package io.tidetable.core.controller.admin;
 
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Map;
 import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.NamedJobs;
 import io.tidetable.core.metadata.ReplicaSet;
@@ -19,8 +16,11 @@ import io.tidetable.wire.jobs.JobNames;
 import io.tidetable.wire.jobs.NamedJob;
 import io.tidetable.wire.jobs.NewJob;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -37,7 +37,8 @@ final class DirectoryChanges {
 
     void add(AdminCall call, AdminRequest.AddJob add) {
         List<String> seeds = addressesOf(state.nodes().founders());
-        if (directory().named(add.job().name()).isEmpty()) unable.remove(add.job().name());
+        if (directory().named(add.job().name()).isEmpty())
+            unable.remove(add.job().name());
         if (add.first().jar().length > Limits.JAR_BYTES)
             call.refuse("a jar takes at most " + Limits.JAR_BYTES + " bytes");
         else if (seeds.size() < ControlLog.VOTERS)
@@ -54,7 +55,8 @@ final class DirectoryChanges {
         directory()
                 .numbered(start.job())
                 .filter(NamedJob::isStarting)
-                .ifPresent(job -> unable.computeIfAbsent(job.name(), _ -> new HashSet<>()).addAll(start.nodes()));
+                .ifPresent(job ->
+                        unable.computeIfAbsent(job.name(), _ -> new HashSet<>()).addAll(start.nodes()));
         call.done();
     }
 
