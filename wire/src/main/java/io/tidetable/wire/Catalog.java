@@ -6,9 +6,11 @@ import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.Feeds;
 import io.tidetable.wire.jobs.JobNames;
+import io.tidetable.wire.kind.SourceKind;
+import io.tidetable.wire.kind.StreamKind;
+import io.tidetable.wire.kind.TableKind;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -28,19 +30,19 @@ public record Catalog(
         @Since(Format.V6) Declarations declarations,
         @Since(Format.V6) DeployTimes times) {
     /** Table 0 holds the records that could not be processed. Its keys start with their partition and a dash. */
-    public static final String DEAD_LETTERS = "dead_letters";
+    public static final String DEAD_LETTERS = TableKind.DeadLetters.NAME;
 
     /** Each table has a source of this prefix and its name. A record is a key and the table's fields; it replaces the row. */
-    public static final String IMPORT_PREFIX = "import:";
+    public static final String IMPORT_PREFIX = SourceKind.Import.PREFIX;
 
     /** The source that imports dead letters. */
     public static final String LETTER_SOURCE = IMPORT_PREFIX + DEAD_LETTERS;
 
     /** A stage that no source of the job feeds alone has a source of this prefix, which takes its dead letters again. */
-    public static final String RETRY_PREFIX = "retry:";
+    public static final String RETRY_PREFIX = SourceKind.Retry.PREFIX;
 
     /** A timer's stage has a source of this prefix and its name for that. */
-    public static final String TIMER_PREFIX = RETRY_PREFIX + "timer:";
+    public static final String TIMER_PREFIX = SourceKind.Retry.TIMER_PREFIX;
 
     /** Before a table's name, in that of the stage which removes its expired rows if the job takes its changes. */
     public static final String EXPIRY_PREFIX = "expiry:";
@@ -49,25 +51,25 @@ public record Catalog(
     public static final String TICK_SUFFIX = "_tick";
 
     /** Stands between a table's name and a stage's, in the name of the table where that stage's records wait for the watermark. */
-    public static final String HELD_INFIX = ":held:";
+    public static final String HELD_INFIX = TableKind.Held.INFIX;
 
     /** The position of a stream with this prefix says where the nodes go on reading a Kafka partition. */
-    public static final String KAFKA_STREAM_PREFIX = "kafka:";
+    public static final String KAFKA_STREAM_PREFIX = StreamKind.KAFKA_PREFIX;
 
     /** The names of all streams that have ever sent dead letters again start with this and a dash. */
-    public static final String RESEND_STREAM = "dead-letters";
+    public static final String RESEND_STREAM = StreamKind.RESEND_STEM;
 
     /**
      * Those that do so now start with this. No closure of a prefix covers them: they are few, and a resend can neither
      * do without them nor take other names.
      */
-    public static final String RESEND_PREFIX = RESEND_STREAM + "-kept:";
+    public static final String RESEND_PREFIX = StreamKind.RESEND_PREFIX;
 
     /** Before the source's name, in the dead letter of a record that must be decoded before the source can take it. */
-    public static final String UNDECODED_PREFIX = "undecoded:";
+    public static final String UNDECODED_PREFIX = SourceKind.Undecoded.PREFIX;
 
     /** A restore gives this prefix to the cluster's own tables and sources, which are empty, to free their names. A dropped table gets it too. */
-    public static final String REPLACED_PREFIX = "replaced:";
+    public static final String REPLACED_PREFIX = TableKind.Replaced.PREFIX;
 
     /**
      * @param size the most bytes of a string or bytes field, or the length of a float vector
@@ -95,10 +97,18 @@ public record Catalog(
     }
 
     /** @param expiryMillis how long, in batch time, a row outlives its last write; 0 for ever */
-    public record Table(String name, List<Field> fields, long expiryMillis) {}
+    public record Table(String name, List<Field> fields, long expiryMillis) {
+        public TableKind kind() {
+            return TableKind.of(name);
+        }
+    }
 
     /** @param live false if the current job no longer reads it */
-    public record Source(String name, List<Field> fields, boolean live) {}
+    public record Source(String name, List<Field> fields, boolean live) {
+        public SourceKind kind() {
+            return SourceKind.of(name);
+        }
+    }
 
     public Catalog(int version, List<Table> tables, List<Source> sources) {
         this(version, tables, sources, List.of(), List.of(), Declarations.NONE, DeployTimes.NONE);
@@ -106,30 +116,25 @@ public record Catalog(
 
     /** A source's name that holds in any cluster: that of a retry source lacks the number that changed inputs gave it. */
     public static String role(String source) {
-        return source.startsWith(Catalog.RETRY_PREFIX) ? source.replaceFirst(":\\d+$", "") : source;
+        return SourceKind.of(source) instanceof SourceKind.Retry ? source.replaceFirst(":\\d+$", "") : source;
     }
 
     /** Whether a table or source is there only to keep its number from being used again. */
     public static boolean isReplaced(String name) {
-        return hasPrefix(name, REPLACED_PREFIX) || hasPrefix(name, IMPORT_PREFIX + REPLACED_PREFIX);
+        return TableKind.of(name) instanceof TableKind.Replaced
+                || (SourceKind.of(name) instanceof SourceKind.Import imports && TableKind.of(imports.table()) instanceof TableKind.Replaced);
     }
 
     /** Whether the table is the cluster's own. No name that a job declares has a colon. */
     public static boolean isBuiltIn(String table) {
-        return table.equals(DEAD_LETTERS) || table.contains(":");
+        return !(TableKind.of(table) instanceof TableKind.Declared);
     }
 
-    /** A job may call a table "output" or "replaced". The name under which its records wait then starts with a prefix by chance. */
-    static boolean hasPrefix(String name, String prefix) {
-        return name.startsWith(prefix) && !name.startsWith(HELD_INFIX, prefix.length() - 1);
-    }
-
-    /** Whether the current job has timers, which event time needs too. A stage named "timer" has only a number after the prefix. */
+    /** Whether the current job has timers, which event time needs too. */
     public boolean hasTimers() {
         return sources.stream()
-                .anyMatch(source -> source.live()
-                        && source.name().startsWith(TIMER_PREFIX)
-                        && !Character.isDigit(source.name().charAt(TIMER_PREFIX.length())));
+                .anyMatch(
+                        source -> source.live() && source.kind() instanceof SourceKind.Retry retry && retry.isTimer());
     }
 
     /** Whether the current job takes the changes of the table of that number, and so is told of each expiry. */
@@ -150,9 +155,7 @@ public record Catalog(
 
     /** Whether the source of that number is the feed of a copy. */
     public boolean fillsCopy(int source) {
-        return source >= 0
-                && source < sources.size()
-                && sources.get(source).name().startsWith(Feed.PREFIX);
+        return source >= 0 && source < sources.size() && sources.get(source).kind() instanceof SourceKind.Copy;
     }
 
     /** Whether the current job keeps a watermark for the source of that number. */
@@ -222,20 +225,18 @@ public record Catalog(
 
     /** The names that the job has given, without those that every job has or that the engine makes up. */
     public JobNames names() {
-        Predicate<String> given = name -> !name.contains(":");
+
         return new JobNames(
                 version,
                 true,
                 tables.stream()
                         .map(Table::name)
-                        .filter(given)
-                        .filter(name -> !name.equals(DEAD_LETTERS) && !showsAClock(name))
+                        .filter(name -> !isBuiltIn(name) && !showsAClock(name))
                         .toList(),
                 Outputs.names(this),
                 sources.stream()
-                        .filter(Source::live)
+                        .filter(source -> source.live() && source.kind() instanceof SourceKind.Declared)
                         .map(Source::name)
-                        .filter(given)
                         .toList(),
                 feeds().followed().stream().map(Feed::output).toList());
     }
@@ -264,7 +265,7 @@ public record Catalog(
     public static boolean takes(String source, BatchKind kind) {
         return switch (kind) {
             case EVENTS, KAFKA_RECORDS -> true;
-            case DATED_ROWS -> source.startsWith(IMPORT_PREFIX);
+            case DATED_ROWS -> SourceKind.of(source) instanceof SourceKind.Import;
             case RESENT_LETTERS -> source.equals(LETTER_SOURCE);
         };
     }

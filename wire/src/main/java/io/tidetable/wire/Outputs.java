@@ -1,6 +1,8 @@
 package io.tidetable.wire;
 
 import io.tidetable.wire.codec.Varint;
+import io.tidetable.wire.kind.SourceKind;
+import io.tidetable.wire.kind.TableKind;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -20,7 +22,7 @@ import java.util.regex.Pattern;
  * After a restore, a log may also have the rows of {@code Predecessor}s, {@link #RESTORED_KEY} and {@link #GAP_KEY}.
  */
 public final class Outputs {
-    public static final String PREFIX = "output:";
+    public static final String PREFIX = TableKind.Log.PREFIX;
 
     /** Part of the stored format, and of cursors. */
     public static final int SHARDS = 16;
@@ -97,14 +99,25 @@ public final class Outputs {
 
     /** Whether a table or a source of that name belongs to an output. */
     public static boolean isLog(String name) {
-        return Catalog.hasPrefix(name, PREFIX);
+        return TableKind.of(name) instanceof TableKind.Log;
+    }
+
+    /** Whether a table or a source of that name is an output's log, or writes to one. */
+    public static boolean belongsToAnOutput(String name) {
+        return isLog(name) || SourceKind.of(name).writesOutput();
+    }
+
+    /** The name of the output that has that log. */
+    public static String nameOf(String log) {
+        if (TableKind.of(log) instanceof TableKind.Log kind) return kind.output();
+        throw new IllegalArgumentException(log + " is no output's log");
     }
 
     public static List<String> names(Catalog catalog) {
         return catalog.tables().stream()
                 .map(Catalog.Table::name)
                 .filter(Outputs::isLog)
-                .map(name -> name.substring(PREFIX.length()))
+                .map(Outputs::nameOf)
                 .toList();
     }
 

@@ -1,5 +1,6 @@
 package io.tidetable.wire;
 
+import io.tidetable.wire.kind.StreamKind;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,7 +17,7 @@ public record Restoring(String backup, long batchMillis, long calendarMillis) {
     public static final int GAIN_DIVISOR = 20;
 
     /** Before the backup's id, in the names of the streams that bring its rows. */
-    public static final String STREAM_PREFIX = "restore-";
+    public static final String STREAM_PREFIX = StreamKind.RESTORE_PREFIX;
 
     private static final Pattern FORM = Pattern.compile("(.*) (\\d{1,15}) (\\d{1,15})");
 

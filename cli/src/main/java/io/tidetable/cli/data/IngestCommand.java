@@ -32,6 +32,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.catalog.DroppedFields;
 import io.tidetable.wire.jobs.NamedJob;
+import io.tidetable.wire.kind.SourceKind;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -228,8 +229,7 @@ public final class IngestCommand extends OneJobCommand {
     private static String onlySource(Catalog catalog) {
         List<String> names = catalog.sources().stream()
                 .filter(source -> source.live()
-                        && !source.name().startsWith(Catalog.IMPORT_PREFIX)
-                        && !source.name().startsWith(Catalog.RETRY_PREFIX)
+                        && source.kind() instanceof SourceKind.Declared
                         && catalog.feeds().followed().stream()
                                 .noneMatch(feed -> feed.source().equals(source.name())))
                 .map(Catalog.Source::name)

@@ -7,7 +7,6 @@ import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.core.metadata.decision.Member;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.spi.input.Sources;
-import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +75,7 @@ public final class SourcePlanner implements Sources.Positions {
         return new Sources.Past(
                 hadInput,
                 state.streams().stream()
-                        .filter(position -> position.stream().name().startsWith(Catalog.KAFKA_STREAM_PREFIX))
+                        .filter(position -> position.stream().kind().isKafka())
                         .map(SourcePlanner::newest)
                         .toList());
     }

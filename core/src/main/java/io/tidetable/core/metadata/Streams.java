@@ -4,10 +4,7 @@ import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.Span;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.metadata.decision.StreamTime;
-import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.catalog.SinkState;
-import io.tidetable.wire.jobs.Feed;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -38,9 +35,7 @@ final class Streams {
 
     private boolean underClosure(StreamId stream) {
         String name = stream.name();
-        // Resends, sinks and feeds cannot go on under another name.
-        if (name.startsWith(Catalog.RESEND_PREFIX) || SinkState.isStream(name) || name.equals(Feed.STREAM))
-            return false;
+        if (!stream.kind().closesByPrefix()) return false;
         return prefixLengths.stream()
                 .takeWhile(length -> length <= name.length())
                 .mapToObj(

@@ -10,6 +10,7 @@ import io.tidetable.wire.Request;
 import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.catalog.Deadlines;
 import io.tidetable.wire.codec.MalformedException;
+import io.tidetable.wire.kind.SourceKind;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -56,8 +57,9 @@ final class RequestChecks {
     /** A restore brings back whatever the tables held. */
     static void imported(Request.Produce batch, View view) {
         Catalog.Source source = view.catalog().sources().get(batch.source());
-        if (batch.count() == 0 || !source.name().startsWith(Catalog.IMPORT_PREFIX) || view.beingRestored()) return;
-        notACopy(source.name().substring(Catalog.IMPORT_PREFIX.length()), view.catalog());
+        if (batch.count() == 0 || !(source.kind() instanceof SourceKind.Import(String table)) || view.beingRestored())
+            return;
+        notACopy(table, view.catalog());
         BatchKind kind = batch.options().kind();
         // A sink sends the records that Kafka refuses in that form, and dead letters have no lists.
         if (kind == BatchKind.KAFKA_RECORDS && source.name().equals(Catalog.LETTER_SOURCE)) return;

@@ -1,13 +1,13 @@
 package io.tidetable.core.serve;
 
 import io.tidetable.core.read.View;
-import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import io.tidetable.wire.Restoring;
 import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.kind.SourceKind;
+import io.tidetable.wire.kind.StreamKind;
 
 /** Keeps writes out while a restore loads the tables, and keeps clients off the tables that a restore has replaced. */
 final class RestoreGate {
@@ -42,18 +42,15 @@ final class RestoreGate {
 
     /** An event would meet rows that are yet to come, so only the restore's own streams pass, and the feeds' positions. */
     static void passBatch(Request.Produce batch, View view) {
-        if (!view.beingRestored() || batch.stream().startsWith(Restoring.STREAM_PREFIX)) return;
+        if (!view.beingRestored() || StreamKind.of(batch.stream()) == StreamKind.RESTORE) return;
         if (batch.count() > 0 || !batch.stream().equals(Feed.STREAM)) throw unfinished();
     }
 
     /** Only the job writes to an output, except that a restore loads what Kafka's sinks may have yet to write. */
     static boolean restoresOutput(Request.Produce batch, View view) {
         return view.beingRestored()
-                && view.catalog()
-                        .sources()
-                        .get(batch.source())
-                        .name()
-                        .startsWith(Catalog.IMPORT_PREFIX + Outputs.PREFIX);
+                && view.catalog().sources().get(batch.source()).kind() instanceof SourceKind.Import(String table)
+                && Outputs.isLog(table);
     }
 
     private static Closed unfinished() {

@@ -9,6 +9,7 @@ import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.catalog.FieldChanges;
+import io.tidetable.wire.kind.SourceKind;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -128,10 +129,10 @@ public final class Catalogs {
 
     /** Every table and stage has its source, but only the job may write to an output. */
     private static void addLive(Map<String, Catalog.Source> sources, String name, List<Catalog.Field> fields) {
-        boolean feedsOutput = name.startsWith(Catalog.IMPORT_PREFIX)
-                ? Outputs.isLog(name.substring(Catalog.IMPORT_PREFIX.length()))
-                : name.contains(":" + Outputs.PREFIX);
-        sources.put(name, new Catalog.Source(name, List.copyOf(fields), !feedsOutput));
+        sources.put(
+                name,
+                new Catalog.Source(
+                        name, List.copyOf(fields), !SourceKind.of(name).writesOutput()));
     }
 
     private static List<Catalog.Field> merge(DeclaredSchema schema, List<Catalog.Field> before) {

@@ -10,6 +10,8 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.TimerDates;
 import io.tidetable.wire.catalog.FieldChanges;
+import io.tidetable.wire.kind.SourceKind;
+import io.tidetable.wire.kind.TableKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A job's timers, event times and stages in event time, as it declared them. */
 final class DeclaredTiming {
-    static final String HELD_PREFIX = Catalog.RETRY_PREFIX + "held:";
+    static final String HELD_PREFIX = SourceKind.Retry.HELD_PREFIX;
 
     final List<DeclaredTimer> timers = new ArrayList<>();
     final List<SourceWatermark> clocks = new ArrayList<>();
@@ -83,9 +85,11 @@ final class DeclaredTiming {
      * @throws IllegalArgumentException if the stage would misread such a record
      */
     List<Catalog.Field> remembered(Catalog.@Nullable Source old, List<Catalog.Field> now) {
-        if (old == null || !old.name().startsWith(HELD_PREFIX)) return now;
+        if (old == null
+                || !(old.kind() instanceof SourceKind.Retry retry)
+                || retry.waitingFor().isEmpty()) return now;
         if (rounds.isVersion1()) return old.fields();
-        String stage = old.name().substring(HELD_PREFIX.length());
+        String stage = retry.waitingFor().orElseThrow();
         return FieldChanges.widened("the records that may be waiting for stage '" + stage + "'", old.fields(), now);
     }
 
@@ -199,7 +203,7 @@ final class DeclaredTiming {
     private List<Timing.Dropped> dropped(Catalog catalog) {
         return catalog.tables().stream()
                 .map(Catalog.Table::name)
-                .filter(name -> name.contains(Catalog.HELD_INFIX)
+                .filter(name -> TableKind.holdsRecords(name)
                         && sequences.stream().noneMatch(sequence -> sequence.held.table.name.equals(name)))
                 .map(name -> new Timing.Dropped(catalog.tableIndex(name), name))
                 .toList();

@@ -1,6 +1,7 @@
 package io.tidetable.engine.plan;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.kind.SourceKind;
 import org.jspecify.annotations.Nullable;
 
 /** Records in a deploy's catalog what {@link Catalog#firstWidth} reads. */
@@ -13,7 +14,7 @@ final class FirstWidths {
         return catalog.declaring(draft -> {
             for (Catalog.Source source : catalog.sources()) {
                 String name = source.name();
-                if (name.startsWith(Catalog.RETRY_PREFIX) || previous.sourceIndex(name) < 0) continue;
+                if (source.kind() instanceof SourceKind.Retry || previous.sourceIndex(name) < 0) continue;
                 if (previous.firstWidth(name) < source.fields().size())
                     draft.firstWidths.put(name, previous.firstWidth(name));
             }

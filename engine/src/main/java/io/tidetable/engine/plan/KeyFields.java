@@ -3,8 +3,8 @@ package io.tidetable.engine.plan;
 import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.engine.tuple.Shape;
-import io.tidetable.wire.Catalog;
 import io.tidetable.wire.erasure.KeyField;
+import io.tidetable.wire.kind.SourceKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -47,7 +47,7 @@ public final class KeyFields {
         List<KeyField> found = new ArrayList<>();
         // A source that only takes dead letters again says nothing of where those came from.
         for (Plan.Inlet inlet : plan.inlets())
-            if (!inlet.name().startsWith(Catalog.RETRY_PREFIX) && !inlet.name().startsWith(Watch.LETTERS_PREFIX))
+            if (!SourceKind.of(inlet.name()).onlyTakesLetters())
                 for (Use use : follow(inlet.shape(), inlet.steps(), Set.of()))
                     found.add(describe("", inlet.name(), use));
         for (Watch watch : plan.watches()) {

@@ -4,7 +4,7 @@ import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.plan.step.Step;
 import io.tidetable.engine.plan.step.Watch;
 import io.tidetable.engine.tuple.Shape;
-import io.tidetable.wire.Catalog;
+import io.tidetable.wire.kind.TableKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,8 @@ public record Plan(
 
     /** Whether a table's rows are records that wait for the watermark, be it for a stage that the job no longer has. */
     public boolean isHeld(int table) {
-        return table < tables.size() && tables.get(table).shape().name().contains(Catalog.HELD_INFIX);
+        return table < tables.size()
+                && TableKind.holdsRecords(tables.get(table).shape().name());
     }
 
     /** @param floorMillis of an output: see {@link io.tidetable.wire.catalog.OutputFloors} */

@@ -24,6 +24,7 @@ import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.frame.Rejected;
 import io.tidetable.wire.frame.Resent;
+import io.tidetable.wire.kind.SourceKind;
 import io.tidetable.wire.upgrade.ReleasedBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,7 +65,7 @@ public final class ReadTask {
         for (int table = 0; table < plan.tables().size(); table++) {
             Plan.Stage restoring = plan.restoring(table);
             restoringBySource.put(restoring.name(), restoring);
-            logs.set(table, Outputs.isLog(restoring.name().substring(Catalog.IMPORT_PREFIX.length())));
+            logs.set(table, SourceKind.of(restoring.name()).writesOutput());
         }
         events = plan.inlets().stream().map(inlet -> new Slots(inlet.shape())).toArray(Slots[]::new);
         pipes = plan.inlets().stream()

@@ -1,10 +1,10 @@
 package io.tidetable.net.auth;
 
 import io.tidetable.wire.AdminRequest;
-import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.frame.Resent;
-import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.kind.SourceKind;
+import io.tidetable.wire.kind.StreamKind;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
@@ -70,13 +70,12 @@ public enum Right {
      * bring the job an event.
      */
     public static Optional<Right> alsoNeededFor(String source, String stream) {
-        if (stream.startsWith(Catalog.KAFKA_STREAM_PREFIX)
-                || stream.equals(Feed.STREAM)
-                || source.startsWith(Feed.PREFIX)) return Optional.of(ADMIN);
-        boolean changesRows = source.startsWith(Catalog.IMPORT_PREFIX) || source.startsWith(Catalog.RETRY_PREFIX);
-        // Such a stream carries dead letters, or says which of them count as sent.
-        boolean marksLetters = stream.startsWith(Catalog.RESEND_STREAM + "-");
-        return changesRows || marksLetters ? Optional.of(UPDATE) : Optional.empty();
+        StreamKind sender = StreamKind.of(stream);
+        SourceKind taker = SourceKind.of(source);
+        if (sender.isKafka() || sender == StreamKind.FEED || taker instanceof SourceKind.Copy)
+            return Optional.of(ADMIN);
+        boolean changesRows = taker instanceof SourceKind.Import || taker instanceof SourceKind.Retry;
+        return changesRows || sender.isResend() ? Optional.of(UPDATE) : Optional.empty();
     }
 
     /** The name that files and messages use. */

@@ -4,8 +4,8 @@ import io.netty.channel.Channel;
 import io.tidetable.net.auth.Account;
 import io.tidetable.net.auth.Right;
 import io.tidetable.net.transport.SparseLog;
-import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.kind.SourceKind;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -43,9 +43,11 @@ final class BuiltInInput {
                 : Right.alsoNeededFor(source, batch.stream()).orElse(null);
         if (right == null || account.equals(Account.SOURCES)) return Optional.empty();
         String action = AdminActions.describe(batch, source);
-        boolean imports = source.startsWith(Catalog.IMPORT_PREFIX)
-                && Right.alsoNeededFor("", batch.stream()).isEmpty();
-        if (!(imports ? account.mayOn(right, source.substring(Catalog.IMPORT_PREFIX.length())) : account.may(right))) {
+        boolean may = SourceKind.of(source) instanceof SourceKind.Import(String table)
+                        && Right.alsoNeededFor("", batch.stream()).isEmpty()
+                ? account.mayOn(right, table)
+                : account.may(right);
+        if (!may) {
             LOG.warn("refused account '{}' from {}: {}", account.name(), channel.remoteAddress(), action);
             return Optional.of(account.lacks(right) + ", which it needs to " + action);
         }

@@ -17,6 +17,7 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.frame.UpdateFrame;
 import io.tidetable.wire.jobs.JobDirectory;
+import io.tidetable.wire.kind.StreamKind;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -306,7 +307,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     private static boolean isOwnKafkaStream(Account caller, Request request) {
         return caller.equals(Account.SOURCES)
                 && request instanceof Request.Produce batch
-                && batch.stream().startsWith(Catalog.KAFKA_STREAM_PREFIX);
+                && StreamKind.of(batch.stream()).isKafka();
     }
 
     private boolean isAllowed(Account caller, Request request) {

@@ -9,6 +9,7 @@ import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdateReader;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.jobs.Feeds;
+import io.tidetable.wire.kind.SourceKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -59,8 +60,8 @@ final class TableRights {
         Map<String, Integer> firstWidths = new HashMap<>();
         for (Catalog.Source source : catalog.sources()) {
             String name = source.name();
-            boolean isShown = name.startsWith(Catalog.IMPORT_PREFIX)
-                    ? shown.test(name.substring(Catalog.IMPORT_PREFIX.length()))
+            boolean isShown = source.kind() instanceof SourceKind.Import(String table)
+                    ? shown.test(table)
                     : Outputs.isLog(name) && shown.test(name);
             sources.add(isShown ? source : new Catalog.Source(name, List.of(), source.live()));
             if (isShown) firstWidths.put(name, catalog.firstWidth(name));
@@ -100,8 +101,6 @@ final class TableRights {
         String name = source >= 0 && source < catalog.sources().size()
                 ? catalog.sources().get(source).name()
                 : "";
-        return name.startsWith(Catalog.IMPORT_PREFIX)
-                ? catalog.tableIndex(name.substring(Catalog.IMPORT_PREFIX.length()))
-                : -1;
+        return SourceKind.of(name) instanceof SourceKind.Import(String table) ? catalog.tableIndex(table) : -1;
     }
 }

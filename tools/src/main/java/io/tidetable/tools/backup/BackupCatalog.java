@@ -4,10 +4,12 @@ import io.tidetable.backup.store.BackupStore;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.catalog.OutputFields;
+import io.tidetable.wire.kind.SourceKind;
 import io.tidetable.wire.upgrade.ReleasedCatalog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -80,11 +82,12 @@ public final class BackupCatalog {
     /** Format 1 has no such file, but each table's import source has a key and the table's fields. */
     private static Catalog fromImportSources(List<Catalog.Source> sources) {
         List<Catalog.Table> tables = sources.stream()
-                .filter(source -> source.name().startsWith(Catalog.IMPORT_PREFIX))
-                .map(source -> new Catalog.Table(
-                        source.name().substring(Catalog.IMPORT_PREFIX.length()),
-                        source.fields().subList(1, source.fields().size()),
-                        0))
+                .flatMap(source -> source.kind() instanceof SourceKind.Import(String table)
+                        ? Stream.of(new Catalog.Table(
+                                table,
+                                source.fields().subList(1, source.fields().size()),
+                                0))
+                        : Stream.empty())
                 .toList();
         return new Catalog(0, tables, sources);
     }

@@ -13,6 +13,7 @@ import io.tidetable.wire.catalog.Deadlines;
 import io.tidetable.wire.catalog.Predecessor;
 import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.codec.Varint;
+import io.tidetable.wire.kind.TableKind;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -40,8 +41,7 @@ public record BackupSinks(List<Sink> sinks, LogRows rows) {
     public static List<Sink> named(JobSpec job, List<Catalog.Table> tables, long cluster, long epoch) {
         List<Sink> sinks = new ArrayList<>();
         for (Catalog.Table log : tables) {
-            if (!Outputs.isLog(log.name())) continue;
-            String output = log.name().substring(Outputs.PREFIX.length());
+            if (!(log.kind() instanceof TableKind.Log(String output))) continue;
             SinkState.topicOf(output, job)
                     .ifPresent(topic -> sinks.add(new Sink(output, log, new Predecessor(cluster, 0, epoch, topic))));
         }

@@ -12,6 +12,7 @@ import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.FeedPosition;
+import io.tidetable.wire.kind.SourceKind;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -87,7 +88,7 @@ public final class BackupStreams {
     private static boolean maySendAgain(Catalog.Source source, String stream) {
         return !Catalog.isReplaced(source.name())
                 && !SinkState.isStream(stream)
-                && !(source.name().startsWith(Catalog.IMPORT_PREFIX) && RestoreTarget.isLoadingStream(stream));
+                && !(source.kind() instanceof SourceKind.Import && RestoreTarget.isLoadingStream(stream));
     }
 
     /** Format 1 has none. */

@@ -10,6 +10,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.catalog.UnnamedChanges;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.frame.Resent;
+import io.tidetable.wire.kind.SourceKind;
 import io.tidetable.wire.upgrade.ReleasedBatch;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -76,12 +77,12 @@ public record DeadLetter(
 
     /** Whether it holds a {@link KeptRecord}, and not a packed event. */
     public boolean undecoded() {
-        return source.startsWith(Catalog.UNDECODED_PREFIX);
+        return SourceKind.of(source) instanceof SourceKind.Undecoded;
     }
 
     /** The name of the source to which it is sent again. */
     public String taker() {
-        return undecoded() ? source.substring(Catalog.UNDECODED_PREFIX.length()) : source;
+        return SourceKind.of(source) instanceof SourceKind.Undecoded(String taker) ? taker : source;
     }
 
     /** Its stage and record, as this release would have written them. */

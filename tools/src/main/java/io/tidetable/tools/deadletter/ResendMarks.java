@@ -9,12 +9,11 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.tools.upgrade.ReleasedResendMarks;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.Restoring;
 import io.tidetable.wire.batch.StreamState;
-import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.codec.StoredCodec;
+import io.tidetable.wire.kind.StreamKind;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -60,9 +59,10 @@ public final class ResendMarks {
 
     private static boolean importsLetters(StreamId stream) {
         return stream.source.equals(Catalog.LETTER_SOURCE)
-                && !stream.name.startsWith(Catalog.RESEND_STREAM)
-                && !stream.name.startsWith(Restoring.STREAM_PREFIX)
-                && !SinkState.isStream(stream.name);
+                && switch (StreamKind.of(stream.name)) {
+                    case ORDINARY, KAFKA_SOURCE, FEED -> true;
+                    case RESEND, EARLIER_RESEND, RESTORE, KAFKA_SINK -> false;
+                };
     }
 
     /**

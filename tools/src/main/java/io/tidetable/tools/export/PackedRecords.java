@@ -2,6 +2,7 @@ package io.tidetable.tools.export;
 
 import io.tidetable.client.Row;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.kind.TableKind;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,10 +34,7 @@ public final class PackedRecords {
 
     /** Empty unless the table is one of waiting records. */
     static Optional<String> sourceOfWaiting(String table) {
-        int infix = table.lastIndexOf(Catalog.HELD_INFIX);
-        return infix < 0 || Catalog.isReplaced(table)
-                ? Optional.empty()
-                : Optional.of(Catalog.RETRY_PREFIX + table.substring(infix + 1));
+        return TableKind.of(table) instanceof TableKind.Held held ? Optional.of(held.source()) : Optional.empty();
     }
 
     public static Optional<Catalog.Source> find(String source, Catalog catalog) {

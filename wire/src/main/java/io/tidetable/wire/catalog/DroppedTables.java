@@ -1,6 +1,7 @@
 package io.tidetable.wire.catalog;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.kind.TableKind;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -40,7 +41,9 @@ public final class DroppedTables {
     }
 
     private static boolean isPartOf(String table, String name) {
-        return name.equals(table) || name.startsWith(table + Catalog.HELD_INFIX);
+        return name.equals(table)
+                || (TableKind.of(name) instanceof TableKind.Held held
+                        && held.table().equals(table));
     }
 
     /** Whether another table now has the name that the replaced table of that number had. */
@@ -51,8 +54,6 @@ public final class DroppedTables {
     /** The name under which a job declared the table of that number, even if the table has been dropped or replaced since. */
     public static String declaredName(Catalog catalog, int table) {
         String name = catalog.tables().get(table).name();
-        return Catalog.isReplaced(name)
-                ? name.substring(name.indexOf(':', Catalog.REPLACED_PREFIX.length()) + 1)
-                : name;
+        return TableKind.of(name) instanceof TableKind.Replaced replaced ? replaced.formerName() : name;
     }
 }

@@ -5,6 +5,7 @@ import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.codec.StoredCodec;
+import io.tidetable.wire.kind.StreamKind;
 import java.util.Optional;
 
 /**
@@ -35,8 +36,7 @@ public record SinkState(
     /** The stage of the dead letter of a record that the brokers refused. */
     public static final String STAGE = "(sink)";
 
-    /** No topic has a slash in its name. */
-    private static final String STREAM_PREFIX = Catalog.KAFKA_STREAM_PREFIX + "sink/";
+    private static final String STREAM_PREFIX = StreamKind.SINK_PREFIX;
 
     private static final String REFUSALS_PREFIX = STREAM_PREFIX + "refused/";
     private static final StoredCodec<SinkState> CODEC = StoredCodec.of(SinkState.class);
@@ -64,7 +64,7 @@ public record SinkState(
 
     /** Whether the stream is a sink's. Such a stream speaks of one cluster's outputs, and means nothing in another. */
     public static boolean isStream(String stream) {
-        return stream.startsWith(STREAM_PREFIX);
+        return StreamKind.of(stream) == StreamKind.KAFKA_SINK;
     }
 
     /** The topic of the output's sink, if the job names a sink for it. */

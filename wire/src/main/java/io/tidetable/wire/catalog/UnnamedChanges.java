@@ -1,6 +1,7 @@
 package io.tidetable.wire.catalog;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.kind.SourceKind;
 import java.util.List;
 import java.util.Optional;
 
@@ -10,7 +11,7 @@ import java.util.Optional;
  */
 public final class UnnamedChanges {
     /** Before a table's name, in that of the source of its changes' dead letters. */
-    public static final String PREFIX = "changes:";
+    public static final String PREFIX = SourceKind.Changes.PREFIX;
 
     private UnnamedChanges() {}
 

@@ -1,5 +1,7 @@
 package io.tidetable.wire.jobs;
 
+import io.tidetable.wire.kind.SourceKind;
+import io.tidetable.wire.kind.StreamKind;
 import java.util.List;
 
 /**
@@ -12,9 +14,9 @@ import java.util.List;
  */
 public record Feed(String upstream, String copy, List<String> fields, int since) {
     /** A copy has a source and a stage of this prefix and its name. */
-    public static final String PREFIX = "feed:";
+    public static final String PREFIX = SourceKind.Copy.PREFIX;
 
-    public static final String STREAM = PREFIX + "upstream";
+    public static final String STREAM = StreamKind.FEED_NAME;
 
     public boolean fillsCopy() {
         return !copy.isEmpty();

@@ -31,6 +31,7 @@ import io.tidetable.wire.batch.BatchOptions;
 import io.tidetable.wire.catalog.DroppedTables;
 import io.tidetable.wire.jobs.JobChange;
 import io.tidetable.wire.jobs.JobNames;
+import io.tidetable.wire.kind.TableKind;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -263,7 +264,7 @@ public final class ClientAdmin implements Admin {
     private long free(List<String> dropped, LongConsumer progress) {
         long rows = 0;
         for (String table : dropped) {
-            if (table.contains(Catalog.HELD_INFIX)) deleteRows(table, List.of(), none -> {});
+            if (TableKind.holdsRecords(table)) deleteRows(table, List.of(), none -> {});
             else rows += deleteRows(table, List.of(), progress);
         }
         return rows;

@@ -20,6 +20,7 @@ import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.catalog.DroppedTables;
 import io.tidetable.wire.erasure.KeyField;
 import io.tidetable.wire.erasure.KeyHolder;
+import io.tidetable.wire.kind.TableKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -201,7 +202,8 @@ final class Deletions {
     private List<RowKey> heldFor(List<RowKey> rows) {
         return client.map().catalog().tables().stream()
                 .flatMap(table -> rows.stream()
-                        .filter(row -> table.name().startsWith(row.table() + Catalog.HELD_INFIX))
+                        .filter(row -> table.kind() instanceof TableKind.Held held
+                                && held.table().equals(row.table()))
                         .map(row -> new RowKey(table.name(), row.key())))
                 .toList();
     }

@@ -254,7 +254,7 @@ public final class Eraser {
 
     private boolean isKept(KeyHolder.OutputRecords output) {
         if (client.map().catalog().tableIndex(output.table()) < 0) return false;
-        String name = output.table().substring(Outputs.PREFIX.length());
+        String name = Outputs.nameOf(output.table());
         OutputPage oldest = client.readOutput(name, OutputCursor.oldest(), 1, Duration.ZERO);
         // A page may be empty because a shard's owner has yet to learn of the records' epoch.
         long firstEpoch = oldest.records().isEmpty()

@@ -8,6 +8,7 @@ import io.tidetable.wire.Outputs;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.erasure.KeyHolder;
+import io.tidetable.wire.kind.TableKind;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -44,8 +45,8 @@ final class KeyHolders {
 
     static List<String> heldTables(Catalog catalog) {
         return catalog.tables().stream()
+                .filter(table -> table.kind() instanceof TableKind.Held)
                 .map(Catalog.Table::name)
-                .filter(name -> name.contains(Catalog.HELD_INFIX) && !Catalog.isReplaced(name))
                 .toList();
     }
 
@@ -53,8 +54,7 @@ final class KeyHolders {
     Map<String, Long> waitingRecords(long throughMillis) {
         Map<String, Long> newest = new ConcurrentSkipListMap<>();
         for (String table : heldTables(catalog)) {
-            List<Catalog.Field> fields =
-                    fieldsOf(Catalog.RETRY_PREFIX + table.substring(table.lastIndexOf(Catalog.HELD_INFIX) + 1));
+            List<Catalog.Field> fields = fieldsOf(((TableKind.Held) TableKind.of(table)).source());
             snapshot.scan(
                     table,
                     SCAN_THREADS,

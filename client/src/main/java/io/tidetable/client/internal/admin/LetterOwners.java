@@ -15,6 +15,7 @@ import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.erasure.KeyField;
 import io.tidetable.wire.frame.Resent;
+import io.tidetable.wire.kind.SourceKind;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -58,10 +59,9 @@ final class LetterOwners {
         try {
             if (stage.equals(UPDATE_STAGE)) return ownUpdate(letter.getString("cause"), RowUpdate.CODEC.decode(record));
             if (changes.matches()) return isRow(changes.group(1), firstString(record));
-            if (source.startsWith(Catalog.IMPORT_PREFIX))
-                return isRow(source.substring(Catalog.IMPORT_PREFIX.length()), firstString(record));
-            if (source.startsWith(Catalog.UNDECODED_PREFIX))
-                return ownJson(fieldsOf(stage, source.substring(Catalog.UNDECODED_PREFIX.length())), record);
+            SourceKind kind = SourceKind.of(source);
+            if (kind instanceof SourceKind.Import imports) return isRow(imports.table(), firstString(record));
+            if (kind instanceof SourceKind.Undecoded undecoded) return ownJson(fieldsOf(stage, undecoded.source()), record);
             int number = catalog.sourceIndex(source);
             if (number < 0) return false;
             return stage.equals(Resent.READING_BUNDLE)

@@ -14,6 +14,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JobNames;
 import io.tidetable.wire.jobs.NamedJob;
+import io.tidetable.wire.kind.SourceKind;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -138,8 +139,7 @@ public final class JobClients {
 
     private CompletableFuture<Tidetable> readerOf(String source) {
         if (main.map().catalog().names().sources().contains(source)) return CompletableFuture.completedFuture(main);
-        if (source.startsWith(Catalog.IMPORT_PREFIX))
-            return main.jobOfAsync(source.substring(Catalog.IMPORT_PREFIX.length()));
+        if (SourceKind.of(source) instanceof SourceKind.Import imports) return main.jobOfAsync(imports.table());
         // Events that went to the wrong job could not be taken back, so the choice rests on a current map.
         boolean settled = isLevelWithHome() && readersOf(source).size() == 1;
         return (settled ? CompletableFuture.<Void>completedFuture(null) : main.refresh()).thenCompose(done -> {
@@ -254,7 +254,7 @@ public final class JobClients {
 
     private Optional<NamedJob> listing(String table) {
         boolean isLog = Outputs.isLog(table);
-        String name = isLog ? table.substring(Outputs.PREFIX.length()) : table;
+        String name = isLog ? Outputs.nameOf(table) : table;
         for (NamedJob job : directory().jobs())
             if ((isLog ? job.names().outputs() : job.names().tables()).contains(name)) return Optional.of(job);
         return Optional.empty();
@@ -262,8 +262,7 @@ public final class JobClients {
 
     private UnknownNameException unknown(String table) {
         if (Outputs.isLog(table))
-            return new UnknownNameException(
-                    "output", table.substring(Outputs.PREFIX.length()), everyJobs(JobNames::outputs));
+            return new UnknownNameException("output", Outputs.nameOf(table), everyJobs(JobNames::outputs));
         return new UnknownNameException(
                 "table",
                 table,

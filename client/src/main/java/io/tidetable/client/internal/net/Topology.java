@@ -180,7 +180,7 @@ public final class Topology {
                     kind,
                     name,
                     schemas.keySet().stream()
-                            .filter(known -> !Catalog.isReplaced(known) && !known.contains(Outputs.PREFIX))
+                            .filter(known -> !Catalog.isReplaced(known) && !Outputs.belongsToAnOutput(known))
                             .toList());
         return schema;
     }

@@ -1,6 +1,7 @@
 package io.tidetable.core.controller.admin;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.kind.SourceKind;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,8 @@ final class RestoredCatalog {
         for (Catalog.Source source : own.sources()) {
             String name = nameOf(source, backup, tables, prefix);
             // By its source the next deploy tells that a timer of an upgraded cluster has a date already.
-            boolean live = name.startsWith(Catalog.TIMER_PREFIX)
+            boolean live = SourceKind.of(name) instanceof SourceKind.Retry retry
+                    && retry.isTimer()
                     && backup.sources().contains(new Catalog.Source(name, source.fields(), true));
             sources.put(name, new Catalog.Source(name, source.fields(), live));
         }
@@ -42,10 +44,8 @@ final class RestoredCatalog {
     /** An import source shares its table's fate. */
     private static String nameOf(
             Catalog.Source source, Catalog backup, Map<String, Catalog.Table> tables, String prefix) {
-        if (source.name().startsWith(Catalog.IMPORT_PREFIX)) {
-            String table = source.name().substring(Catalog.IMPORT_PREFIX.length());
+        if (source.kind() instanceof SourceKind.Import(String table))
             return tables.containsKey(table) ? source.name() : Catalog.IMPORT_PREFIX + prefix + table;
-        }
         int place = backup.sourceIndex(source.name());
         boolean stays = Catalog.isReplaced(source.name())
                 || (place >= 0 && backup.sources().get(place).fields().equals(source.fields()));

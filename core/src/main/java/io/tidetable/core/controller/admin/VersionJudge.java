@@ -15,12 +15,12 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Outputs;
-import io.tidetable.wire.Restoring;
 import io.tidetable.wire.catalog.DutyChange;
 import io.tidetable.wire.catalog.OutputFields;
 import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JobNames;
+import io.tidetable.wire.kind.StreamKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -107,8 +107,7 @@ final class VersionJudge {
         boolean overtaken = next.kind() == NextVersion.Kind.RESTORE
                 && context.state().streams().stream()
                         .map(StreamPosition::stream)
-                        .anyMatch(stream ->
-                                stream.source() == letters && stream.name().startsWith(Restoring.STREAM_PREFIX));
+                        .anyMatch(stream -> stream.source() == letters && stream.kind() == StreamKind.RESTORE);
         return overtaken ? Optional.of("another restore has begun to load this job meanwhile") : Optional.empty();
     }
 

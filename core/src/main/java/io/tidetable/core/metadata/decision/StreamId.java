@@ -1,8 +1,8 @@
 package io.tidetable.core.metadata.decision;
 
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.jobs.Feed;
+import io.tidetable.wire.kind.StreamKind;
 
 /** A stream of one source. R4 folds streams in this order, after the feeds of copies. */
 public record StreamId(int source, String name) implements Comparable<StreamId> {
@@ -11,8 +11,12 @@ public record StreamId(int source, String name) implements Comparable<StreamId> 
      * they are taken, and a sink's dead letter lets that sink go on with its backlog.
      */
     public boolean freesMemory(Catalog catalog) {
-        return (name.startsWith(Catalog.RESEND_STREAM + "-") || SinkState.isStream(name))
+        return (kind().isResend() || kind() == StreamKind.KAFKA_SINK)
                 && source == catalog.sourceIndex(Catalog.LETTER_SOURCE);
+    }
+
+    public StreamKind kind() {
+        return StreamKind.of(name);
     }
 
     /** Even an empty batch of a feed may close or open the job's gate, so it must wait for its turn as events do. */

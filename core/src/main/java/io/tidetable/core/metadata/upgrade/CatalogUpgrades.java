@@ -7,8 +7,8 @@ import io.tidetable.core.spi.engine.Engine;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
 import io.tidetable.wire.Duty;
-import io.tidetable.wire.Restoring;
 import io.tidetable.wire.TimerDates;
+import io.tidetable.wire.kind.StreamKind;
 import io.tidetable.wire.upgrade.EarlierExpiry;
 import java.util.List;
 import java.util.Optional;
@@ -71,8 +71,7 @@ public final class CatalogUpgrades {
      */
     private Supplier<Catalog> withNamedChanges(JobVersion running) {
         if (!running.catalog().declarations().order().isEmpty()
-                || state.streams().stream()
-                        .anyMatch(each -> each.stream().name().startsWith(Restoring.STREAM_PREFIX)))
+                || state.streams().stream().anyMatch(each -> each.stream().kind() == StreamKind.RESTORE))
             return running::catalog;
         long firstEpoch = state.jobs().reversed().stream()
                 .takeWhile(job -> job.spec().equals(running.spec()))

@@ -10,6 +10,7 @@ import io.tidetable.tools.backup.JobBackup;
 import io.tidetable.tools.backup.RestoreTarget;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
+import io.tidetable.wire.kind.TableKind;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -94,8 +95,8 @@ public final class ReleasedData implements BackupData {
     public void loadOutputs(RestoreTarget target) throws IOException {
         Tidetable job = target.client();
         for (Catalog.Table log : job.map().catalog().tables()) {
-            if (!Outputs.isLog(log.name())
-                    || !ReleasedSinks.hasRecords(folder, log.name().substring(Outputs.PREFIX.length()))) continue;
+            if (!(log.kind() instanceof TableKind.Log(String output)) || !ReleasedSinks.hasRecords(folder, output))
+                continue;
             byte[] gap = new Outputs.Chunk(0, job.session().sync(), 0, 0, 0, new byte[0]).toRow();
             BackupSinks.load(
                     job,

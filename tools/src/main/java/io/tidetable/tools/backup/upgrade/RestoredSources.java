@@ -1,6 +1,7 @@
 package io.tidetable.tools.backup.upgrade;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.kind.SourceKind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +54,7 @@ public final class RestoredSources {
             String source = row.path("source").asString("");
             boolean stays = source.isEmpty()
                     || source.startsWith(SET_ASIDE_PREFIX)
-                    || source.startsWith(Catalog.UNDECODED_PREFIX);
+                    || SourceKind.of(source) instanceof SourceKind.Undecoded;
             row.put("source", takerOfLetters.getOrDefault(source, stays ? source : SET_ASIDE_PREFIX + source));
         }
         return JsonMapper.shared().writeValueAsBytes(line);
