@@ -122,7 +122,8 @@ public record Catalog(
     /** Whether a table or source is there only to keep its number from being used again. */
     public static boolean isReplaced(String name) {
         return TableKind.of(name) instanceof TableKind.Replaced
-                || (SourceKind.of(name) instanceof SourceKind.Import imports && TableKind.of(imports.table()) instanceof TableKind.Replaced);
+                || (SourceKind.of(name) instanceof SourceKind.Import imports
+                        && TableKind.of(imports.table()) instanceof TableKind.Replaced);
     }
 
     /** Whether the table is the cluster's own. No name that a job declares has a colon. */

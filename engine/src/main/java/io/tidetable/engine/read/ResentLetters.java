@@ -14,6 +14,7 @@ import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.catalog.FailureMark;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.frame.Resent;
+import io.tidetable.wire.kind.SourceKind;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -115,7 +116,7 @@ final class ResentLetters {
         Matcher retry = RETRY_SOURCE.matcher(origin.source);
         boolean isEvent =
                 !retry.matches() && List.of(Resent.READING, Resent.DECODING).contains(origin.stage);
-        boolean isJobsSource = !origin.source.contains(":");
+        boolean isJobsSource = SourceKind.of(origin.source) instanceof SourceKind.Declared;
         if (!plan.inlets().get(own).steps().isEmpty() && (isEvent || !isJobsSource))
             return Optional.of(isEvent ? new Taker(own, Optional.empty()) : converting(own, own));
         String name = retry.matches() ? retry.group(1) : origin.stage;

@@ -43,8 +43,8 @@ final class BuiltInInput {
                 : Right.alsoNeededFor(source, batch.stream()).orElse(null);
         if (right == null || account.equals(Account.SOURCES)) return Optional.empty();
         String action = AdminActions.describe(batch, source);
-        boolean may = SourceKind.of(source) instanceof SourceKind.Import(String table)
-                        && Right.alsoNeededFor("", batch.stream()).isEmpty()
+        boolean may = (SourceKind.of(source) instanceof SourceKind.Import(String table)
+                        && Right.alsoNeededFor("", batch.stream()).isEmpty())
                 ? account.mayOn(right, table)
                 : account.may(right);
         if (!may) {

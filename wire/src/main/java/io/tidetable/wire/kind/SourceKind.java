@@ -85,7 +85,7 @@ public sealed interface SourceKind {
     /** Whether its records would go straight into an output, which only the job may write. */
     default boolean writesOutput() {
         if (this instanceof Import imports) return TableKind.of(imports.table()) instanceof TableKind.Log;
-return this instanceof Retry retry && (":" + retry.stage()).contains(":" + TableKind.Log.PREFIX);
+        return this instanceof Retry retry && (":" + retry.stage()).contains(":" + TableKind.Log.PREFIX);
     }
 
     /** Whether all its records are dead letters that are sent again. */

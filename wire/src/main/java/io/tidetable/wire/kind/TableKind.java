@@ -52,6 +52,6 @@ public sealed interface TableKind {
     /** Whether the rows of that table are waiting records, or were until the table was dropped or replaced. */
     static boolean holdsRecords(String name) {
         TableKind kind = of(name);
-return (kind instanceof Replaced replaced ? of(replaced.formerName()) : kind) instanceof Held;
+        return (kind instanceof Replaced replaced ? of(replaced.formerName()) : kind) instanceof Held;
     }
 }

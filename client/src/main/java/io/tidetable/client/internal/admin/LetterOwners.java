@@ -61,7 +61,8 @@ final class LetterOwners {
             if (changes.matches()) return isRow(changes.group(1), firstString(record));
             SourceKind kind = SourceKind.of(source);
             if (kind instanceof SourceKind.Import imports) return isRow(imports.table(), firstString(record));
-            if (kind instanceof SourceKind.Undecoded undecoded) return ownJson(fieldsOf(stage, undecoded.source()), record);
+            if (kind instanceof SourceKind.Undecoded undecoded)
+                return ownJson(fieldsOf(stage, undecoded.source()), record);
             int number = catalog.sourceIndex(source);
             if (number < 0) return false;
             return stage.equals(Resent.READING_BUNDLE)
