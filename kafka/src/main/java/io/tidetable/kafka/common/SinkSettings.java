@@ -19,16 +19,18 @@ import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
- * One sink's job parameters, {@code kafka.output-OUTPUT.NAME}. All but {@code topic}, {@code start} and {@code budget} are
+ * One sink's job parameters, {@code kafka.output-OUTPUT.NAME}. All but {@code topic}, {@code start}, {@code skip} and {@code budget} are
  * Kafka's own, and are passed on.
  *
+ * @param skip the place of a record that is given up if the brokers refuse it, or empty
  * @param budget the size of the records that are kept past their time, from which events are pushed back on, or empty
  */
-public record SinkSettings(String output, String topic, String start, String budget, Map<String, String> passedOn) {
+public record SinkSettings(String output, String topic, String start, String skip, String budget, Map<String, String> passedOn) {
     static final String PREFIX = SinkState.PARAMETER_PREFIX;
 
     private static final String TOPIC = "topic";
     private static final String START = "start";
+    private static final String SKIP = "skip";
     private static final String BUDGET = "budget";
     private static final Pattern SIZE = Pattern.compile("([1-9][0-9]{0,8}) ?([KMG])iB");
 
@@ -58,8 +60,9 @@ public record SinkSettings(String output, String topic, String start, String bud
         byOutput.forEach((output, values) -> {
             String topic = Objects.requireNonNullElse(values.remove(TOPIC), "");
             String start = Objects.requireNonNullElse(values.remove(START), "");
+            String skip = Objects.requireNonNullElse(values.remove(SKIP), "");
             String budget = Objects.requireNonNullElse(values.remove(BUDGET), "");
-            all.add(new SinkSettings(output, topic, start, budget, values).checked(Outputs.names(catalog)));
+            all.add(new SinkSettings(output, topic, start, skip, budget, values).checked(Outputs.names(catalog)));
         });
         return all;
     }
@@ -69,8 +72,11 @@ public record SinkSettings(String output, String topic, String start, String bud
         require(!topic.isEmpty(), "topic is missing");
         require(SourceSettings.TOPIC.matcher(topic).matches(), "'" + topic + "' is not a topic's name");
         require(
-                start.isEmpty() || start.matches("(oldest|now|[0-9]{1,18})(\\+repeat)?@[0-9a-f]+\\.[0-9]+"),
+                start.isEmpty() || start.matches("(oldest|now|[0-9]{1,18})(\\+repeat|\\+missed){0,2}@[0-9a-f]+\\.[0-9]+"),
                 "start is oldest, now or an epoch, followed by the @ID that status gives while the sink waits for one");
+        require(
+                skip.isEmpty() || skip.matches("[0-9a-f]+s[0-9]+n[0-9]+"),
+                "skip names one record, as status gives it while the sink waits at that record");
         require(
                 budget.isEmpty() || SIZE.matcher(budget).matches(),
                 "budget is a size such as 512KiB, 64MiB or 2GiB, not '" + budget + "'");
@@ -78,7 +84,7 @@ public record SinkSettings(String output, String topic, String start, String bud
         for (String name : passedOn.keySet()) {
             require(
                     name.contains(".") || ProducerConfig.configNames().contains(name),
-                    "'" + name + "' is neither topic, start, budget nor a Kafka setting");
+                    "'" + name + "' is neither topic, start, skip, budget nor a Kafka setting");
             require(
                     !FIXED.containsKey(name) && !name.equals(ProducerConfig.TRANSACTIONAL_ID_CONFIG),
                     name + " cannot be set");
@@ -97,7 +103,7 @@ public record SinkSettings(String output, String topic, String start, String bud
 
     /** For clients that may start from any broker that is known. */
     public SinkSettings through(KnownBrokers brokers) {
-        return new SinkSettings(output, topic, start, budget, brokers.addTo(passedOn));
+        return new SinkSettings(output, topic, start, skip, budget, brokers.addTo(passedOn));
     }
 
     /** Whether both ask the same of the same brokers. */
@@ -119,6 +125,15 @@ public record SinkSettings(String output, String topic, String start, String bud
 
     public String startParameter() {
         return PREFIX + output + "." + START;
+    }
+
+    public String skipParameter() {
+        return PREFIX + output + "." + SKIP;
+    }
+
+    /** Of the consumer group and the transactions of that cluster's sink. */
+    public String id(long cluster) {
+        return "tidetable-%x-%s".formatted(cluster, output);
     }
 
     public Map<String, Object> producerConfig(String id) {

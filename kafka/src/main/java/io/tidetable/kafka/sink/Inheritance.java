@@ -3,7 +3,6 @@ package io.tidetable.kafka.sink;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
-import io.tidetable.client.OutputRecord;
 import io.tidetable.client.OutputSlices;
 import io.tidetable.client.Row;
 import io.tidetable.client.Schema;
@@ -16,15 +15,10 @@ import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.catalog.OutputFields;
 import io.tidetable.wire.catalog.Predecessor;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  */
 record Inheritance(
         long cluster, Schema output, List<Predecessor> predecessors, Function<String, byte @Nullable []> rows) {
-    /** Ends the cause of a letter that is made for one of {@link #refusedSinceBackup}. */
-    static final String SENT_AFTER_BACKUP = "the cluster that was backed up sent it after the backup";
-
     private static final int SLICE_BYTES = 256 << 10;
 
     static Inheritance of(Tidetable cluster, String name) {
@@ -81,8 +72,8 @@ record Inheritance(
      * @param topic this sink's. Another restore of the same backup may have written to it, and has then left a cursor for it.
      * @param committed asks the brokers for a predecessor's cursor for a topic
      */
-    Optional<OutputCursor> handedOver(String topic, BiFunction<Predecessor, String, Optional<SinkProgress>> committed) {
-        return handover(topic, committed).map(Handover::cursor);
+    Optional<SinkProgress> handedOver(String topic, BiFunction<Predecessor, String, Optional<SinkProgress>> committed) {
+        return handover(topic, committed).map(Handover::progress);
     }
 
     /** Whether that sink, or the sink of another restore, has written a record that the backup lacks. */
@@ -90,60 +81,7 @@ record Inheritance(
         return handover(topic, committed).filter(Handover::isPastBackup).isPresent();
     }
 
-    /**
-     * The backup's records that became dead letters of that sink only after the backup, each alone on a page. Its cursor has passed them.
-     * An older letter is left out even if the backup lacks it, since an operator or an erasure has then deleted it.
-     *
-     * @param letters gives this cluster's dead letters
-     */
-    List<OutputPage> refusedSinceBackup(
-            String topic,
-            BiFunction<Predecessor, String, Optional<SinkProgress>> committed,
-            Supplier<List<SinkResends.Letter>> letters) {
-        Handover handover = handover(topic, committed).orElse(null);
-        if (handover == null) return List.of();
-        List<RefusedRecord> before = handover.refused(letterEpoch -> letterEpoch <= handover.backupEpoch);
-        List<RefusedRecord> since = handover.refused(letterEpoch -> letterEpoch > handover.backupEpoch);
-        if (since.isEmpty()) return List.of();
-        // Equal records are told apart only by their count. A letter that an older refusal accounts for stands for no
-        // newer one.
-        List<RefusedRecord> unclaimed = new ArrayList<>(before), kept = new ArrayList<>();
-        for (SinkResends.Letter letter : letters.get())
-            if (letter.cause().endsWith(SENT_AFTER_BACKUP) || !unclaimed.remove(letter.record()))
-                kept.add(letter.record());
-        List<OutputPage> found = new ArrayList<>();
-        for (long epoch : since.stream().map(RefusedRecord::epoch).distinct().toList())
-            for (Predecessor each : predecessors)
-                found.addAll(find(
-                        each, epoch, record -> !before.remove(record) && since.remove(record) && !kept.remove(record)));
-        return found;
-    }
-
-    private List<OutputPage> find(Predecessor in, long epoch, Predicate<RefusedRecord> wanted) {
-        List<OutputPage> found = new ArrayList<>();
-        OutputCursor cursor = bound(OutputCursor.fromEpoch(epoch), in.cluster());
-        while (epoch <= in.epoch() && cursor.cluster() == in.cluster() && cursor.completeEpoch() < epoch) {
-            OutputPage page = read(cursor, OutputPage.MOST_RECORDS);
-            for (int i = 0; i < page.records().size(); i++) {
-                OutputRecord record = page.records().get(i);
-                if (record.epoch() == epoch && wanted.test(RefusedRecord.of(record)))
-                    found.add(new OutputPage(
-                            List.of(record), Optional.empty(), page.first(i + 1).next(), 0, false));
-            }
-            cursor = page.next();
-        }
-        return found;
-    }
-
-    /** @param backupEpoch of the cluster whose sink has passed those records */
-    private record Handover(OutputCursor cursor, boolean isPastBackup, List<PassedRecord> passed, long backupEpoch) {
-        List<RefusedRecord> refused(LongPredicate letterEpoch) {
-            return passed.stream()
-                    .filter(each -> letterEpoch.test(each.letterEpoch()))
-                    .map(PassedRecord::record)
-                    .collect(Collectors.toCollection(ArrayList::new));
-        }
-    }
+    private record Handover(SinkProgress progress, boolean isPastBackup) {}
 
     private Optional<Handover> handover(
             String topic, BiFunction<Predecessor, String, Optional<SinkProgress>> committed) {
@@ -163,11 +101,11 @@ record Inheritance(
                     found.cursor().cluster() == 0 ? bound(found.cursor(), each.cluster()) : found.cursor();
             if (covers(cursor))
                 return Optional.of(
-                        new Handover(cursor, isTheirTopic && isPastBackup(cursor), found.refused(), each.epoch()));
+                        new Handover(found.movedTo(cursor, restoredFrom()), isTheirTopic && isPastBackup(cursor)));
             // A cluster that was restored from that predecessor has gone on to records of its own.
             boolean repeats =
                     cursor.cluster() != cluster && committed.apply(each, topic).isPresent();
-            return Optional.of(new Handover(firstAfter(place), repeats, List.of(), each.epoch()));
+            return Optional.of(new Handover(found.movedTo(firstAfter(place), restoredFrom()), repeats));
         }
         return Optional.empty();
     }

@@ -1,6 +1,5 @@
 package io.tidetable.kafka.sink;
 
-import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
 import io.tidetable.client.Row;
 import io.tidetable.client.Schema;
@@ -11,7 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The cause of a sink's dead letter. The letter holds only the record's fields, so the cause says the rest. The causes of 0.7.0
+ * The cause of a sink's stored dead letter. No sink makes such letters any longer. The letter holds only the record's fields, so the cause says the rest. The causes of 0.7.0
  * lack both parentheses.
  *
  * <pre>
@@ -23,16 +22,22 @@ record LetterCause(String text) {
     private static final Pattern ORIGIN =
             Pattern.compile(" of epoch [0-9]+ \\(place " + RecordPlace.FORM + " at (?<time>[0-9]{1,18})ms\\): ");
 
-    /** For the page's only record. */
-    static LetterCause of(String topic, String topicId, OutputPage alone, String why) {
-        OutputRecord record = alone.records().getFirst();
-        return new LetterCause("topic %s (id %s) refused a record of epoch %s (place %s at %sms): %s"
-                .formatted(topic, topicId, record.epoch(), RecordPlace.of(alone).getFirst(), record.timeMillis(), why));
+    /** The record's place, if the topic of that name and id has refused it. */
+    Optional<RecordPlace> placeFor(String topic, String topicId) {
+        Matcher origin = ORIGIN.matcher(text);
+        return text.startsWith("topic %s (id %s) refused ".formatted(topic, topicId)) && origin.find()
+                ? Optional.of(RecordPlace.parse(origin))
+                : Optional.empty();
     }
 
-    Optional<RecordPlace> place() {
-        Matcher origin = ORIGIN.matcher(text);
-        return origin.find() ? Optional.of(RecordPlace.parse(origin)) : Optional.empty();
+    /**
+     * Whether that topic surely lacks the record. Another topic may have had it from the output. And a letter that came with a backup
+     * may have been resent since, by the cluster that made it.
+     */
+    boolean provesLack(String topic, String topicId, long cluster) {
+        return placeFor(topic, topicId)
+                .filter(place -> place.cluster() == cluster)
+                .isPresent();
     }
 
     /**

@@ -1,17 +1,15 @@
 package io.tidetable.kafka.sink;
 
-import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
 import io.tidetable.wire.Outputs;
-import io.tidetable.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.MatchResult;
 
-/** Where a record stands in a cluster's output. Unlike a {@link RefusedRecord}, it tells equal records apart. */
+/** Where a record stands in a cluster's output. It tells equal records apart. */
 record RecordPlace(long cluster, int shard, long nextOffset) {
-    /** What {@link #toString} gives. It is one word, since an erasure takes each word of a letter's cause for a possible key. */
+    /** What {@link #toString} gives. A sink's parameter {@code skip} has this form. */
     static final String FORM = "([0-9a-f]{1,16})s([0-9]{1,2})n([0-9]{1,18})";
 
     /** @param form a match whose groups are those of {@link #FORM} */
@@ -31,13 +29,6 @@ record RecordPlace(long cluster, int shard, long nextOffset) {
             places.add(new RecordPlace(page.next().cluster(), shard, page.next().offset(shard) - later[shard]++));
         }
         return places.reversed();
-    }
-
-    /** False if the cursor is in another cluster's records, or has no offset in that shard yet. */
-    boolean isAheadOf(OutputCursor cursor) {
-        return cursor.cluster() == cluster
-                && cursor.offset(shard) != Request.ReadOutput.OLDEST
-                && cursor.offset(shard) < nextOffset;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidetable.kafka.sink;
 
+import java.util.function.Supplier;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.RefusedException;
@@ -26,6 +27,9 @@ final class Sink implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Sink.class);
     private static final Duration RETRY = Duration.ofSeconds(1);
+
+    /** Each try sends the whole record, which may be megabytes. */
+    private static final Duration RETRY_REFUSED = Duration.ofSeconds(3);
 
     private static final Duration WATCH = Duration.ofSeconds(1);
 
@@ -66,7 +70,7 @@ final class Sink implements AutoCloseable {
             while (!closed) {
                 try (Tidetable cluster = Tidetable.connect(clientOptions)) {
                     writeAndWatch(cluster);
-                } catch (RuntimeException e) {
+                } catch (RuntimeException | Error e) {
                     pause("cannot start", e);
                 }
             }
@@ -85,18 +89,9 @@ final class Sink implements AutoCloseable {
         try {
             while (!closed) {
                 try (var writer = new SinkWriter(settings, streams, brokers)) {
-                    write(
-                            new SinkPump(
-                                    writer.transactions(),
-                                    writer::topicId,
-                                    writer.start(),
-                                    pages,
-                                    pageSize,
-                                    backlog,
-                                    writer.letters(),
-                                    writer.earlierLetters()),
-                            new SinkResends(cluster, settings.output()));
-                } catch (RuntimeException e) {
+                    var pump = new SinkPump(writer.transactions(), writer.start(), pages, pageSize, backlog, writer.letters());
+                    write(pump, new SinkResends(cluster, settings.output()), writer::topicId);
+                } catch (RuntimeException | Error e) {
                     pageSize.onFailed();
                     pause("cannot write to topic " + settings.topic(), e);
                 }
@@ -123,19 +118,22 @@ final class Sink implements AutoCloseable {
     }
 
     /** Keeps its writer while the output cannot be read. With a new one for each try, a node that is cut off would keep fencing its successor. */
-    private void write(SinkPump pump, SinkResends resends) throws InterruptedException {
+    private void write(SinkPump pump, SinkResends resends, Supplier<String> topicId) throws InterruptedException {
         while (!closed) {
             try {
                 pump.step();
-                resends.serve(task.positions(), pump);
+                resends.serve(task.positions(), pump, settings.topic(), topicId);
                 trouble = null;
             } catch (RefusedException e) {
-                pause("cannot read the output, or store a dead letter", e);
+                pause("cannot read the output", e);
+            } catch (SinkPump.RecordRefused e) {
+                report("cannot write to topic " + settings.topic() + ": " + e.getMessage());
+                Thread.sleep(RETRY_REFUSED);
             }
         }
     }
 
-    private void pause(String what, RuntimeException failure) throws InterruptedException {
+    private void pause(String what, Throwable failure) throws InterruptedException {
         if (closed) throw new InterruptedException();
         report(what + ": " + settings.explain(failure));
         Thread.sleep(RETRY);

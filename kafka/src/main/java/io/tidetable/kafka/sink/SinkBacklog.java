@@ -39,7 +39,7 @@ final class SinkBacklog implements AutoCloseable {
                 gauge("backlog.seconds", "How old the first of them may be", () -> age().toMillis() / 1e3),
                 gauge(
                         "missed.records",
-                        "Records that the output dropped before they were written, or that the brokers refused",
+                        "Records that the output dropped before they were written, or that were given up",
                         () -> known(missed())));
     }
 
@@ -80,7 +80,7 @@ final class SinkBacklog implements AutoCloseable {
                 : String.format(Locale.ROOT, "%,d", written.missedRecords());
         return Optional.of(
                 count
-                        + " records were dropped by the output while it had no sink, or were refused by the brokers and became dead letters");
+                        + " records were dropped by the output while it had no sink, or were refused by the brokers and given up");
     }
 
     @Override

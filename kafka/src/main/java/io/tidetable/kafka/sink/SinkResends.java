@@ -1,8 +1,11 @@
 package io.tidetable.kafka.sink;
 
+import io.tidetable.client.Update;
+import io.tidetable.kafka.common.StreamStates;
+import io.tidetable.wire.batch.StreamState;
+import java.util.function.Supplier;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
-import io.tidetable.client.OutputRecord;
 import io.tidetable.client.Row;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
@@ -21,71 +24,91 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
 
 /**
- * Has a sink write the records of its dead letters again. The request is a stream's offset, which is odd until the sink has tried
- * them all. The calls block.
+ * Has a sink write the records of its stored dead letters. The request is a stream's offset, which is odd until the sink has tried
+ * them all. The stream's state names the topic that the user says lacks the records, if the user does. The calls block.
  */
 public record SinkResends(Tidetable cluster, String output) {
     private static final Duration PATIENCE = Duration.ofMinutes(1), POLL = Duration.ofMillis(200);
 
-    record Letter(String key, long timeMillis, String cause, RefusedRecord record) {}
+    /** No topic has a slash in its name. */
+    private static final StreamState UNCONFIRMED = confirming("/");
+
+    record Letter(String key, long timeMillis, LetterCause cause) {}
 
     /**
      * Asks the sinks of those letters' sources, and waits for them. An output that has no sink is left out.
      *
+     * @param confirmed whether the user says that each sink's topic lacks the records of all its letters
      * @throws IllegalStateException if a sink takes too long
      */
-    public static void run(Tidetable cluster, Set<String> sources) {
+    public static void run(Tidetable cluster, Set<String> sources, boolean confirmed) {
         JobSpec job = cluster.admin().job().job();
         for (String output : Outputs.names(cluster.map().catalog()))
-            if (sources.contains(Outputs.PREFIX + output)
-                    && SinkState.topicOf(output, job).isPresent()) new SinkResends(cluster, output).request();
+            if (sources.contains(Outputs.PREFIX + output))
+                SinkState.topicOf(output, job)
+                        .ifPresent(topic ->
+                                new SinkResends(cluster, output).request(confirmed ? confirming(topic) : UNCONFIRMED));
     }
 
-    private void request() {
-        long at = offset();
-        if (at % 2 == 0) advance(at);
-        for (long beganNanos = System.nanoTime(); offset() <= (at | 1); LockSupport.parkNanos(POLL.toNanos()))
+    private static StreamState confirming(String topic) {
+        return new StreamState(topic.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private void request(StreamState confirmation) {
+        Reply.StreamOffset at;
+        do at = awaitServed();
+        while (!advance(at, confirmation));
+        var _ = awaitServed();
+    }
+
+    private Reply.StreamOffset awaitServed() {
+        for (long beganNanos = System.nanoTime(); ; LockSupport.parkNanos(POLL.toNanos())) {
+            var at = Futures.await(cluster.stream(Catalog.LETTER_SOURCE, SinkState.resendStream(output)));
+            if (at.nextOffset() % 2 == 0) return at;
             if (System.nanoTime() - beganNanos > PATIENCE.toNanos())
                 throw new IllegalStateException("the sink of output '" + output
                         + "' has not tried all its dead letters yet, and goes on with that. See status");
+        }
     }
 
-    /** Carries out a request, if there is one. A letter whose record is refused again stays. */
-    void serve(Sources.Positions positions, SinkPump pump) {
+    /**
+     * Carries out a request, if there is one. A letter whose record is refused again stays.
+     *
+     * @param topicId asks the brokers, since the topic may be made anew under a running writer
+     */
+    void serve(Sources.Positions positions, SinkPump pump, String topic, Supplier<String> topicId) {
         var position = new CompletableFuture<Reply.StreamOffset>();
         positions.ask(
                 cluster.source(Catalog.LETTER_SOURCE).number(), SinkState.resendStream(output), position::complete);
-        long request = Futures.await(position).nextOffset();
-        if (request % 2 == 0 || !pump.hasPassedItsLetters()) return;
+        Reply.StreamOffset request = Futures.await(position);
+        if (request.nextOffset() % 2 == 0 || !pump.hasCaughtUp()) return;
         pump.forgetResent();
-        List<Letter> letters = letters();
-        Predicate<String> isOwn = pump.ownRefusals();
+        boolean confirmed = request.state().equals(confirming(topic));
+        String id = topicId.get();
         Session session = cluster.session();
-        session.sync();
-        for (Letter letter : letters) {
+        for (Letter letter : current()) {
+            if (!confirmed && !letter.cause.provesLack(topic, id, cluster.map().cluster())) continue;
             Row row = session.get(Catalog.DEAD_LETTERS, letter.key).row();
-            if (row == null || !isOwn.test(row.getString("cause"))) continue;
-            pump.resend(letter.key, recordOf(row));
+            if (row != null)
+                pump.resend(
+                        letter.key,
+                        letter.cause.record(
+                                cluster.source(Outputs.PREFIX + output), row.getBytes("record"), letter.timeMillis));
         }
         session.sync();
-        advance(request);
+        var _ = advance(request, UNCONFIRMED);
     }
 
-    /** The dead letters that the sink has by now. */
+    /** Whether this cluster has ever had a sink that made letters. */
+    boolean mayHaveMadeAny() {
+        return Futures.await(cluster.position(Catalog.LETTER_SOURCE, SinkState.refusalStream(output))) > 0;
+    }
+
+    /** The dead letters that the sink has by now, oldest first. */
     List<Letter> current() {
         cluster.session().sync();
-        return letters();
-    }
-
-    private OutputRecord recordOf(Row letter) {
-        return new LetterCause(letter.getString("cause"))
-                .record(cluster.source(Outputs.PREFIX + output), letter.getBytes("record"), letter.getLong("time"));
-    }
-
-    private List<Letter> letters() {
         return cluster.withSnapshot(snapshot -> {
             Queue<Letter> found = new ConcurrentLinkedQueue<>();
             snapshot.scan(
@@ -97,8 +120,7 @@ public record SinkResends(Tidetable cluster, String output) {
                             found.add(new Letter(
                                     new String(key, StandardCharsets.UTF_8),
                                     row.getLong("time"),
-                                    row.getString("cause"),
-                                    RefusedRecord.of(recordOf(row))));
+                                    new LetterCause(row.getString("cause"))));
                     }));
             return found.stream()
                     .sorted(Comparator.comparingLong(Letter::timeMillis))
@@ -106,12 +128,12 @@ public record SinkResends(Tidetable cluster, String output) {
         });
     }
 
-    private long offset() {
-        return Futures.await(cluster.position(Catalog.LETTER_SOURCE, SinkState.resendStream(output)));
+    void delete(String letter) {
+        cluster.session().update(Update.of(Catalog.DEAD_LETTERS, letter).delete());
     }
 
-    private void advance(long from) {
+    private boolean advance(Reply.StreamOffset from, StreamState state) {
         var none = new EventBatch(cluster.source(Catalog.LETTER_SOURCE));
-        Futures.await(cluster.send(SinkState.resendStream(output), from, from + 1, none));
+        return Futures.await(StreamStates.replace(cluster, from, state, none));
     }
 }

@@ -18,6 +18,7 @@ import org.apache.kafka.common.errors.GroupAuthorizationException;
  *
  * <p>After a restore, the first records are those of the {@link Inheritance} that no earlier cluster's sink wrote. If the
  * earlier sink wrote records from after the backup, this cluster may make those again, so the start must accept repeats.
+ * If the earlier sink passed records without writing them, the start must accept that too.
  *
  * @param committed asks the brokers where such a sink stood
  */
@@ -26,27 +27,26 @@ record SinkStart(
         SinkStreams streams,
         Inheritance inheritance,
         BiFunction<Predecessor, String, Optional<SinkProgress>> committed) {
-    private static final String REPEAT = "+repeat";
+    private static final String REPEAT = "+repeat", MISSED = "+missed";
 
     /** @throws IllegalStateException if the sink must wait for an operator */
-    OutputCursor choose(boolean topicIsNew) {
+    SinkProgress choose(boolean topicIsNew) {
         long used = streams.startsUsed();
         String named = isNamed(used) ? settings.start().split("@", 2)[0] : "";
-        if (!topicIsNew && !named.endsWith(REPEAT) && predecessorWentPastBackup())
-            throw new IllegalStateException(
-                    ("the cluster that was backed up, or another restore of it, wrote records to it after the backup, and this cluster"
-                                    + " makes those again when it gets the same input. To go on, name a new topic, or accept that they come twice:"
-                                    + " deploy with %s=oldest%s%s")
-                            .formatted(settings.startParameter(), REPEAT, id(used)));
-        String where = named.replace(REPEAT, "");
-        if (where.equals("oldest")) return inherited().orElse(inheritance.ownStart(OutputCursor.oldest()));
+        String where = named.replace(REPEAT, "").replace(MISSED, "");
+        boolean inherits = where.isEmpty() || where.equals("oldest");
+        Optional<SinkProgress> gaps = inherits ? predecessorsGaps() : Optional.empty();
+        boolean repeats = !topicIsNew && predecessorWentPastBackup();
+        if ((repeats && !named.contains(REPEAT)) || (gaps.isPresent() && !named.contains(MISSED)))
+            throw new IllegalStateException(objection(repeats, gaps, used));
+        if (where.equals("oldest")) return inherited(OutputCursor.oldest());
         if (!where.isEmpty())
-            return inheritance.ownStart(
-                    Futures.await(OutputCursor.from(where, streams.cluster().session())));
+            return at(inheritance.ownStart(
+                    Futures.await(OutputCursor.from(where, streams.cluster().session()))));
         // The very first and not the oldest, so that the sink can count those that went before the brokers answered.
-        if (topicIsNew) return inherited().orElse(inheritance.ownStart(OutputCursor.fromEpoch(1)));
+        if (topicIsNew) return inherited(OutputCursor.fromEpoch(1));
         throw new IllegalStateException(
-                ("it has had records, and the brokers have no cursor of this sink, as after a restore"
+                ("it has had records or another sink, and the brokers have no cursor of this sink, as after a restore"
                                 + " or the loss of its consumer group, so records might be written twice. To go on, name a new"
                                 + " topic, or deploy with %s=WHERE%s, where WHERE is oldest, now or an epoch%s")
                         .formatted(settings.startParameter(), id(used), inheritanceAdvice()));
@@ -61,8 +61,43 @@ record SinkStart(
         }
     }
 
-    private Optional<OutputCursor> inherited() {
-        return inheritance.handedOver(settings.topic(), committed).or(inheritance::oldest);
+    private Optional<SinkProgress> predecessorsGaps() {
+        try {
+            return inheritance.handedOver(settings.topic(), committed).filter(SinkProgress::hasMissed);
+        } catch (GroupAuthorizationException e) {
+            // Then the sink cannot start from that cursor either.
+            return Optional.empty();
+        }
+    }
+
+    private String objection(boolean repeats, Optional<SinkProgress> gaps, long used) {
+        String text = gaps.map(progress ->
+                        ("the sink that was backed up %s records without writing them, and this sink would go on behind those."
+                                        + " They may be among that cluster's dead letters, or in the backup. ")
+                                .formatted(progress.missedMore() ? "may have passed" : "has passed " + progress.missedRecords()))
+                .orElse("");
+        if (repeats)
+            text += (text.isEmpty() ? "" : "Also, ") + "the cluster that was backed up, or another restore of it, wrote records to it after the backup, and this cluster"
+                    + " makes those again when it gets the same input. To go on, name a new topic, or accept that they come twice";
+        else text += "To go on, accept that the topic lacks them";
+        return "%s: deploy with %s=oldest%s%s%s"
+                .formatted(
+                        text,
+                        settings.startParameter(),
+                        repeats ? REPEAT : "",
+                        gaps.isPresent() ? MISSED : "",
+                        id(used));
+    }
+
+    /** @param own where to start if the restore has loaded nothing */
+    private SinkProgress inherited(OutputCursor own) {
+        return inheritance
+                .handedOver(settings.topic(), committed)
+                .orElseGet(() -> at(inheritance.oldest().orElse(inheritance.ownStart(own))));
+    }
+
+    private SinkProgress at(OutputCursor cursor) {
+        return SinkProgress.at(cursor, inheritance.restoredFrom());
     }
 
     private String inheritanceAdvice() {

@@ -42,7 +42,11 @@ record SinkTransactions(
      * @param restoredFrom as in that sink's {@link SinkProgress}
      * @param firstOwn before this cluster's first record
      */
-    record PredecessorGroup(ConsumerGroupMetadata group, long restoredFrom, OutputCursor firstOwn) {}
+    record PredecessorGroup(ConsumerGroupMetadata group, long restoredFrom, OutputCursor firstOwn) {
+        private OffsetAndMetadata offsetAt(OutputCursor cursor, SinkProgress own) {
+            return own.movedTo(cursor, restoredFrom).handedTo(firstOwn.cluster());
+        }
+    }
 
     /** A record that failed, and its place among those of its transaction. */
     record Refusal(int index, Exception cause) {}
@@ -58,11 +62,8 @@ record SinkTransactions(
             send(records, failure);
             if (!records.isEmpty())
                 predecessor
-                        .filter(old -> after.cursor().cluster() != old.firstOwn.cluster())
-                        .ifPresent(old -> offer(
-                                SinkProgress.at(after.cursor(), old.restoredFrom)
-                                        .toHandedOverOffset(),
-                                old.group));
+                        .filter(_ -> isInherited(after.cursor()))
+                        .ifPresent(old -> offer(old.offsetAt(after.cursor(), after), old.group));
             commit(after);
             return Optional.empty();
         } catch (KafkaException e) {
@@ -81,18 +82,25 @@ record SinkTransactions(
      *
      * @return whether there is nothing more to tell that group
      */
-    boolean leaveBackup(OutputCursor to) {
+    boolean leaveBackup(SinkProgress to) {
         PredecessorGroup old = predecessor.orElse(null);
-        if (old == null || to.cluster() != old.firstOwn.cluster()) return old == null;
+        if (old == null || isInherited(to.cursor())) return old == null;
         try {
             producer.beginTransaction();
-            offer(SinkProgress.at(old.firstOwn, old.restoredFrom).toHandedOverOffset(), old.group);
+            offer(old.offsetAt(old.firstOwn, to), old.group);
             producer.commitTransaction();
         } catch (GroupAuthorizationException e) {
             // A sink that writes none of the backup's records need not have the right to that group.
             producer.abortTransaction();
         }
         return true;
+    }
+
+    /** Whether the cursor is in a backup's records. */
+    boolean isInherited(OutputCursor cursor) {
+        return predecessor
+                .filter(old -> cursor.cluster() != 0 && cursor.cluster() != old.firstOwn.cluster())
+                .isPresent();
     }
 
     private static boolean isRefusal(Throwable failure) {
@@ -166,10 +174,10 @@ record SinkTransactions(
         return commit(place);
     }
 
-    /** With the producer and the group of the sink that was backed up. */
-    void handOver(SinkProgress place) {
+    /** With the producer and the group of a sink that is being stopped. */
+    void saveOffset(OffsetAndMetadata offset) {
         producer.beginTransaction();
-        offer(place.toHandedOverOffset(), group);
+        offer(offset, group);
         producer.commitTransaction();
     }
 

@@ -2,22 +2,16 @@ package io.tidetable.kafka.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.client.OutputCursor;
-import io.tidetable.client.OutputPage;
-import io.tidetable.client.OutputRecord;
-import io.tidetable.client.Row;
 import io.tidetable.client.Schema;
 import io.tidetable.client.json.JsonText;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.jobs.Lapse;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** Which fields a letter's record has when it is resent. An epoch's batch time is its number in seconds. */
+/** Whether a stored letter is resent, and with which fields. An epoch's batch time is its number in seconds. */
 class LetterCauseTest {
     private static final Schema BANS = new Schema(
             "bans",
@@ -52,11 +46,18 @@ class LetterCauseTest {
         assertThat(hasBanned(withoutPlace(15), 25_000, TEN_TO_NINETEEN)).isFalse();
     }
 
+    @Test
+    void onlyALetterOfThisClusterAndThisVeryTopicProvesThatTheTopicLacksItsRecord() {
+        assertThat(causeOf(9).provesLack("bans", "id", 1)).isTrue();
+        assertThat(causeOf(9).provesLack("bans", "id", 2)).as("restored").isFalse();
+        assertThat(causeOf(9).provesLack("bans", "remade", 1)).isFalse();
+        assertThat(causeOf(9).provesLack("ban", "id", 1)).isFalse();
+        assertThat(withoutPlace(9).provesLack("bans", "id", 1)).isFalse();
+    }
+
     private static LetterCause causeOf(long epoch) {
-        var record = new OutputRecord(epoch, 1000 * epoch, new Row(BANS, PACKED));
-        OutputCursor next = OutputCursor.fromEpoch(1).movedTo(1, 0, epoch, new long[Outputs.SHARDS]);
-        return LetterCause.of(
-                "bans", "id", new OutputPage(List.of(record), Optional.empty(), next, 0, false), "too large");
+        return new LetterCause("topic bans (id id) refused a record of epoch %d (place 1s3n1 at %dms): too large"
+                .formatted(epoch, 1000 * epoch));
     }
 
     private static LetterCause withoutPlace(long epoch) {

@@ -1,5 +1,8 @@
 package io.tidetable.system.kafka;
 
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.catalog.SinkState;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.client.EventBatch;
@@ -128,40 +131,46 @@ class RestoredSinkTest extends KafkaFixture {
     }
 
     @Test
-    void theFirstClustersSinkStopsOnceARestoredOneHasTakenItsTopic() throws Exception {
+    void eachRestoredSinkStopsTheOneBeforeItAndMustAcceptWhatTheFirstGaveUp() throws Exception {
         broker.createTopic(topic, 1);
         String backup = folder.resolve("beside").toString();
-        try (LocalCluster first = start("running");
-                Tidetable old = first.connect()) {
-            deploy(
-                    old,
-                    Map.of(
-                            "output_seconds",
-                            "600",
-                            SINK + "topic",
-                            topic,
-                            SINK + "bootstrap.servers",
-                            broker.address()));
-            send(old, 0, 100);
-            broker.consume(topic, 100);
-            Run.on(first, "backup", backup).json();
-            try (LocalCluster second = start("beside-it");
-                    Tidetable client = second.connect()) {
-                Run.on(second, "restore", backup).json();
-                Futures.await(client.refresh());
-                deploy(
-                        client,
-                        Map.of(
-                                SINK + "start",
-                                "oldest@%x.0".formatted(client.map().cluster())));
-                send(client, 100, 150);
-                broker.consume(topic, 150);
-            }
+        try (LocalCluster second = start("beside-it");
+                Tidetable heir = second.connect()) {
+            try (LocalCluster first = start("running");
+                    Tidetable old = first.connect()) {
+                deploy(old, Map.of("output_seconds", "600", SINK + "topic", topic, SINK + "bootstrap.servers", broker.address(), SINK + "max.request.size", "300"));
+                send(old, 0, 99);
+                send(old, 99, 100, "x".repeat(200));
+                Run.on(first, "backup", backup).json();
+                deploy(old, Map.of(SINK + "skip", awaitProblem(old, "skip=").replaceFirst(".*skip=", "")));
+                soon().until(() -> Futures.await(old.status()).healthy());
+                takeOver(second, heir, backup);
 
-            send(old, 100, 150);
-            awaitProblem(old, "records might be written twice");
-            assertThat(broker.consume(topic, 150)).hasSize(150);
+                send(old, 100, 150);
+                awaitProblem(old, "records might be written twice");
+            }
+            try (LocalCluster third = start("rival");
+                    Tidetable rival = third.connect()) {
+                takeOver(third, rival, backup);
+
+                send(heir, 100, 150);
+                send(rival, 100, 150);
+
+                broker.consume(topic, 149);
+                awaitProblem(heir, "start=oldest+repeat+missed");
+                assertThat(broker.consume(topic, 149)).hasSize(149);
+            }
         }
+    }
+
+    private static void takeOver(LocalCluster empty, Tidetable client, String backup) {
+        Run.on(empty, "restore", backup).json();
+        Futures.await(client.refresh());
+        String id = "@%x.0".formatted(client.map().cluster());
+        deploy(client, Map.of(SINK + "start", "oldest" + id));
+        awaitProblem(client, "start=oldest+missed" + id);
+        deploy(client, Map.of(SINK + "start", "oldest+missed" + id));
+        soon().until(() -> SinkState.of(Futures.await(client.stream(Catalog.LETTER_SOURCE, SinkState.stream("activity"))).state()).startsUsed() == 1);
     }
 
     /** What a follower gets from the very first record on, without the epochs. */
@@ -191,17 +200,25 @@ class RestoredSinkTest extends KafkaFixture {
     }
 
     private static void send(Tidetable client, long from, long to) {
+        send(client, from, to, "v");
+    }
+
+    private static void send(Tidetable client, long from, long to, String video) {
         var batch = new EventBatch(client.source("events"));
         for (long number = from; number < to; number++) {
-            Map<String, Object> event = Map.of("viewer", "v" + number % 50, "video", "v", "type", "view", "ts", number);
+            Map<String, Object> event = Map.of("viewer", "v" + number % 50, "video", video, "type", "view", "ts", number);
             event.forEach((field, value) -> batch.set(batch.source().field(field), value));
             batch.endEvent();
         }
         Futures.await(client.send("numbers", from, batch));
     }
 
-    private static void awaitProblem(Tidetable client, String text) {
-        soon().untilAsserted(() ->
-                assertThat(Futures.await(client.status()).problems()).anyMatch(problem -> problem.contains(text)));
+    private static String awaitProblem(Tidetable client, String text) {
+        return soon().until(
+                        () -> Futures.await(client.status()).problems().stream()
+                                .filter(problem -> problem.contains(text))
+                                .findAny(),
+                        Optional::isPresent)
+                .orElseThrow();
     }
 }

@@ -1,9 +1,11 @@
 package io.tidetable.system.kafka;
 
+import io.tidetable.wire.batch.BatchKind;
+import io.tidetable.wire.frame.Rejected;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidetable.client.Erasure;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
@@ -60,74 +62,85 @@ class SinkOutageTest extends KafkaFixture {
     }
 
     @Test
-    void aRecordThatTheBrokerRefusesBecomesADeadLetter() throws Exception {
+    void aSinkWaitsAtRecordsThatTheBrokerRefusesAndWritesEachOnceWhenTheLimitIsRaised() throws Exception {
         nameSink("max.request.size", "300");
-        String large = "x".repeat(200);
-        for (String video : List.of("before", large, "after")) Futures.await(send(1, video));
-
-        assertThat(broker.consume(topic, 2)).noneMatch(record -> record.value().contains(large));
-        assertThat(deadLetters())
-                .singleElement()
-                .matches(letter -> letter.getString("stage").equals("(sink)"));
-        assertThat(Run.on(cluster, "dead-letters", "list").json().toString()).contains(large);
-        assertThat(Run.on(cluster, "dead-letters", "resend").json().get("kept").asInt())
-                .isOne();
-
-        nameSinkAgain("max.request.size", "3000");
-        assertThat(Run.on(cluster, "dead-letters", "resend", "--stage", "(sink)")
-                        .json()
-                        .get("resent")
-                        .asInt())
-                .isOne();
-        assertThat(broker.consume(topic, 3))
-                .hasSize(3)
-                .last()
-                .matches(record -> record.value().contains(large));
-        assertThat(deadLetters()).isEmpty();
-    }
-
-    @Test
-    void aLimitThatIsRaisedWhileRecordsAreRefusedDoublesNone() throws Exception {
-        nameSink("max.request.size", "300");
+        Futures.await(send(1, "before"));
         Futures.await(send(30, "z".repeat(200)));
-        soon().until(() -> !deadLetters().isEmpty());
+        Futures.await(send(1, "after"));
+        awaitProblem("and the sink waits there");
+        assertThat(broker.consume(topic, 1)).hasSize(1);
 
         nameSinkAgain("max.request.size", "3000");
-        soon().until(() -> keptRecords().isEmpty());
-        Run.on(cluster, "dead-letters", "resend", "--stage", "(sink)").json();
 
-        assertThat(deadLetters()).isEmpty();
         assertThat(KafkaSinkTest.consume(topic, sent).stream().map(Activity.Seen::number))
-                .containsExactlyInAnyOrderElementsOf(
-                        LongStream.range(0, sent).boxed().toList());
+                .containsExactlyElementsOf(LongStream.range(0, sent).boxed().toList());
+        assertThat(deadLetters()).isEmpty();
     }
 
     @Test
-    void anErasureWaitsForTheLetterOfARecordThatIsRefusedWhileItIsPending() throws Exception {
+    void anErasureWaitsForARefusedRecordUntilThatIsGivenUp() throws Exception {
         nameSink("max.request.size", "300");
         String video = "forgotten" + "y".repeat(200);
-        long erasure;
-        // Without a broker the sink cannot start, and so refuses nothing yet.
-        broker.kill();
-        try {
-            nameSinkAgain("max.request.size", "301");
-            Futures.await(send(1, video));
-            Erasure begun = client.erase(List.of(RowKey.of("videos", video)));
-            assertThat(begun.keptLetters()).isEmpty();
-            erasure = begun.number();
-        } finally {
-            broker.start();
-        }
+        for (String each : List.of("before", video, "after")) Futures.await(send(1, each));
+        long erasure = client.erase(List.of(RowKey.of("videos", video))).number();
+        awaitProblem("records are past their time");
+        awaitProblem(SINK + "skip=");
+        assertThat(client.erasure(erasure).gone()).isFalse();
 
-        soon().until(() -> !client.erasure(erasure).waitsFor().toString().contains("until their time has passed"));
+        String advice = Futures.await(client.status()).problems().stream()
+                .filter(problem -> problem.contains(SINK + "skip="))
+                .findAny()
+                .orElseThrow();
+        Run.on(cluster, "job", "deploy", "--param", advice.substring(advice.indexOf(SINK + "skip=")))
+                .json();
 
-        String waitsFor = String.join("", client.erasure(erasure).waitsFor());
-        assertThat(waitsFor).contains("new dead letters");
-        client.session()
-                .update(Update.of(Catalog.DEAD_LETTERS, waitsFor.substring(waitsFor.lastIndexOf(' ') + 1))
-                        .delete());
+        assertThat(broker.consume(topic, 2)).hasSize(2).noneMatch(record -> record.value()
+                .contains(video));
         soon().until(() -> client.erasure(erasure).gone());
         assertThat(deadLetters()).isEmpty();
+    }
+
+    @Test
+    void aStoredLetterIsResentOnlyIfItProvesThatTheTopicLacksItsRecordOrTheUserSaysSo() throws Exception {
+        nameSink("budget", "1MiB");
+        Futures.await(send(1, "v"));
+        byte[] record = client.readOutput("activity", OutputCursor.oldest(), 1, Duration.ofSeconds(5))
+                .records()
+                .getFirst()
+                .fields()
+                .packed();
+        long self = client.map().cluster();
+        String cause = "topic " + topic + " (id %s) refused a record of epoch 2 (place %xs0n999999 at 1ms): too large";
+        storeLetters(
+                record,
+                cause.formatted(broker.topicId(topic), self),
+                cause.formatted(broker.topicId(topic), self + 1),
+                cause.formatted("remade", self),
+                "topic " + topic + " refused a record of epoch 2: too large");
+        assertThat(resend()).isZero();
+
+        assertThat(resend("--stage", "(sink)")).isOne();
+        assertThat(broker.consume(topic, 2)).hasSize(2);
+
+        assertThat(resend("--stage", "(sink)", "--topic-lacks-them")).isEqualTo(3);
+        assertThat(broker.consume(topic, 5)).hasSize(5);
+        assertThat(deadLetters()).isEmpty();
+    }
+
+    private static int resend(String... flags) {
+        String[] words = Stream.concat(Stream.of("dead-letters", "resend"), Stream.of(flags))
+                .toArray(String[]::new);
+        return Run.on(cluster, words).json().get("resent").asInt();
+    }
+
+    /** As sinks once made them. */
+    private static void storeLetters(byte[] record, String... causes) {
+        var batch = new EventBatch(client.source(Catalog.LETTER_SOURCE), BatchKind.KAFKA_RECORDS);
+        for (String cause : causes) {
+            byte[] letter = new Rejected(cause, record).toEntry();
+            batch.addPacked(letter, 0, letter.length);
+        }
+        Futures.await(client.send(SinkState.refusalStream("activity"), 0, batch));
     }
 
     @Test
