@@ -26,7 +26,8 @@ final class Causes {
         if (root instanceof TimeoutException)
             return "no broker answers at " + passedOn.get(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG)
                     + ", or a partition has no leader";
-        String text = Objects.requireNonNullElse(root.getMessage(), root.toString());
+        // The message of an error is often only the name of a class or a file.
+        String text = root instanceof Error ? root.toString() : Objects.requireNonNullElse(root.getMessage(), root.toString());
         Map<String, ConfigDef.ConfigKey> known =
                 new HashMap<>(ConsumerConfig.configDef().configKeys());
         known.putAll(ProducerConfig.configDef().configKeys());

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ownStart whether the topic's start has a parameter of its own, as it must among several topics to name offsets or an id
  * @param startFor the {@link Topic#reading} that the start is meant for, if it names one
- * @param skipExpired whether to go on past offsets that Kafka has deleted, instead of stopping
  * @param readers the most threads that read this topic on one node
  */
 public record SourceSettings(
@@ -38,7 +37,7 @@ public record SourceSettings(
         Start start,
         @Nullable String startFor,
         Backfills backfill,
-        boolean skipExpired,
+        Leniency leniency,
         int readers,
         MissingParameter missing,
         Map<String, String> passedOn) {
@@ -64,7 +63,7 @@ public record SourceSettings(
     public static final String BACKFILL = "backfill";
     public static final String MISSING = "missing";
     private static final List<String> OWN = List.of(
-            "topic", START, BACKFILL, "expired", "readers", MISSING, RecordFormat.ENVELOPE, RegistrySettings.FORMAT);
+            "topic", START, BACKFILL, Leniency.EXPIRED, Leniency.OVERSIZED, Leniency.UNVERIFIED, "readers", MISSING, RecordFormat.ENVELOPE, RegistrySettings.FORMAT);
 
     /** Each has connections and threads of its own on every node. */
     private static final int MAX_TOPICS = 32;
@@ -126,8 +125,7 @@ public record SourceSettings(
             require(!FIXED.containsKey(name), name + " cannot be set");
         }
         require(passedOn.containsKey(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG), "bootstrap.servers is missing");
-        String expired = values.getOrDefault("expired", "stop");
-        require(expired.equals("stop") || expired.equals("skip"), "expired is stop or skip, not '" + expired + "'");
+        Leniency leniency = Leniency.parse(values);
         String backfill = values.get(BACKFILL);
         require(
                 backfill == null || backfill.matches("stale|first|always|never"),
@@ -155,7 +153,7 @@ public record SourceSettings(
                     start,
                     words.length > 1 ? words[1] : null,
                     backfill == null ? Backfills.UNSET : Backfills.valueOf(backfill.toUpperCase(Locale.ROOT)),
-                    expired.equals("skip"),
+                    leniency,
                     Math.ceilDiv(Integer.parseInt(readers), topics.size()),
                     missing,
                     passedOn));
@@ -281,7 +279,7 @@ public record SourceSettings(
                 start,
                 startFor,
                 backfill,
-                skipExpired,
+                leniency,
                 readers,
                 missing,
                 brokers.addTo(passedOn));

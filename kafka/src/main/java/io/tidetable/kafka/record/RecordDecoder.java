@@ -1,5 +1,6 @@
 package io.tidetable.kafka.record;
 
+import io.tidetable.kafka.common.Leniency;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
 import io.tidetable.kafka.common.RecordFormat;
@@ -37,6 +38,7 @@ public final class RecordDecoder {
     private final FieldCensus fields;
     private final JsonValue json;
     private final @Nullable RegistryValues registered;
+    private boolean stopsAtOversized;
 
     /** For records that are only looked at, or that go to whichever job runs. */
     public RecordDecoder(RecordFormat format, FieldCensus fields) {
@@ -74,6 +76,11 @@ public final class RecordDecoder {
                 .findFirst()
                 .map(settings -> new RecordDecoder(
                         settings.format(), new FieldCensus(settings.format()), 0, new Spellings(settings)));
+    }
+
+    /** From now on, adding a record that no letter can hold whole throws {@link OversizedRecord}, and adds nothing. */
+    public void stopAtOversized() {
+        stopsAtOversized = true;
     }
 
     /** What has been added since the last {@link #clear}. */
@@ -118,7 +125,9 @@ public final class RecordDecoder {
             return true;
         } catch (RefusedException e) {
             batch.discardEvent();
-            reject(KeptRecord.of(record), String.valueOf(e.getMessage()));
+            KeptRecord kept = KeptRecord.of(record);
+            if (stopsAtOversized && !kept.whole()) throw oversized(kept, String.valueOf(e.getMessage()));
+            reject(kept, String.valueOf(e.getMessage()));
             return false;
         }
     }
@@ -157,10 +166,18 @@ public final class RecordDecoder {
     }
 
     private void reject(KeptRecord record, String cause) {
+        addLetter(placed(record, cause), KeptRecord.CODEC.encode(record));
+    }
+
+    private OversizedRecord oversized(KeptRecord record, String cause) {
+        return new OversizedRecord(placed(record, cause)
+                + ". No dead letter can hold so large a record, so the partition waits there. Mend the job, or give such"
+                + " records up: deploy with " + format.parameter(Leniency.OVERSIZED) + "=skip");
+    }
+
+    private static String placed(KeptRecord record, String cause) {
         String where = "topic " + record.topic() + ", partition " + record.partition() + ", offset " + record.offset();
-        addLetter(
-                where + ": " + cause.substring(0, Math.min(cause.length(), CAUSE_CHARS)),
-                KeptRecord.CODEC.encode(record));
+        return where + ": " + cause.substring(0, Math.min(cause.length(), CAUSE_CHARS));
     }
 
     private void addLetter(String cause, byte[] input) {

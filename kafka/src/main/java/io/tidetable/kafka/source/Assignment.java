@@ -51,7 +51,7 @@ final class Assignment implements AutoCloseable {
                 progress,
                 cluster,
                 () -> committed(task, topic, partition.partition()),
-                new LogCheck(tail -> Brokers.compare(settings.through(brokers), partition, tail)),
+                new LogCheck(tail -> Brokers.compare(settings.through(brokers), partition, tail), settings.leniency().readsUnverified()),
                 new FieldWatch(settings),
                 options.withStream(topic.stream(partition.partition()), 0),
                 task.inEventTime())));
@@ -60,6 +60,7 @@ final class Assignment implements AutoCloseable {
             List<PartitionStream> own = new ArrayList<>();
             for (int at = i; at < streams.size(); at += threads) own.add(streams.get(at));
             var events = new RecordDecoder(settings.format(), fields, task.kafkaFormat());
+            if (!settings.leniency().skipsOversized()) events.stopAtOversized();
             var reader = new Reader(settings, brokers, topic, own, events, task.pendingBytes() / 2, endReading);
             readers.put(
                     reader,

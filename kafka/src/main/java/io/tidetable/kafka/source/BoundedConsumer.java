@@ -1,5 +1,8 @@
 package io.tidetable.kafka.source;
 
+import java.util.stream.Stream;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.common.protocol.ApiKeys;
 import io.tidetable.kafka.record.InflatedRecords;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
@@ -31,6 +34,7 @@ final class BoundedConsumer {
     private static final Field FETCHER = field(ClassicKafkaConsumer.class, "fetcher");
     private static final Field METADATA = field(ClassicKafkaConsumer.class, "metadata");
     private static final Field BUFFER = field(AbstractFetch.class, "fetchBuffer");
+    private static final Field VERSIONS = field(AbstractFetch.class, "apiVersions");
     private static final Field FETCHES = field(FetchBuffer.class, "completedFetches");
     private static final Field BATCHES = field(CompletedFetch.class, "batches");
 
@@ -43,7 +47,10 @@ final class BoundedConsumer {
         config.put(ConsumerConfig.GROUP_PROTOCOL_CONFIG, "classic");
         var consumer = new KafkaConsumer<>(config, budget, budget);
         try {
-            FETCHES.set(BUFFER.get(FETCHER.get(DELEGATE.get(consumer))), new Fetches());
+            Object fetcher = FETCHER.get(DELEGATE.get(consumer));
+            var versions = (ApiVersions) VERSIONS.get(fetcher);
+            Metadata metadata = metadataOf(consumer);
+            FETCHES.set(BUFFER.get(fetcher), new Fetches(() -> budget.onFetched(fetchVersion(metadata, versions))));
             return consumer;
         } catch (IllegalAccessException e) {
             throw new IllegalStateException(e);
@@ -59,10 +66,26 @@ final class BoundedConsumer {
         }
     }
 
+    /** The consumer knows the versions of the brokers that it is connected to. */
+    private static short fetchVersion(Metadata metadata, ApiVersions versions) {
+        return metadata.fetch().nodes().stream()
+                .flatMap(broker -> Stream.ofNullable(versions.get(broker.idString())))
+                .map(known -> known.latestUsableVersion(ApiKeys.FETCH))
+                .min(Short::compare)
+                .orElse((short) 0);
+    }
+
     @SuppressWarnings("serial")
     private static final class Fetches extends ConcurrentLinkedQueue<CompletedFetch> {
+        private final transient Runnable onFetched;
+
+        Fetches(Runnable onFetched) {
+            this.onFetched = onFetched;
+        }
+
         @Override
         public boolean addAll(Collection<? extends CompletedFetch> fetches) {
+            onFetched.run();
             try {
                 for (CompletedFetch fetch : fetches) BATCHES.set(fetch, new Batches((Iterator<?>) BATCHES.get(fetch)));
                 return super.addAll(fetches);

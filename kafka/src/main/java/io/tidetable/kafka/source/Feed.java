@@ -25,7 +25,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -279,7 +278,7 @@ final class Feed implements AutoCloseable {
                 try (Tidetable cluster = Tidetable.connect(clientOptions);
                         var probes = new Probes(settings, brokers)) {
                     watch(cluster, probes);
-                } catch (RuntimeException e) {
+                } catch (RuntimeException | Error e) {
                     report("cannot start", e);
                     Thread.sleep(RETRY);
                 }
@@ -300,8 +299,8 @@ final class Feed implements AutoCloseable {
                     trouble = null;
                 } catch (ExecutionException | RuntimeException e) {
                     report("cannot follow topic " + settings.topic(), e);
-                    // Kafka's admin client would wait for minutes on a connection whose other end is gone.
-                    if (e.getCause() instanceof TimeoutException) probes.dropClients();
+                    // A client keeps the credentials that it was made with, and would wait for minutes on a dead connection.
+                    probes.dropClients();
                 }
                 if (startIsOpen) startIsOpen = task.startIsOpen();
                 meters.show(fields);
@@ -386,7 +385,7 @@ final class Feed implements AutoCloseable {
         assignment = null;
     }
 
-    private void report(String what, Exception failure) {
+    private void report(String what, Throwable failure) {
         String text = what + ": " + settings.explain(failure);
         if (!closed && trouble == null) LOG.warn("{} {}", settings, text);
         trouble = text;

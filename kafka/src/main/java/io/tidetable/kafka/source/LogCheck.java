@@ -12,12 +12,14 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  */
 final class LogCheck {
     enum State {
-        /** Or nothing speaks against it, since the records that were read have expired or been compacted away. */
+        /** Or all that was read has expired, so that the log begins where the reading stands. */
         SAME,
         DUE,
         /** The consumer is back at the last record that was read. */
         FETCHING,
-        DIFFERENT
+        DIFFERENT,
+        /** It has none of the last records that were read. Compaction does that, but so does a restore. */
+        UNVERIFIED
     }
 
     /** What a log that lacks the last record that was read says about being the same. */
@@ -32,6 +34,7 @@ final class LogCheck {
     private static final int UNSEEN = -2;
 
     private final Function<ReadTail, Evidence> compare;
+    private final boolean readsUnverified;
     private State state = State.SAME;
     private ReadTail tail = ReadTail.NONE;
 
@@ -41,8 +44,12 @@ final class LogCheck {
     private long silences;
     private volatile boolean unproven;
 
-    /** @param compare asks the brokers */
-    LogCheck(Function<ReadTail, Evidence> compare) {
+    /**
+     * @param compare asks the brokers
+     * @param readsUnverified whether a log without any evidence counts as the same
+     */
+    LogCheck(Function<ReadTail, Evidence> compare, boolean readsUnverified) {
+        this.readsUnverified = readsUnverified;
         this.compare = compare;
     }
 
@@ -88,8 +95,12 @@ final class LogCheck {
             // record there.
             Evidence evidence =
                     !found ? compare.apply(tail) : tail.excludes(records.getFirst()) ? Evidence.AGAINST : Evidence.FOR;
-            state = evidence == Evidence.AGAINST ? State.DIFFERENT : State.SAME;
-            if (evidence == Evidence.NONE) unproven = true;
+            state = switch (evidence) {
+                case FOR -> State.SAME;
+                case AGAINST -> State.DIFFERENT;
+                case NONE -> readsUnverified ? State.SAME : State.UNVERIFIED;
+            };
+            if (evidence == Evidence.NONE && readsUnverified) unproven = true;
             if (leaderEpoch == UNSEEN && !records.isEmpty()) leaderEpoch = epochOf(records.getFirst());
             return Verdict.GO_BACK;
         }
@@ -119,7 +130,7 @@ final class LogCheck {
         state = State.DIFFERENT;
     }
 
-    /** Whether any check has found none of the last records that were read. Any thread. */
+    /** Whether the reading has gone on after a check that found none of the last records that were read. Any thread. */
     boolean isUnproven() {
         return unproven;
     }

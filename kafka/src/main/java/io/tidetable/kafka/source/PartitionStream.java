@@ -1,5 +1,6 @@
 package io.tidetable.kafka.source;
 
+import io.tidetable.kafka.record.OversizedRecord;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
@@ -33,7 +34,9 @@ final class PartitionStream {
     private static final int POLL_ROOM_BYTES = 1 << 20;
 
     private static final Duration RETRY = Duration.ofMillis(100);
-    private static final Duration RETRY_CLOSED = Duration.ofMinutes(1);
+
+    /** After a stop that only a deploy can end. A deploy starts the reading anew. */
+    private static final Duration RETRY_HOPELESS = Duration.ofMinutes(1);
 
     final TopicPartition partition;
     final Progress progress;
@@ -114,7 +117,7 @@ final class PartitionStream {
         position = null;
         PartitionState stored = answer.join().orElse(null);
         if (stored == null) {
-            stop("stream " + options.stream() + " has been closed for good", RETRY_CLOSED);
+            stop("stream " + options.stream() + " has been closed for good", RETRY_HOPELESS);
             return false;
         }
         long offset = stored.next().streamOffset();
@@ -163,7 +166,12 @@ final class PartitionStream {
         int first = 0;
         for (int end = 1; end <= records.size(); end++) {
             ConsumerRecord<ByteBuffer, ByteBuffer> record = records.get(end - 1);
-            var _ = events.add(record, fields);
+            try {
+                var _ = events.add(record, fields);
+            } catch (OversizedRecord e) {
+                stopAfter(records.subList(first, end - 1), String.valueOf(e.getMessage()), events);
+                return false;
+            }
             if (events.batch().sizeBytes() < BATCH_BYTES) continue;
             onDecoded(records.subList(first, end), record.offset() + 1, record.leaderEpoch());
             if (!flush(events)) return false;
@@ -171,6 +179,12 @@ final class PartitionStream {
         }
         onDecoded(records.subList(first, records.size()), next.offset(), next.leaderEpoch());
         return true;
+    }
+
+    private void stopAfter(List<ConsumerRecord<ByteBuffer, ByteBuffer>> added, String why, RecordDecoder events)
+            throws InterruptedException {
+        if (!added.isEmpty()) onDecoded(added, added.getLast().offset() + 1, added.getLast().leaderEpoch());
+        if (flush(events)) stopAlone(why, RETRY_HOPELESS);
     }
 
     private void onDecoded(

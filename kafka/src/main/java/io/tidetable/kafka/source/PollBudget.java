@@ -28,6 +28,9 @@ class PollBudget extends ByteBufferDeserializer {
         last = 0;
     }
 
+    /** Is told of each answer to a fetch before its records are read, with the newest version of fetch that all brokers know. */
+    void onFetched(short version) {}
+
     @Override
     public ByteBuffer deserialize(String topic, Headers headers, ByteBuffer data) {
         if (spent > BYTES) throw new SerializationException("this poll has inflated enough");

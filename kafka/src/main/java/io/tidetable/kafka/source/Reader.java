@@ -1,5 +1,9 @@
 package io.tidetable.kafka.source;
 
+import io.tidetable.kafka.common.Leniency;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InterruptException;
 import io.tidetable.kafka.common.KnownBrokers;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.common.Topic;
@@ -34,6 +38,7 @@ final class Reader implements Runnable {
     private static final int RECORDS_PER_TURN = 4000;
     private static final Duration RETRY = Duration.ofSeconds(1);
     private static final Duration RETRY_MISSING = Duration.ofSeconds(5);
+    private static final Duration RETRY_UNVERIFIED = Duration.ofMinutes(1);
 
     /** A consumer that sees no records for this long, though the partition's leader is known to have some, is made anew. */
     private static final Duration STUCK = Duration.ofSeconds(5);
@@ -48,6 +53,7 @@ final class Reader implements Runnable {
     private final Duration gathering;
     private long polledNanos = System.nanoTime();
     private long pollingSinceNanos = polledNanos;
+    private @Nullable Brokers admin;
     private volatile boolean stopped;
     private volatile @Nullable String problem;
 
@@ -87,7 +93,7 @@ final class Reader implements Runnable {
             while (!stopped) {
                 try {
                     consume();
-                } catch (RuntimeException | OutOfMemoryError e) {
+                } catch (RuntimeException | Error e) {
                     if (stopped) return;
                     String why = settings.explain(e);
                     if (!why.equals(problem)) LOG.warn("{} cannot read: {}", settings, why);
@@ -101,7 +107,7 @@ final class Reader implements Runnable {
     }
 
     private void consume() throws InterruptedException {
-        var watch = new TopicWatch(topic);
+        var watch = new TopicWatch(topic, this::askForTopic);
         var consumer = watch.openConsumer(settings.through(brokers).consumerConfig(fetchBytes));
         try {
             consumer.assign(streams.keySet());
@@ -115,6 +121,8 @@ final class Reader implements Runnable {
             streams.values().forEach(stream -> stream.rewindAfter(Duration.ZERO));
             var _ = Thread.interrupted();
             consumer.close(CloseOptions.timeout(Duration.ZERO));
+            if (admin != null) admin.close();
+            admin = null;
         }
     }
 
@@ -140,6 +148,7 @@ final class Reader implements Runnable {
                     .forEach((partition, offset) -> onMissing(consumer, stream(partition), offset, e));
             return;
         }
+        for (PartitionStream stream : streams.values()) stopIfUnverified(stream);
         ready.removeIf(stream -> stream.check.state() != LogCheck.State.SAME);
         boolean allCaughtUp = true;
         for (PartitionStream stream : ready) {
@@ -222,7 +231,30 @@ final class Reader implements Runnable {
     }
 
     private static void seekToHanded(KafkaConsumer<?, ?> consumer, PartitionStream stream) {
-        consumer.seek(stream.partition, Objects.requireNonNull(stream.handed()).forSeek());
+        Position handed = stream.handed();
+        // A stream that has stopped seeks when it starts again.
+        if (handed != null) consumer.seek(stream.partition, handed.forSeek());
+    }
+
+    private void stopIfUnverified(PartitionStream stream) {
+        Position at = stream.handed();
+        if (at == null || stream.check.state() != LogCheck.State.UNVERIFIED) return;
+        stream.stopAlone(
+                ("offset %d%s is next, but the last records that were read are gone, so this may be another log. If the topic"
+                                + " has been restored from a snapshot, rewind the source. If it has only been compacted, deploy with %s=read")
+                        .formatted(at.offset(), where(stream), settings.format().parameter(Leniency.UNVERIFIED)),
+                RETRY_UNVERIFIED);
+    }
+
+    private Topic askForTopic() {
+        try {
+            if (admin == null) admin = new Brokers(settings.through(brokers));
+            return admin.describe(null);
+        } catch (ExecutionException e) {
+            throw new KafkaException(e);
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
+        }
     }
 
     /** Where the last record read is gone, the leader is first asked where the logs part. If it can say, this throws that. */
@@ -269,7 +301,7 @@ final class Reader implements Runnable {
         long earliest = earliest(consumer, stream);
         String expired = offsets(stream, offset, earliest) + " expired before they were read";
         if (offset >= earliest) onLostTrack(stream, offset);
-        else if (settings.skipExpired())
+        else if (settings.leniency().skipsExpired())
             jump(consumer, stream, at.skippingTo(earliest), expired + ", and were skipped");
         else {
             String cure = "; to go on without them, deploy with kafka."

@@ -1,5 +1,6 @@
 package io.tidetable.kafka.source;
 
+import java.util.function.Supplier;
 import io.tidetable.kafka.common.Topic;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -15,13 +16,22 @@ import org.jspecify.annotations.Nullable;
  * every id that one consumer learns for the name. Kafka tells only a consumer's deserializers of new metadata.
  */
 final class TopicWatch extends PollBudget implements ClusterResourceListener {
+    /** From this version on, which came with Kafka 3.1, a fetch names the topic by its id. */
+    private static final short FETCH_BY_ID = 13;
+
     private final Topic topic;
+    private final Supplier<Topic> askBrokers;
     private volatile @Nullable Metadata metadata;
     private boolean identified;
     private boolean replaced;
 
-    TopicWatch(Topic topic) {
+    /** Whether records have come by the topic's name since the brokers last gave its id. */
+    private boolean fetchedByName;
+
+    /** @param askBrokers describes the topic that has the name now */
+    TopicWatch(Topic topic, Supplier<Topic> askBrokers) {
         this.topic = topic;
+        this.askBrokers = askBrokers;
     }
 
     KafkaConsumer<ByteBuffer, ByteBuffer> openConsumer(Map<String, Object> config) {
@@ -30,9 +40,17 @@ final class TopicWatch extends PollBudget implements ClusterResourceListener {
         return consumer;
     }
 
+    @Override
+    synchronized void onFetched(short version) {
+        fetchedByName |= version < FETCH_BY_ID;
+    }
+
     /** Throws if anything that the consumer has fetched may be of another topic. */
     synchronized void requireSameTopic() {
         look();
+        // An id never comes back. So if the name has it after a fetch, it had it during that fetch.
+        if (fetchedByName && !replaced) replaced = !askBrokers.get().id().equals(topic.id());
+        fetchedByName = false;
         if (replaced) throw new IllegalStateException("topic " + topic.name() + " was missing, or has been made again");
     }
 

@@ -30,9 +30,12 @@ class LogCheckTest {
     /** What Kafka has now before offset 60. */
     private List<ConsumerRecord<ByteBuffer, ByteBuffer>> log = read;
 
-    private final LogCheck check = new LogCheck(tail -> log.stream().anyMatch(tail::excludes)
-            ? LogCheck.Evidence.AGAINST
-            : log.stream().anyMatch(tail::includes) ? LogCheck.Evidence.FOR : LogCheck.Evidence.NONE);
+    private LogCheck check = new LogCheck(this::compare, false);
+
+    private LogCheck.Evidence compare(ReadTail tail) {
+        if (log.stream().anyMatch(tail::excludes)) return LogCheck.Evidence.AGAINST;
+        return log.stream().anyMatch(tail::includes) ? LogCheck.Evidence.FOR : LogCheck.Evidence.NONE;
+    }
 
     @BeforeEach
     void read() {
@@ -86,7 +89,15 @@ class LogCheckTest {
     }
 
     @Test
-    void aLogIsUnprovenOnlyIfItHasNoneOfTheLastRecords() {
+    void aLogThatHasNoneOfTheLastRecordsIsNotReadOn() {
+        assertThat(afterGapAtTheLastRecord(read.get(3))).isEqualTo(State.UNVERIFIED);
+        assertThat(fetch(record(1, 60, "next"))).isEqualTo(Verdict.GO_BACK);
+    }
+
+    @Test
+    void unlessTheOperatorAllowsThatAndItIsThenUnproven() {
+        check = new LogCheck(this::compare, true);
+        read();
         afterGapAtTheLastRecord(read.get(25));
         assertThat(check.isUnproven()).isFalse();
         check.startFrom(state.tail());
@@ -102,7 +113,7 @@ class LogCheckTest {
 
     @Test
     void recordsFromBeforeTheReadingBeganProveNothing() {
-        assertThat(afterGapAtTheLastRecord(record(1, 29, 1701, "never read"))).isEqualTo(State.SAME);
+        assertThat(afterGapAtTheLastRecord(record(1, 29, 1701, "never read"))).isEqualTo(State.UNVERIFIED);
     }
 
     @Test

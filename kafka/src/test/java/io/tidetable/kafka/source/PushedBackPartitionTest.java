@@ -68,7 +68,7 @@ class PushedBackPartitionTest {
                 new Progress(System.nanoTime(), Duration.ofDays(1).toNanos()),
                 cluster,
                 () -> CompletableFuture.completedFuture(Optional.of(START)),
-                new LogCheck(_ -> LogCheck.Evidence.NONE),
+                new LogCheck(_ -> LogCheck.Evidence.NONE, false),
                 new FieldWatch(SETTINGS),
                 ProducerOptions.of("events").withStream("clicks-0", 0),
                 true);

@@ -1,5 +1,6 @@
 package io.tidetable.kafka.source;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -27,7 +28,7 @@ class TopicWatchTest {
     @ParameterizedTest
     @CsvSource({"classic, 8", "classic, 0", "consumer, 8", "consumer, 0"})
     void anotherIdOrNoneCountsThoughBrokersDisagree(String protocol, long next) throws IOException {
-        var watch = new TopicWatch(TOPIC);
+        var watch = new TopicWatch(TOPIC, () -> TOPIC);
         try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
                 var consumer = watch.openConsumer(Map.of(
                         "bootstrap.servers",
@@ -48,6 +49,16 @@ class TopicWatchTest {
             assertThatIllegalStateException().isThrownBy(watch::requireSameTopic);
             consumer.close(CloseOptions.timeout(Duration.ZERO));
         }
+    }
+
+    @Test
+    void recordsThatCameByNameCountOnlyIfTheNameStillHasTheId() {
+        var watch = new TopicWatch(TOPIC, () -> new Topic("clicks", new Uuid(8, 8).toString(), 1));
+        watch.onFetched((short) 13);
+        assertThatNoException().isThrownBy(watch::requireSameTopic);
+
+        watch.onFetched((short) 12);
+        assertThatIllegalStateException().isThrownBy(watch::requireSameTopic);
     }
 
     private static void learn(Metadata metadata, Uuid id) {

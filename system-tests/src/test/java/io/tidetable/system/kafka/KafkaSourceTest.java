@@ -1,5 +1,9 @@
 package io.tidetable.system.kafka;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.kafka.common.config.provider.FileConfigProvider;
+import org.apache.kafka.common.security.plain.PlainLoginModule;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -83,7 +87,7 @@ class KafkaSourceTest extends KafkaFixture {
 
     /** Each codec's records share one batch. The large ones would be valid events if they were inflated whole. */
     @Test
-    void aRecordThatInflatesPastTheLimitIsOneDeadLetter() throws Exception {
+    void aRecordThatInflatesPastTheLimitStopsItsPartitionUntilItIsGivenUpAsOneDeadLetter() throws Exception {
         broker.createTopic(topic, 1);
         List<Header> many = Collections.nCopies(100_000, new RecordHeader("", null));
         long number = 0;
@@ -108,6 +112,12 @@ class KafkaSourceTest extends KafkaFixture {
             }
         }
         deploy();
+        awaitProblem("offset 1: the record is too large");
+        awaitEvents(0, LongStream.of(1));
+        awaitStale(true);
+        assertThat(deadLetters()).isEmpty();
+
+        deploy("oversized", "skip");
         awaitEvents(0, LongStream.rangeClosed(1, number));
         assertThat(deadLetters())
                 .hasSize(6)
@@ -192,6 +202,34 @@ class KafkaSourceTest extends KafkaFixture {
                 "sasl.jaas.config",
                 "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"reader\" password=\"%s\";"
                         .formatted(password));
+    }
+
+    @Test
+    void aPasswordThatIsMendedInItsFileIsReadAgain() throws Exception {
+        broker.createTopic(topic, 1);
+        send(0, 1, 3);
+        Path file = Files.writeString(folder.resolve(topic + ".properties"), "password=" + Broker.PASSWORD);
+        String[] settings = {
+            "bootstrap.servers", broker.securedAddress(),
+            "security.protocol", "SASL_PLAINTEXT",
+            "sasl.mechanism", "PLAIN",
+            "config.providers", "file",
+            "config.providers.file.class", FileConfigProvider.class.getName(),
+            "sasl.jaas.config", PlainLoginModule.class.getName() + " required username=reader password=\"${file:" + file + ":password}\";"
+        };
+        deploy(settings);
+        awaitEvents(0, LongStream.rangeClosed(1, 3));
+
+        // A resume makes new clients, as a node's start does.
+        Run.on(cluster, "job", "pause", "main").json();
+        Files.writeString(file, "password=outdated");
+        Run.on(cluster, "job", "resume", "main").json();
+        awaitProblem("Authentication failed");
+
+        Files.writeString(file, "password=" + Broker.PASSWORD);
+        send(0, 4, 6);
+        awaitEvents(0, LongStream.rangeClosed(1, 6));
+        awaitStale(false);
     }
 
     @Test
