@@ -84,6 +84,12 @@ public final class ResendCommand extends OneJobCommand {
                     "Also send letters that may undo something newer, such as a table's changes, which then come after the row's later changes.")
     private boolean outOfOrder;
 
+    @Option(
+            names = "--topic-lacks-them",
+            description =
+                    "With --stage '(sink)': you have checked that the sink's topic lacks the records of all those letters.")
+    private boolean topicLacksThem;
+
     private final Map<String, Optional<RecordDecoder>> decoders = new HashMap<>();
 
     private long resent;
@@ -112,7 +118,7 @@ public final class ResendCommand extends OneJobCommand {
         first.letters.forEach(letter -> keys.add(letter.identity()));
         if (SinkState.STAGE.equals(stage))
             SinkResends.run(
-                    client, first.letters.stream().map(DeadLetter::source).collect(Collectors.toSet()));
+                    client, first.letters.stream().map(DeadLetter::source).collect(Collectors.toSet()), topicLacksThem);
         // A record that fails again makes a new letter, which is left for the next run.
         Pending left = first;
         for (boolean done = keys.isEmpty(); !done; ) {
@@ -244,7 +250,7 @@ public final class ResendCommand extends OneJobCommand {
         if (letter.taker().isEmpty())
             return "they hold no event, and only report something, such as a failed update or a gap in a Kafka topic. Delete each with: update dead_letters KEY --delete";
         if (letter.stage().equals(SinkState.STAGE))
-            return "they are records of an output, which Kafka refused. Once the output's sink can write them to the topic that refused them, send them with --stage '(sink)', or delete them";
+            return "they are records of an output, which Kafka refused. Raise Kafka's limit, and send them with --stage '(sink)'. If they still stay, they may be from a backup or for another topic, so the sink's topic may have their records: delete the letters whose records it has, and add --topic-lacks-them";
         if (letter.undecoded() && decoder(client, letter).isEmpty())
             return "source '" + letter.taker() + "' reads no Kafka topic now, so they cannot be decoded";
         Optional<String> doubt = outOfOrder

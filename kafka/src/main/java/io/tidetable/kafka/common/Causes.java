@@ -27,7 +27,9 @@ final class Causes {
             return "no broker answers at " + passedOn.get(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG)
                     + ", or a partition has no leader";
         // The message of an error is often only the name of a class or a file.
-        String text = root instanceof Error ? root.toString() : Objects.requireNonNullElse(root.getMessage(), root.toString());
+        String text = root instanceof Error
+                ? root.toString()
+                : Objects.requireNonNullElse(root.getMessage(), root.toString());
         Map<String, ConfigDef.ConfigKey> known =
                 new HashMap<>(ConsumerConfig.configDef().configKeys());
         known.putAll(ProducerConfig.configDef().configKeys());

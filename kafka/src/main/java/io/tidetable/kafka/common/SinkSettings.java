@@ -25,7 +25,8 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
  * @param skip the place of a record that is given up if the brokers refuse it, or empty
  * @param budget the size of the records that are kept past their time, from which events are pushed back on, or empty
  */
-public record SinkSettings(String output, String topic, String start, String skip, String budget, Map<String, String> passedOn) {
+public record SinkSettings(
+        String output, String topic, String start, String skip, String budget, Map<String, String> passedOn) {
     static final String PREFIX = SinkState.PARAMETER_PREFIX;
 
     private static final String TOPIC = "topic";
@@ -72,7 +73,8 @@ public record SinkSettings(String output, String topic, String start, String ski
         require(!topic.isEmpty(), "topic is missing");
         require(SourceSettings.TOPIC.matcher(topic).matches(), "'" + topic + "' is not a topic's name");
         require(
-                start.isEmpty() || start.matches("(oldest|now|[0-9]{1,18})(\\+repeat|\\+missed){0,2}@[0-9a-f]+\\.[0-9]+"),
+                start.isEmpty()
+                        || start.matches("(oldest|now|[0-9]{1,18})(\\+repeat|\\+missed){0,2}@[0-9a-f]+\\.[0-9]+"),
                 "start is oldest, now or an epoch, followed by the @ID that status gives while the sink waits for one");
         require(
                 skip.isEmpty() || skip.matches("[0-9a-f]+s[0-9]+n[0-9]+"),

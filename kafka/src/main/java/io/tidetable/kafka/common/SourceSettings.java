@@ -63,7 +63,16 @@ public record SourceSettings(
     public static final String BACKFILL = "backfill";
     public static final String MISSING = "missing";
     private static final List<String> OWN = List.of(
-            "topic", START, BACKFILL, Leniency.EXPIRED, Leniency.OVERSIZED, Leniency.UNVERIFIED, "readers", MISSING, RecordFormat.ENVELOPE, RegistrySettings.FORMAT);
+            "topic",
+            START,
+            BACKFILL,
+            Leniency.EXPIRED,
+            Leniency.OVERSIZED,
+            Leniency.UNVERIFIED,
+            "readers",
+            MISSING,
+            RecordFormat.ENVELOPE,
+            RegistrySettings.FORMAT);
 
     /** Each has connections and threads of its own on every node. */
     private static final int MAX_TOPICS = 32;

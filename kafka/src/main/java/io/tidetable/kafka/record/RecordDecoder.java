@@ -1,8 +1,8 @@
 package io.tidetable.kafka.record;
 
-import io.tidetable.kafka.common.Leniency;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
+import io.tidetable.kafka.common.Leniency;
 import io.tidetable.kafka.common.RecordFormat;
 import io.tidetable.kafka.common.RecordPart;
 import io.tidetable.kafka.common.RecordShape;

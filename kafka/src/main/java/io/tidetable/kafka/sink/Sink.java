@@ -1,6 +1,5 @@
 package io.tidetable.kafka.sink;
 
-import java.util.function.Supplier;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.RefusedException;
@@ -11,6 +10,7 @@ import io.tidetable.kafka.common.SinkSettings;
 import io.tidetable.wire.view.Problem;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -89,7 +89,8 @@ final class Sink implements AutoCloseable {
         try {
             while (!closed) {
                 try (var writer = new SinkWriter(settings, streams, brokers)) {
-                    var pump = new SinkPump(writer.transactions(), writer.start(), pages, pageSize, backlog, writer.letters());
+                    var pump = new SinkPump(
+                            writer.transactions(), writer.start(), pages, pageSize, backlog, writer.letters());
                     write(pump, new SinkResends(cluster, settings.output()), writer::topicId);
                 } catch (RuntimeException | Error e) {
                     pageSize.onFailed();

@@ -132,8 +132,8 @@ final class SinkPump {
     private void skipOrWait(OutputPage alone, SinkTransactions.Refusal refusal) {
         SinkSettings settings = transactions.settings();
         RecordPlace place = RecordPlace.of(alone).getFirst();
-        String record =
-                "record %s of epoch %s".formatted(place, alone.records().getFirst().epoch());
+        String record = "record %s of epoch %s"
+                .formatted(place, alone.records().getFirst().epoch());
         if (!settings.skip().equals(place.toString())) {
             // Each try is aborted, and the topic's log would keep all that was sent behind the record.
             pageSize.onFailed();

@@ -1,19 +1,18 @@
 package io.tidetable.kafka.sink;
 
-import io.tidetable.client.Update;
-import io.tidetable.kafka.common.StreamStates;
-import io.tidetable.wire.batch.StreamState;
-import java.util.function.Supplier;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Row;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.Update;
 import io.tidetable.core.spi.input.Sources;
+import io.tidetable.kafka.common.StreamStates;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.catalog.SinkState;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -24,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /**
  * Has a sink write the records of its stored dead letters. The request is a stream's offset, which is odd until the sink has tried

@@ -74,10 +74,14 @@ record SinkStart(
         String text = gaps.map(progress ->
                         ("the sink that was backed up %s records without writing them, and this sink would go on behind those."
                                         + " They may be among that cluster's dead letters, or in the backup. ")
-                                .formatted(progress.missedMore() ? "may have passed" : "has passed " + progress.missedRecords()))
+                                .formatted(
+                                        progress.missedMore()
+                                                ? "may have passed"
+                                                : "has passed " + progress.missedRecords()))
                 .orElse("");
         if (repeats)
-            text += (text.isEmpty() ? "" : "Also, ") + "the cluster that was backed up, or another restore of it, wrote records to it after the backup, and this cluster"
+            text += (text.isEmpty() ? "" : "Also, ")
+                    + "the cluster that was backed up, or another restore of it, wrote records to it after the backup, and this cluster"
                     + " makes those again when it gets the same input. To go on, name a new topic, or accept that they come twice";
         else text += "To go on, accept that the topic lacks them";
         return "%s: deploy with %s=oldest%s%s%s"

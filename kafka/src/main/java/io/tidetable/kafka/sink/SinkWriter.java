@@ -1,7 +1,5 @@
 package io.tidetable.kafka.sink;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.tidetable.client.Tidetable;
 import io.tidetable.kafka.common.KnownBrokers;
 import io.tidetable.kafka.common.Objections;
@@ -9,7 +7,9 @@ import io.tidetable.kafka.common.SinkSettings;
 import io.tidetable.kafka.survey.TopicView;
 import io.tidetable.wire.catalog.Predecessor;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;

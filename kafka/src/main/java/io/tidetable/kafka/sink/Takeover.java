@@ -103,9 +103,10 @@ record Takeover(SinkSettings settings, Inheritance inheritance) {
     @SuppressWarnings("serial")
     private static final class LacksRights extends IllegalStateException {
         LacksRights(String id) {
-            super("the sink of the cluster that was backed up, or of another restore, may still write to it, and cannot be stopped."
-                    + " To go on, give the account the rights to read the group " + id
-                    + " and to write the transactional id of that name, or name a new topic");
+            super(
+                    "the sink of the cluster that was backed up, or of another restore, may still write to it, and cannot be stopped."
+                            + " To go on, give the account the rights to read the group " + id
+                            + " and to write the transactional id of that name, or name a new topic");
         }
     }
 }

@@ -51,7 +51,9 @@ final class Assignment implements AutoCloseable {
                 progress,
                 cluster,
                 () -> committed(task, topic, partition.partition()),
-                new LogCheck(tail -> Brokers.compare(settings.through(brokers), partition, tail), settings.leniency().readsUnverified()),
+                new LogCheck(
+                        tail -> Brokers.compare(settings.through(brokers), partition, tail),
+                        settings.leniency().readsUnverified()),
                 new FieldWatch(settings),
                 options.withStream(topic.stream(partition.partition()), 0),
                 task.inEventTime())));

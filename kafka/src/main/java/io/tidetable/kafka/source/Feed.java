@@ -299,7 +299,8 @@ final class Feed implements AutoCloseable {
                     trouble = null;
                 } catch (ExecutionException | RuntimeException e) {
                     report("cannot follow topic " + settings.topic(), e);
-                    // A client keeps the credentials that it was made with, and would wait for minutes on a dead connection.
+                    // A client keeps the credentials that it was made with, and would wait for minutes on a dead
+                    // connection.
                     probes.dropClients();
                 }
                 if (startIsOpen) startIsOpen = task.startIsOpen();

@@ -1,10 +1,10 @@
 package io.tidetable.kafka.source;
 
-import io.tidetable.kafka.record.OversizedRecord;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
+import io.tidetable.kafka.record.OversizedRecord;
 import io.tidetable.kafka.record.RecordDecoder;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -183,7 +183,8 @@ final class PartitionStream {
 
     private void stopAfter(List<ConsumerRecord<ByteBuffer, ByteBuffer>> added, String why, RecordDecoder events)
             throws InterruptedException {
-        if (!added.isEmpty()) onDecoded(added, added.getLast().offset() + 1, added.getLast().leaderEpoch());
+        if (!added.isEmpty())
+            onDecoded(added, added.getLast().offset() + 1, added.getLast().leaderEpoch());
         if (flush(events)) stopAlone(why, RETRY_HOPELESS);
     }
 

@@ -1,9 +1,9 @@
 package io.tidetable.kafka.source;
 
-import java.util.function.Supplier;
 import io.tidetable.kafka.common.Topic;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.ClusterResource;

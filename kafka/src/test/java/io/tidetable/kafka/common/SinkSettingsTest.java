@@ -41,7 +41,7 @@ class SinkSettingsTest {
     void refusesWhatCouldNotWriteEachRecordOnce() {
         assertRefused(parameters("bams"), "no such output; it has [bans]");
         assertRefused(parameters("bans", "topic", ""), "topic is missing");
-        assertRefused(parameters("bans", "topics", "t"), "neither topic, start, budget nor a Kafka setting");
+        assertRefused(parameters("bans", "topics", "t"), "neither topic, start, skip, budget nor a Kafka setting");
         assertRefused(parameters("bans", "budget", "lots"), "budget is a size");
         assertRefused(parameters("bans", "start", "oldest"), "the @ID that status gives");
         assertRefused(parameters("bans", "acks", "1"), "acks cannot be set");

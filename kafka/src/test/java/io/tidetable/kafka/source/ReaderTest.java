@@ -51,7 +51,13 @@ class ReaderTest {
                     false);
             var events = new RecordDecoder(settings.format(), new FieldCensus(settings.format()));
             var reader = new Reader(
-                    settings, new KnownBrokers(), new Topic("clicks", "id", 1), List.of(stream), events, 1 << 20, () -> {});
+                    settings,
+                    new KnownBrokers(),
+                    new Topic("clicks", "id", 1),
+                    List.of(stream),
+                    events,
+                    1 << 20,
+                    () -> {});
             Thread thread = Thread.ofPlatform().start(reader);
             try {
                 assertThat(tries.await(30, TimeUnit.SECONDS)).isTrue();

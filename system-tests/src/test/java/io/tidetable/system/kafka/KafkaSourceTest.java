@@ -1,9 +1,5 @@
 package io.tidetable.system.kafka;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
-import org.apache.kafka.common.config.provider.FileConfigProvider;
-import org.apache.kafka.common.security.plain.PlainLoginModule;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +10,8 @@ import io.tidetable.wire.JobSpec;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -23,8 +21,10 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.provider.FileConfigProvider;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.junit.jupiter.api.Test;
 
 class KafkaSourceTest extends KafkaFixture {
@@ -210,12 +210,18 @@ class KafkaSourceTest extends KafkaFixture {
         send(0, 1, 3);
         Path file = Files.writeString(folder.resolve(topic + ".properties"), "password=" + Broker.PASSWORD);
         String[] settings = {
-            "bootstrap.servers", broker.securedAddress(),
-            "security.protocol", "SASL_PLAINTEXT",
-            "sasl.mechanism", "PLAIN",
-            "config.providers", "file",
-            "config.providers.file.class", FileConfigProvider.class.getName(),
-            "sasl.jaas.config", PlainLoginModule.class.getName() + " required username=reader password=\"${file:" + file + ":password}\";"
+            "bootstrap.servers",
+            broker.securedAddress(),
+            "security.protocol",
+            "SASL_PLAINTEXT",
+            "sasl.mechanism",
+            "PLAIN",
+            "config.providers",
+            "file",
+            "config.providers.file.class",
+            FileConfigProvider.class.getName(),
+            "sasl.jaas.config",
+            PlainLoginModule.class.getName() + " required username=reader password=\"${file:" + file + ":password}\";"
         };
         deploy(settings);
         awaitEvents(0, LongStream.rangeClosed(1, 3));

@@ -1,8 +1,5 @@
 package io.tidetable.system.kafka;
 
-import io.tidetable.wire.Catalog;
-import io.tidetable.wire.catalog.SinkState;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.client.EventBatch;
@@ -13,7 +10,9 @@ import io.tidetable.client.OutputRecord;
 import io.tidetable.client.Tidetable;
 import io.tidetable.system.support.Run;
 import io.tidetable.tools.cluster.LocalCluster;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.catalog.SinkState;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -138,7 +138,17 @@ class RestoredSinkTest extends KafkaFixture {
                 Tidetable heir = second.connect()) {
             try (LocalCluster first = start("running");
                     Tidetable old = first.connect()) {
-                deploy(old, Map.of("output_seconds", "600", SINK + "topic", topic, SINK + "bootstrap.servers", broker.address(), SINK + "max.request.size", "300"));
+                deploy(
+                        old,
+                        Map.of(
+                                "output_seconds",
+                                "600",
+                                SINK + "topic",
+                                topic,
+                                SINK + "bootstrap.servers",
+                                broker.address(),
+                                SINK + "max.request.size",
+                                "300"));
                 send(old, 0, 99);
                 send(old, 99, 100, "x".repeat(200));
                 Run.on(first, "backup", backup).json();
@@ -170,7 +180,11 @@ class RestoredSinkTest extends KafkaFixture {
         deploy(client, Map.of(SINK + "start", "oldest" + id));
         awaitProblem(client, "start=oldest+missed" + id);
         deploy(client, Map.of(SINK + "start", "oldest+missed" + id));
-        soon().until(() -> SinkState.of(Futures.await(client.stream(Catalog.LETTER_SOURCE, SinkState.stream("activity"))).state()).startsUsed() == 1);
+        soon().until(() ->
+                SinkState.of(Futures.await(client.stream(Catalog.LETTER_SOURCE, SinkState.stream("activity")))
+                                        .state())
+                                .startsUsed()
+                        == 1);
     }
 
     /** What a follower gets from the very first record on, without the epochs. */
@@ -206,7 +220,8 @@ class RestoredSinkTest extends KafkaFixture {
     private static void send(Tidetable client, long from, long to, String video) {
         var batch = new EventBatch(client.source("events"));
         for (long number = from; number < to; number++) {
-            Map<String, Object> event = Map.of("viewer", "v" + number % 50, "video", video, "type", "view", "ts", number);
+            Map<String, Object> event =
+                    Map.of("viewer", "v" + number % 50, "video", video, "type", "view", "ts", number);
             event.forEach((field, value) -> batch.set(batch.source().field(field), value));
             batch.endEvent();
         }

@@ -1,8 +1,5 @@
 package io.tidetable.system.kafka;
 
-import io.tidetable.wire.batch.BatchKind;
-import io.tidetable.wire.frame.Rejected;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,13 +13,16 @@ import io.tidetable.system.support.Run;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Outputs;
+import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.catalog.SinkState;
+import io.tidetable.wire.frame.Rejected;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A sink that cannot write for longer than its output's time, which is two seconds. */
@@ -94,8 +94,9 @@ class SinkOutageTest extends KafkaFixture {
         Run.on(cluster, "job", "deploy", "--param", advice.substring(advice.indexOf(SINK + "skip=")))
                 .json();
 
-        assertThat(broker.consume(topic, 2)).hasSize(2).noneMatch(record -> record.value()
-                .contains(video));
+        assertThat(broker.consume(topic, 2))
+                .hasSize(2)
+                .noneMatch(record -> record.value().contains(video));
         soon().until(() -> client.erasure(erasure).gone());
         assertThat(deadLetters()).isEmpty();
     }
