@@ -24,8 +24,6 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One producer's turn at writing an output to its topic. A new writer first fences all earlier ones, which ends their
@@ -33,7 +31,6 @@ import org.slf4j.LoggerFactory;
  * So it goes on exactly where the topic ends, and after any failure the thing to do is to make a new writer.
  */
 final class SinkWriter implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(SinkWriter.class);
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private final SinkSettings settings;

@@ -40,6 +40,31 @@ class LostLogTest extends KafkaFixture {
                 .containsExactlyInAnyOrder("offsets 5 to 14", "offsets 5 to 29");
     }
 
+    /** A reader that no longer sees aborted records finds none of the last that it read, as after a compaction or some restores. */
+    @Test
+    void aLogThatHasNoneOfTheLastRecordsWaitsForTheOperator() throws Exception {
+        broker.createTopic(topic, 1);
+        try (var aborting = broker.producer(Map.of("transactional.id", topic))) {
+            aborting.initTransactions();
+            aborting.beginTransaction();
+            aborting.send(event(0, 1)).get();
+            aborting.abortTransaction();
+        }
+        deploy("isolation.level", "read_uncommitted");
+        awaitEvents(0, LongStream.of(1));
+        stopReading();
+        client.session().sync();
+        send(0, 2, 3);
+
+        deploy();
+        awaitProblem("kafka.events.unverified=read");
+        awaitStale(true);
+        awaitEvents(0, LongStream.of(1));
+
+        deploy("unverified", "read");
+        awaitEvents(0, LongStream.rangeClosed(1, 3));
+    }
+
     private void crashBroker(long keptBytes) throws Exception {
         whileBrokerIsDown(() -> {
             try (var segment = FileChannel.open(broker.firstSegment(topic, 0), StandardOpenOption.WRITE)) {

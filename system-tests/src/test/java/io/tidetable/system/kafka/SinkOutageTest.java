@@ -129,8 +129,8 @@ class SinkOutageTest extends KafkaFixture {
     }
 
     private static int resend(String... flags) {
-        String[] words = Stream.concat(Stream.of("dead-letters", "resend"), Stream.of(flags))
-                .toArray(String[]::new);
+        Object[] words = Stream.concat(Stream.of("dead-letters", "resend"), Stream.of(flags))
+                .toArray();
         return Run.on(cluster, words).json().get("resent").asInt();
     }
 
