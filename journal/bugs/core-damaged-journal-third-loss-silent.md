@@ -12,4 +12,4 @@ Found by a model testing the core.
 
 **Cost:** four bytes a record. If all three journals of a trio are damaged, its partitions wait even where only committed updates were hit.
 
-**Still open:** damage to the last group that was synced, a journal that is cut short, and an old disk. Each leaves just what a crash a moment earlier would have left, so that disk alone cannot tell. It matters only as a trio's third loss, and only for updates that no epoch has committed. A second sync before each acknowledgement would cover the first case alone. `JournalTest.expectedToFailNorDoesOneThatLacksItsLastSyncedRecord` shows it.
+**[Beyond two failures](../cases-that-no-program-can-tell.md):** damage to the last group that was synced, a journal that is cut short, and an old disk. Each leaves just what a crash a moment earlier would have left, so that disk alone cannot tell. It matters only as a trio's third loss, and only for updates that no epoch has committed. A second sync before each acknowledgement would cover the first case alone. `JournalTest.oneWhoseLastRecordIsDamagedKeepsThoseBeforeIt` shows it.

@@ -1,6 +1,6 @@
 # Unmarked reads lack events that no member knows of
 
-Counted by the outside check, which gives these reads no verdict. It is open.
+Counted by the outside check, which gives these reads no verdict. It is [no bug, but part of the definition of freshness](../cases-that-no-program-can-tell.md).
 
 **How it shows.** In timetable A on 0.8.0, 1,887 of 68,365 unmarked reads lacked an event that had been sent over two intervals before, by up to 4.8 s. None of those events had been acknowledged.
 
@@ -16,4 +16,4 @@ Events in a paused Java producer wait in the same way.
 
 **Why it stays.** No member knows of such events. To cover them, all reads would have to be stale whenever any node or producer is away, and plain Redis reads would be refused for as long.
 
-**Test.** `LostProducersTest.expectedToFailReadsAreStaleWhileEventsMayWaitInAPausedProducer`.
+**Test.** `LostProducersTest.aProducerThatPausesWhileLevelMakesNoReadStale`.

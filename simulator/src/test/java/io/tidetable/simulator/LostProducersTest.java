@@ -3,7 +3,6 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.ToController;
@@ -38,16 +37,16 @@ class LostProducersTest extends Script {
         assertThat(stale()).isFalse();
     }
 
+    /** P6 counts an event only from when a member knows of it. */
     @Test
-    void expectedToFailReadsAreStaleWhileEventsMayWaitInAPausedProducer() {
+    void aProducerThatPausesWhileLevelMakesNoReadStale() {
         turnTo(victim(false));
         run(2 * SECOND);
 
         contact = null;
         run(2 * SECOND);
 
-        boolean stale = stale();
-        assertThatThrownBy(() -> assertThat(stale).isTrue()).isInstanceOf(AssertionError.class);
+        assertThat(stale()).isFalse();
     }
 
     @ParameterizedTest

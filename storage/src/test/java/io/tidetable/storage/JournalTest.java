@@ -122,9 +122,9 @@ class JournalTest {
         }
     }
 
-    /** The right answer is no records, but a write that a power cut tore looks the same. */
+    /** A write that a power cut tore looks the same, and must not cost the records before it. P1 counts this disk as lost. */
     @Test
-    void expectedToFailNorDoesOneThatLacksItsLastSyncedRecord() throws IOException {
+    void oneWhoseLastRecordIsDamagedKeepsThoseBeforeIt() throws IOException {
         assertThat(withFlippedRecord(9).storage.journal().recover()).hasSize(9);
     }
 
