@@ -38,7 +38,7 @@ class OutputRecordsTest {
     void aRestoredRecordLacksTheFieldsThatItsJobHadDropped() {
         var lapse = new Lapse("bans", List.of("banned"), 10, 20, 9000, 19_000);
         Catalog backup = OutputFields.undated(new Catalog(3, List.of(), List.of(LOG))
-                .declaring(draft -> draft.feeds = new Feeds(List.of(), List.of(), List.of(lapse), List.of())));
+                .declaring(draft -> draft.feeds = Feeds.NONE.withLapses(List.of(lapse))));
         Schema restored = BANS.with(Schema.Dropped.in(backup, LOG));
         assertThat(List.of(9000L, 10_000L, 19_000L, 20_000L))
                 .flatMap(time -> OutputRecord.of(

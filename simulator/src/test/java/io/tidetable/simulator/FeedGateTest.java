@@ -257,23 +257,81 @@ class FeedGateTest extends Script {
         assertThat(update("notes", "ann")).isInstanceOf(Reply.Saved.class);
     }
 
-    /** Shows an open bug: only the new job can apply the update, and nothing keeps its change until the copy has loaded. */
     @Test
-    void expectedToFailNorDoesItsChangeBecomeADeadLetterIfTheRunningJobHangs() {
+    void aDeployOverAHungJobIsRefusedIfItAddsACopyAndGetsInAfterOneThatDoesNot() {
+        hangWithASavedUpdate();
+
+        assertThat(slowAnswer(deploy(WITH_STAFF)))
+                .isInstanceOfSatisfying(
+                        Reply.Refused.class,
+                        refused -> assertThat(refused.message()).endsWith("--drop updates:notes --drop updates:scores"));
+        long epoch = state.committed();
+        ask(leader(), deploy(1));
+        within(60, () -> state.committed() > epoch);
+        world.timeline.runFor(10 * Timeline.SECOND);
+        assertThat(slowAnswer(deploy(WITH_STAFF))).isInstanceOf(Reply.Done.class);
+
+        assertThat(has("missed", "stranger")).as("the change was looked up").isTrue();
+        assertThat(status().counters().deadLetters()).isZero();
+    }
+
+    @Test
+    void thatDeployGetsInAtOnceIfItsDeadLettersAreAccepted() {
+        hangWithASavedUpdate();
+        long epoch = state.committed();
+
+        var accepting = Deployment.of(LedgerJob.version(WITH_STAFF)).dropping(List.of(Duty.parse("updates:notes"), Duty.parse("updates:scores")));
+        ask(leader(), new AdminRequest.Deploy(0, accepting));
+        within(60, () -> state.committed() > epoch);
+        world.timeline.runFor(2 * Timeline.SECOND);
+
+        assertThat(has("notes", "stranger")).isTrue();
+        assertThat(has("missed", "stranger")).isFalse();
+        assertThat(status().counters().deadLetters()).isOne();
+    }
+
+    private void hangWithASavedUpdate() {
         load();
         answer(leader(), deploy(LedgerJob.HANGING_VERSION));
         world.timeline.runFor(Timeline.SECOND);
-        assertThat(update("notes", "ann")).isInstanceOf(Reply.Saved.class);
-        long epoch = state.committed();
+        assertThat(update("notes", "stranger")).isInstanceOf(Reply.Saved.class);
+    }
 
-        ask(leader(), deploy(WITH_STAFF));
-        within(60, () -> state.committed() > epoch);
-        feed("feed:staff", true, "bob", 1);
+    private Reply slowAnswer(AdminRequest.Deploy deploy) {
+        List<Reply> replies = ask(leader(), deploy);
+        within(60, () -> !replies.isEmpty());
+        return replies.getFirst();
+    }
+
+    @Test
+    void aResumedFollowerWaitsUntilItsCopiesHaveCaughtUp() {
+        load();
+        feed(PLAYS, true, "ann", 2);
+        assertThat(answer(leader(), new AdminRequest.Pause(0, true))).isInstanceOf(Reply.Done.class);
+        update("checks", "eve");
+        Request.Produce ofOldSender = batch(MEMBERS, true, "bob", 1);
+        assertThat(answer(leader(), new AdminRequest.Pause(0, false))).isInstanceOf(Reply.Done.class);
+
+        assertThat(answer(follower(), ofOldSender)).isInstanceOf(Reply.Committed.class);
+        List<Reply> play = produce(follower(), batch(PLAYS, true, "eve", 2));
+        world.timeline.runFor(2 * Timeline.SECOND);
+        assertThat(((Reply.Row) read(key("missed", "eve"), state.committed())).stale()).isTrue();
+        feed(MEMBERS, true, "eve", 1);
+        feed(BANS, true, "eve", 1);
+        within(10, () -> !play.isEmpty());
         world.timeline.runFor(2 * Timeline.SECOND);
 
-        assertThat(has("notes", "ann")).isTrue();
-        boolean lookedUp = has("missed", "ann");
-        assertThatThrownBy(() -> assertThat(lookedUp).isTrue()).isInstanceOf(AssertionError.class);
+        assertThat(play.getFirst()).isInstanceOf(Reply.Committed.class);
+        assertThat(has("missed", "eve")).as("the play and the timer found the new row").isFalse();
+    }
+
+    @Test
+    void aPausedFollowerTakesNoRecordsOfAFeed() {
+        load();
+        feed(PLAYS, true, "ann", 2);
+        answer(leader(), new AdminRequest.Pause(0, true));
+
+        assertThat(answer(follower(), batch(PLAYS, true, "eve", 2))).isInstanceOf(Reply.Refused.class);
     }
 
     /** Shows an open bug: a copy's deletes are events of its feed, and a full job takes no events. */
@@ -364,7 +422,8 @@ class FeedGateTest extends Script {
     }
 
     private Request.Produce batch(String source, boolean whole, byte[] event) {
-        return batch(source, new FeedPosition(originOf(source), "", whole), event);
+        var position = new FeedPosition(originOf(source), "", whole);
+        return batch(source, source.equals(PLAYS) ? position : position.level(state.job().catalog().feeds()), event);
     }
 
     private FeedPosition.Origin originOf(String source) {

@@ -26,7 +26,9 @@ public record Duty(Kind kind, String name) {
         /** What a dropped copy has reported as changes, which a new copy of its name cannot know. No catalog lists it. */
         COPY(
                 false,
-                "the dropped copy '%s' would report all rows as new, so tables that the job has derived from its changes would count them twice");
+                "the dropped copy '%s' would report all rows as new, so tables that the job has derived from its changes would count them twice"),
+        /** The changes of a table's saved updates, which a job that hangs has not applied. No catalog lists it. */
+        UPDATES(false, "the changes of saved updates of '%s' would become dead letters if they could look up a copy");
 
         private final boolean onlyWithBacklog;
         private final String loss;

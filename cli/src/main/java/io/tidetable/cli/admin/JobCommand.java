@@ -209,7 +209,7 @@ public final class JobCommand {
                 converter = DutyConverter.class,
                 description =
                         "Accept that the new job lacks this: writers:TABLE, timer:TABLE.FIELD, changes:TABLE,"
-                                + " stage:TABLE.STAGE, sink:OUTPUT, feed:OUTPUT, rows:TABLE or copy:TABLE. A refused deploy lists the ones that it needs.")
+                                + " stage:TABLE.STAGE, sink:OUTPUT, feed:OUTPUT, rows:TABLE, copy:TABLE or updates:TABLE. A refused deploy lists the ones that it needs.")
         private Set<Duty> droppedDuties = new LinkedHashSet<>();
 
         @Option(

@@ -9,10 +9,10 @@ import io.tidetable.tools.backup.BackupData;
 import io.tidetable.tools.backup.BackupManifest;
 import io.tidetable.tools.backup.BackupSinks;
 import io.tidetable.tools.backup.BackupStreams;
+import io.tidetable.tools.backup.FollowersAhead;
 import io.tidetable.tools.backup.JobBackup;
 import io.tidetable.tools.backup.PartData;
 import io.tidetable.tools.backup.RestoreTarget;
-import io.tidetable.tools.backup.RestoredCopies;
 import io.tidetable.tools.backup.UnfedRecords;
 import io.tidetable.tools.backup.upgrade.ReleasedData;
 import io.tidetable.wire.Catalog;
@@ -24,11 +24,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -60,15 +60,20 @@ public final class RestoreCommand extends DataCommand {
     @Option(
             names = "--job",
             paramLabel = "NAME",
-            description = "Restore only this job, which must be new or empty. The others may be in use.")
-    private @Nullable String onlyJob;
+            description = "Restore only this job, which must be new or empty. The others may be in use. Repeat it for several jobs.")
+    private List<String> onlyJobs = new ArrayList<>();
+
+    @Option(
+            names = "--accept-repeats",
+            paramLabel = "FOLLOWER",
+            description = "Restore although this job has had records from after the backup, and may get them again.")
+    private List<String> repeatsAccepted = new ArrayList<>();
 
     @Override
     public void run(Tidetable client) throws IOException {
         address = address.resolved();
         List<JobBackup> all = address.read();
-        JobBackup top = JobBackup.named(onlyJob == null ? JobDirectory.MAIN : onlyJob, all);
-        List<JobBackup> backups = onlyJob == null ? all : List.of(top);
+        List<JobBackup> backups = chosenOf(all);
         List<JobBackup> left =
                 backups.stream().filter(backup -> !hasFinished(client, backup)).toList();
         // Jobs that an interrupted run has let go may have changed since, and that must not keep the others from
@@ -82,6 +87,13 @@ public final class RestoreCommand extends DataCommand {
         ObjectNode json = summary.json();
         address.backup().ifPresent(name -> json.put("backup", name));
         report("restored " + summary.text() + "\nfrom " + all.getFirst().folder(), json);
+    }
+
+    private List<JobBackup> chosenOf(List<JobBackup> all) throws IOException {
+        List<JobBackup> chosen = new ArrayList<>();
+        for (String name : onlyJobs.isEmpty() ? List.of(JobDirectory.MAIN) : new LinkedHashSet<>(onlyJobs))
+            chosen.add(JobBackup.named(name, all));
+        return onlyJobs.isEmpty() ? all : chosen;
     }
 
     /** @param together those, and the jobs that an earlier run has finished */
@@ -103,6 +115,9 @@ public final class RestoreCommand extends DataCommand {
             for (JobBackup backup : backups)
                 if (exists(cluster, backup))
                     states.put(backup.name(), new RestoreTarget(cluster.job(backup.name()), backup.manifest()).state());
+            for (JobBackup backup : backups)
+                if (states.getOrDefault(backup.name(), RestoreTarget.State.EMPTY) == RestoreTarget.State.EMPTY)
+                    new FollowersAhead(cluster, backup).refuseUnless(together, repeatsAccepted);
             for (JobBackup backup : backups)
                 if (!exists(cluster, backup))
                     cluster.jobs()
@@ -128,8 +143,7 @@ public final class RestoreCommand extends DataCommand {
                         backups.get(i),
                         data.get(i)));
             }
-            dueFeeds(cluster, backups).forEach(UnfedRecords::announce);
-            new RestoredCopies(cluster, together).markAsLoading();
+            for (UnfedRecords unfed : dueFeeds(cluster, together)) unfed.announce();
             runAll(finishes);
         } finally {
             for (BackupData each : data) each.close();
@@ -167,13 +181,15 @@ public final class RestoreCommand extends DataCommand {
                 && new RestoreTarget(cluster.job(backup.name()), backup.manifest()).hasFinished();
     }
 
-    /** A job that is restored alone does not meet the upstream of its backup. */
-    private List<UnfedRecords> dueFeeds(Tidetable cluster, List<JobBackup> backups) throws IOException {
+    /** A job that is restored without its upstream does not meet the upstream of its backup. */
+    private static List<UnfedRecords> dueFeeds(Tidetable cluster, List<JobBackup> backups) throws IOException {
         List<UnfedRecords> due = new ArrayList<>();
-        for (JobBackup backup : onlyJob == null ? backups : List.<JobBackup>of()) {
+        List<String> outputs = new ArrayList<>();
+        for (JobBackup backup : backups) outputs.addAll(backup.outputs());
+        for (JobBackup backup : backups) {
             Tidetable job = cluster.job(backup.name());
             for (UnfedRecords unfed : UnfedRecords.of(job, job.map().catalog(), backup.folder()))
-                if (unfed.areDue(backup.manifest())) due.add(unfed);
+                if (outputs.contains(unfed.feed().output()) && unfed.areDue(backup.manifest())) due.add(unfed);
         }
         return due;
     }

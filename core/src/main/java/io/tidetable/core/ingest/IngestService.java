@@ -399,8 +399,9 @@ public final class IngestService {
     }
 
     private boolean isKeptOut(StreamId stream) {
-        // A paused job's feeds do not run, but a restore gives it the records that were on their way.
-        if (paused && !stream.isFeed() && !SinkState.isStream(stream.name())) return true;
+        // A new feed of a paused job may note where it starts, by a batch without records.
+        boolean starts = stream.isFeed() && state.stream(stream).state().isEmpty();
+        if (paused && !starts && !SinkState.isStream(stream.name())) return true;
         if (!gate.passes(stream)) return true;
         return !full.isEmpty() && !stream.freesMemory(state.job().catalog());
     }

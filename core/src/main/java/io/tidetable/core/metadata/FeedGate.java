@@ -1,8 +1,10 @@
 package io.tidetable.core.metadata;
 
+import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.spi.engine.CopyNews;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.batch.StreamState;
 import io.tidetable.wire.catalog.SinkState;
 import io.tidetable.wire.jobs.Feed;
@@ -15,8 +17,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Keeps a job from running on half of an upstream epoch, or on a copy that is still being loaded. While a feed has such a part,
- * the gate is closed: reads are stale, timers and watermarks stand still, and other input waits.
+ * Keeps a job from running on half of an upstream epoch, on a copy that is still being loaded, or on one that has yet to catch up
+ * after a pause or a restore. While a feed has such a part, the gate is closed: reads are stale, timers and watermarks stand still, and other input waits.
  *
  * <p>A copy whose changes the job does not take runs none of the job's code, so its feed always passes. The other feeds finish one
  * at a time, copies before outputs. No feed waits for one that waits itself.
@@ -34,7 +36,7 @@ public record FeedGate(List<StreamId> awaited, List<StreamId> silent, List<Strea
         List<Feed> feeds = catalog.feeds().followed();
         if (feeds.isEmpty() || state.job().spec().restoring().isPresent()) return OPEN;
         List<Feed> partial = feeds.stream()
-                .filter(feed -> !FeedPosition.isWhole(feed, positionOf(feed, catalog, state)))
+                .filter(feed -> FeedPosition.holdsGate(feed, positionOf(feed, catalog, state), catalog.feeds()))
                 .sorted(Comparator.comparing(feed -> !feed.fillsCopy()))
                 .toList();
         if (partial.isEmpty()) return OPEN;
@@ -49,8 +51,8 @@ public record FeedGate(List<StreamId> awaited, List<StreamId> silent, List<Strea
 
     /** For the next epoch. */
     public static CopyNews newsOf(ClusterState state) {
-        if (!of(state).lacksCopy()) return CopyNews.NONE;
         Catalog catalog = state.job().catalog();
+        if (!of(state).lacksCopy() || !loadsCopy(catalog, state)) return CopyNews.NONE;
         Map<Integer, List<Integer>> newFields = new HashMap<>();
         for (Feed feed : catalog.feeds().followed()) {
             Optional<FeedPosition> at = FeedPosition.of(positionOf(feed, catalog, state));
@@ -70,12 +72,29 @@ public record FeedGate(List<StreamId> awaited, List<StreamId> silent, List<Strea
 
     /** The tables whose changes might look up a copy that is not loaded, if a job with that catalog were deployed now. */
     public static List<Integer> tablesAtRisk(Catalog next, ClusterState state) {
-        boolean lacksCopy = next.feeds().followed().stream()
-                .anyMatch(feed -> feed.fillsCopy() && !FeedPosition.isWhole(feed, positionOf(feed, next, state)));
-        if (!lacksCopy) return List.of();
+        if (!loadsCopy(next, state)) return List.of();
         return next.watchedOwnTables().stream()
                 .filter(table -> table < state.job().catalog().tables().size())
                 .toList();
+    }
+
+    /** The catalog with which that deploy takes effect. One that ends a pause or a restore closes the gate until the copies have caught up. */
+    public static Catalog catalogOf(Decision.Deploy deploy, ClusterState state) {
+        Catalog next = deploy.catalog();
+        if (runsFeeds(state.job().spec())
+                || !runsFeeds(deploy.job())
+                || next.feeds().followed().stream().noneMatch(Feed::fillsCopy)) return next;
+        // A restored job counts its versions anew, but it has another id than the job that was backed up.
+        return next.declaring(draft -> draft.feeds = draft.feeds.resumed(state.cluster() + next.version()));
+    }
+
+    private static boolean runsFeeds(JobSpec job) {
+        return !job.paused() && job.restoring().isEmpty();
+    }
+
+    private static boolean loadsCopy(Catalog catalog, ClusterState state) {
+        return catalog.feeds().followed().stream()
+                .anyMatch(feed -> feed.fillsCopy() && !FeedPosition.isWhole(feed, positionOf(feed, catalog, state)));
     }
 
     /** Whether a batch with that position was packed before a deploy changed its feed's fields. It would give defaults for the new ones. */

@@ -6,6 +6,7 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.FeedPosition;
+import io.tidetable.wire.jobs.Feeds;
 import java.util.List;
 
 /**
@@ -15,8 +16,8 @@ import java.util.List;
 record CopyLoader(Feed feed, Tidetable upstream, Tidetable follower, FeedStream stream) {
     private static final int SCAN_THREADS = 4;
 
-    /** Returns where the upstream's changes go on. */
-    OutputCursor load(FeedPosition.Origin origin) {
+    /** Returns the position after the load. */
+    FeedPosition load(FeedPosition.Origin origin, Feeds ofFollower) {
         var loading = FeedPosition.loading(origin, stream.start());
         stream.closeGate(loading);
         try (Snapshot theirs = upstream.snapshot()) {
@@ -33,10 +34,11 @@ record CopyLoader(Feed feed, Tidetable upstream, Tidetable follower, FeedStream 
                 }
             });
             OutputCursor next = OutputCursor.fromEpoch(theirs.epoch() + 1);
-            stream.send(new FeedPosition(origin, next.toString(), true));
+            FeedPosition loaded = new FeedPosition(origin, next.toString(), true).level(ofFollower);
+            stream.send(loaded);
             // The epoch that ends a load reports no change of a new field, so the upstream's changes must come later.
             stream.awaitCommits();
-            return next;
+            return loaded;
         }
     }
 

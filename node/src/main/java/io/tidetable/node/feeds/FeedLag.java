@@ -9,11 +9,10 @@ import java.util.List;
 
 /** P6: what the follower may lack of a feed. A record counts from when its upstream epoch could be read. Any thread. */
 final class FeedLag {
-    private static final int KEPT_BATCHES = 8;
-
     private record Batch(long endOffset, long sinceNanos) {}
 
     private final int source;
+    private final long staleNanos;
     private final Deque<Batch> sent = new ArrayDeque<>();
 
     /** All that the upstream had committed by then has been sent, and the upstream was fresh. */
@@ -22,17 +21,25 @@ final class FeedLag {
     /** Nothing is known of the time before, so it starts as late as a read may be. */
     FeedLag(int source, Duration interval) {
         this.source = source;
-        coveredNanos = System.nanoTime() - 2 * interval.toNanos();
+        staleNanos = 2 * interval.toNanos();
+        coveredNanos = System.nanoTime() - staleNanos;
     }
 
     synchronized void covered(long nanos) {
         coveredNanos = nanos;
     }
 
-    /** More batches are kept than a {@link FeedStream} has under way. */
     synchronized void sent(long endOffset) {
         sent.add(new Batch(endOffset, coveredNanos));
-        if (sent.size() > KEPT_BATCHES) sent.remove();
+    }
+
+    /** The sender's own batches have committed up to that offset. */
+    synchronized void committed(long offset) {
+        sent.removeIf(batch -> batch.endOffset <= offset);
+    }
+
+    synchronized boolean isBehind() {
+        return System.nanoTime() - coveredNanos >= staleNanos;
     }
 
     /** The batches that were under way may never commit, and their offsets will mean other things. */

@@ -88,7 +88,7 @@ final class FeedPump implements AutoCloseable {
     private void run(ClientOptions ownJob, ClientOptions cluster) {
         while (!closed) {
             try {
-                pump(connect(ownJob), connect(cluster).jobOf(Outputs.PREFIX + feed.output()));
+                pump(connect(ownJob), connect(cluster));
             } catch (RuntimeException e) {
                 if (closed) return;
                 lag.interrupted();
@@ -101,8 +101,11 @@ final class FeedPump implements AutoCloseable {
         }
     }
 
-    private void pump(Tidetable follower, Tidetable upstream) {
+    private void pump(Tidetable follower, Tidetable cluster) {
         var stream = new FeedStream(follower, feed);
+        Tidetable upstream = feed.fillsCopy()
+                ? new CopyStart(feed, task.catalog, stream).upstreamIn(cluster)
+                : cluster.jobOf(Outputs.PREFIX + feed.output());
         if (!feed.fillsCopy() && stream.start().isEmpty()) {
             stream.send(FeedStart.note(upstream, feed));
             stream = new FeedStream(follower, feed);
@@ -110,30 +113,25 @@ final class FeedPump implements AutoCloseable {
         if (task.paused) {
             problem = Optional.empty();
             close();
-        } else resume(follower, upstream, stream);
+        } else follow(upstream, stream, start(follower, upstream, stream), new CopiesFirst(follower, upstream));
     }
 
-    private void resume(Tidetable follower, Tidetable upstream, FeedStream stream) {
+    private FeedPosition start(Tidetable follower, Tidetable upstream, FeedStream stream) {
         FeedPosition.Origin origin = originOf(upstream.map());
-        Optional<FeedPosition> start = stream.start()
+        Optional<FeedPosition> saved = stream.start()
                 .filter(at ->
                         origin.continues(at.origin(), feed) && !at.cursor().isEmpty());
-        Optional<OutputCursor> resumed = start.flatMap(at -> FeedStart.cursor(upstream, feed, at));
-        OutputCursor cursor = resumed.orElseGet(
-                () -> feed.fillsCopy() ? load(follower, upstream, stream, origin) : oldest(stream, upstream, origin));
-        lag.sent(stream.offset());
-        follow(
-                upstream,
-                stream,
-                new FeedPosition(
-                        origin,
-                        cursor.toString(),
-                        resumed.isEmpty() || start.orElseThrow().whole()));
-    }
-
-    private OutputCursor load(Tidetable follower, Tidetable upstream, FeedStream stream, FeedPosition.Origin origin) {
+        Optional<OutputCursor> cursor = saved.flatMap(at -> FeedStart.cursor(upstream, feed, at));
+        if (cursor.isPresent()) {
+            FeedPosition at = saved.orElseThrow();
+            // The sender that closed the gate may have ended before this step.
+            if (!at.whole()) stream.awaitUpdates();
+            return new FeedPosition(origin, cursor.get().toString(), at.whole(), at.restored());
+        }
+        if (!feed.fillsCopy())
+            return new FeedPosition(origin, oldest(stream, upstream, origin).toString(), true);
         problem = Optional.of("is loading a snapshot, and the job's other events and its timers wait meanwhile");
-        return new CopyLoader(feed, upstream, follower, stream).load(origin);
+        return new CopyLoader(feed, upstream, follower, stream).load(origin, task.catalog.feeds());
     }
 
     private OutputCursor oldest(FeedStream stream, Tidetable upstream, FeedPosition.Origin origin) {
@@ -166,16 +164,18 @@ final class FeedPump implements AutoCloseable {
         return session.get(Outputs.PREFIX + feed.output(), Outputs.RESTORED_KEY).row() != null;
     }
 
-    private void follow(Tidetable upstream, FeedStream stream, FeedPosition start) {
+    private void follow(Tidetable upstream, FeedStream stream, FeedPosition start, CopiesFirst copies) {
         var epochs = new WholeEpochs(OutputCursor.parse(start.cursor()), FeedStream::fills);
-
+        long levelEpoch = lacksLevel(start) ? upstream.session().sync() : 0;
         FeedPosition at = start;
         while (!closed) {
             stream.check();
+            lag.committed(stream.committedOffset());
             long askedNanos = System.nanoTime();
             OutputPage page = read(upstream, epochs.cursor(), PAGE_RECORDS);
             if (page.missed().isPresent() && !epochs.cursor().equals(OutputCursor.oldest()))
                 throw new Stuck("it has fallen behind for longer than its records are kept");
+            if (!feed.fillsCopy() && at.whole() && lag.isBehind()) copies.awaitFor(page);
             Reply.ClusterMap map = upstream.map();
             if (!originOf(map).equals(at.origin())) throw new Stuck("its job now publishes other fields");
             long unfinished = feed.fillsCopy() ? lastUnfinishedEpoch(upstream, page) : 0;
@@ -188,6 +188,10 @@ final class FeedPump implements AutoCloseable {
                     page.first(good),
                     new Repacker(feed, OutputFields.all(map.catalog(), feed.output()), stream.fields())::ofRecord);
             for (WholeEpochs.Cut cut : epochs.takeBatches()) at = send(cut, at, stream);
+            if (lacksLevel(at) && at.whole() && epochs.takenThrough() >= levelEpoch) {
+                at = at.level(task.catalog.feeds());
+                stream.send(at);
+            }
             if (good < page.records().size() || (page.backlog() == 0 && epochs.isEmpty()))
                 requireGiven(map.catalog(), stream);
             if (good < page.records().size()) {
@@ -209,6 +213,10 @@ final class FeedPump implements AutoCloseable {
             if (page.backlog() == 0 || page.records().isEmpty())
                 LockSupport.parkNanos(task.interval.toNanos() / POLLS_PER_INTERVAL);
         }
+    }
+
+    private boolean lacksLevel(FeedPosition at) {
+        return feed.fillsCopy() && !at.isLevel(feed, task.catalog.feeds());
     }
 
     /** See {@link Outputs#MARKED_SHARD}. */
@@ -250,8 +258,8 @@ final class FeedPump implements AutoCloseable {
     }
 
     private FeedPosition send(WholeEpochs.Cut cut, FeedPosition before, FeedStream stream) {
-        if (before.whole() && !cut.whole()) stream.closeGate(new FeedPosition(before.origin(), before.cursor(), false));
-        var reached = new FeedPosition(before.origin(), cut.cursor().toString(), cut.whole());
+        if (before.whole() && !cut.whole()) stream.closeGate(before.movedTo(before.cursor(), false));
+        FeedPosition reached = before.movedTo(cut.cursor().toString(), cut.whole());
         cut.events().forEach(stream::add);
         stream.send(reached);
         lag.sent(stream.offset());
@@ -266,14 +274,7 @@ final class FeedPump implements AutoCloseable {
         Optional<String> misfit = FeedFit.misfit(feed, upstream.catalog(), task.catalog);
         if (misfit.isPresent()) throw new Stuck(misfit.get());
         return feed.fillsCopy()
-                ? new FeedPosition.Origin(
-                        upstream.cluster(),
-                        upstream.catalog()
-                                .feeds()
-                                .publication(feed.upstream())
-                                .orElseThrow()
-                                .since(),
-                        feed.since())
+                ? FeedPosition.Origin.ofCopy(upstream, feed).orElseThrow()
                 : FeedPosition.Origin.ofOutput(upstream.cluster(), feed);
     }
 

@@ -61,6 +61,11 @@ public final class FeedStream {
         return next;
     }
 
+    /** The offset up to which this sender's batches are known to have committed. */
+    long committedOffset() {
+        return underWay.isEmpty() ? next : underWay.element().from;
+    }
+
     public List<Catalog.Field> fields() {
         return batch.source().fields();
     }
@@ -96,7 +101,11 @@ public final class FeedStream {
         awaitCommits();
         send(partial);
         awaitCommits();
-        // An update that was taken just before may look the copy up, so it must be applied before the first part is.
+        awaitUpdates();
+    }
+
+    /** An update that was taken just before the gate closed may look the copy up, so it must be applied before the first part is. */
+    void awaitUpdates() {
         if (feed.fillsCopy() && !follower.map().catalog().watchedOwnTables().isEmpty())
             follower.session().sync();
     }

@@ -39,6 +39,11 @@ final class WholeEpochs {
         return read;
     }
 
+    /** The batches that were taken have all records of this epoch and of earlier ones. */
+    long takenThrough() {
+        return read.before(records).completeEpoch();
+    }
+
     boolean isEmpty() {
         return records.isEmpty();
     }

@@ -84,7 +84,8 @@ final class TableRights {
                                     feeds.lapses().stream()
                                             .filter(lapse -> shown.test(Outputs.PREFIX + lapse.output()))
                                             .toList(),
-                                    List.of());
+                                    List.of(),
+                                    feeds.resumption());
                         }),
                 withheld);
     }

@@ -12,13 +12,11 @@ import io.tidetable.system.support.BansJob;
 import io.tidetable.system.support.LedgerJob;
 import io.tidetable.wire.jobs.Feed;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,7 +40,7 @@ class FeedChangesTest {
             reloadsTheCopyOfAFollowerThatIsRestoredAlone();
         });
         onCluster("second", 12, () -> {
-            asksForTheRestOfARestoreThatWasCutShort();
+            givesAPausedFollowerNoRecords();
             restoresIntoJobsThatAlreadyRun();
             stopsAtADroppedOutput();
             neverTakesADroppedFieldsDefault();
@@ -99,48 +97,42 @@ class FeedChangesTest {
                 .isEqualTo(Map.of("same", 1L, "raised", 2L, "gone", 2L, "unpublished", 1L));
     }
 
-    /** The run fails at the first feed's records, before it comes to those of {@code bans}. */
-    private void asksForTheRestOfARestoreThatWasCutShort() throws IOException {
-        Path unfed;
-        try (Stream<Path> files = Files.walk(folder.resolve("backups"))) {
-            unfed = files.filter(file -> file.endsWith("unfed-seen.gz"))
-                    .findFirst()
-                    .orElseThrow();
-        }
-        byte[] saved = Files.readAllBytes(unfed);
-        Tidetable down = client.job("down");
-        var restore = CompletableFuture.supplyAsync(() -> teams.run("restore", folder.resolve("backups")));
-        // By now the run has verified the files, and it has many epochs to go.
-        Awaitility.await()
-                .atMost(Teams.PATIENCE)
-                .until(() -> down.admin().job().job().restoring().isPresent());
-        Files.writeString(unfed, "unreadable");
-        assertThat(restore.join().err()).contains("GZIP");
-        Files.write(unfed, saved);
+    private void givesAPausedFollowerNoRecords() {
+        assertThat(teams.run("restore", folder.resolve("backups")).err())
+                .contains("all rows are restored", "job resume down");
+        assertThat(Teams.sums(client, "banned")).isEqualTo(Map.of("same", 1L, "raised", 1L));
 
         teams.run("job", "resume", "down").json();
         teams.awaitSkipAdvice("bans");
         assertThat(teams.run("status").out())
-                .contains("'bans' waits: a restore has yet to give it the records that were on their way");
-        teams.run("job", "pause", "down").json();
+                .contains("'bans' waits: a restore has yet to give it the records that were on their way")
+                .doesNotContain("'seen' waits");
     }
 
     private void restoresIntoJobsThatAlreadyRun() {
         teams.run("restore", folder.resolve("backups")).json();
-        // The record that was on its way has raised this row, and a second run cannot tell that from a client's write.
-        assertThat(teams.run("restore", folder.resolve("backups")).err())
-                .contains("has finished restoring the backup before, and its table 'banned' has changed");
-        teams.run("update", "banned", "raised", "--add", "sum=-2").json();
-        assertThat(teams.run("restore", folder.resolve("backups"))).satisfies(again -> {
-            assertThat(again.err()).contains("an earlier run had finished this restore");
-            assertThat(again.exitCode()).isZero();
-        });
-        teams.run("update", "banned", "raised", "--add", "sum=2").json();
-        teams.run("job", "resume", "down").json();
 
         awaitSums("levels_copy", Map.of("same", 1L, "raised", 3L));
         assertThat(Teams.sums(client, "changed")).isEqualTo(Map.of("same", 1L, "raised", 2L, "gone", 2L));
         assertThat(Teams.sums(client, "banned")).isEqualTo(Map.of("same", 1L, "raised", 3L));
+
+        // A later run cannot tell what the feeds have brought from a client's writes.
+        teams.run("job", "pause", "down").json();
+        assertThat(teams.run("restore", folder.resolve("backups")).err())
+                .contains("has finished restoring the backup before, and its table");
+        addToRestoredRows(-1);
+        assertThat(teams.run("restore", folder.resolve("backups"))).satisfies(again -> {
+            assertThat(again.err()).contains("an earlier run had finished this restore");
+            assertThat(again.exitCode()).isZero();
+        });
+        addToRestoredRows(1);
+        teams.run("job", "resume", "down").json();
+    }
+
+    private void addToRestoredRows(int sign) {
+        teams.run("update", "banned", "raised", "--add", "sum=" + 2 * sign).json();
+        for (String key : List.of("raised", "gone"))
+            teams.run("update", "changed", key, "--add", "sum=" + sign).json();
     }
 
     private void stopsAtADroppedOutput() {

@@ -10,6 +10,7 @@ import io.tidetable.client.TidetableException;
 import io.tidetable.client.Update;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.FeedPosition;
+import io.tidetable.wire.jobs.Feeds;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,12 +78,19 @@ class FeedsTest {
             teams.run("job", "remove", "next").json();
             removeLead();
             noFollowerRunsOnItsRestoredCopy(backups, backedUp);
-            removeLead();
-            teams.run("restore", backups).json();
             teams.run("job", "remove", "early").json();
+            teams.run("job", "remove", "next").json();
+            removeLead();
+            Object[] both = {"restore", backups, "--job", "lead", "--job", "next"};
+            assertThat(teams.run(both).err()).contains("job resume next");
             teams.run("job", "resume", "next").json();
+            teams.run(both).json();
+            Teams.add(client.job("lead"), "eve", 1);
+            awaitSum("next_heard", "eve", 1);
 
             removeLead();
+            assertThat(teams.run("restore", backups, "--job", "lead").err()).contains("--accept-repeats next");
+            assertThat(teams.listed("lead").isMissingNode()).isTrue();
             teams.deploy("lead", "--param", "reports=3600").json();
             String skip = teams.awaitSkipAdvice("lead_seen");
             teams.run("job", "deploy", "--name", "next", "--param", skip).json();
@@ -91,7 +99,7 @@ class FeedsTest {
                     .atMost(Teams.PATIENCE)
                     .until(() -> !skip.endsWith(
                             "=" + Futures.await(client.job("next").position("lead_seen", Feed.STREAM))));
-            teams.run("restore", backups, "--job", "lead").json();
+            teams.run("restore", backups, "--job", "lead", "--accept-repeats", "next").json();
             Teams.add(client.job("lead"), "bob", 1);
             awaitSum("next_heard", "bob", 1);
             assertThat(Teams.sums(client, "next_heard")).containsEntry("ann", 2L);
@@ -113,11 +121,16 @@ class FeedsTest {
                             && early.admin().job().job().restoring().isEmpty();
                 });
         FeedPosition first = earlyCopy().orElseThrow();
-        restore.join().json();
+        Futures.await(client.job("early").refresh());
+        Feeds feeds = client.job("early").map().catalog().feeds();
+        assertThat(restore.join().err()).contains("job resume next");
 
         assertThat(first)
                 .as("the copy, once its job runs")
-                .matches(at -> !at.whole() || at.origin().cluster() != backedUpLead, "is loading, or loaded again");
+                .matches(
+                        at -> !at.isLevel(feeds.filling("early_copy").orElseThrow(), feeds)
+                                || at.origin().cluster() != backedUpLead,
+                        "keeps the gate closed, or is loaded again");
         awaitSum("early_heard", "ann", 2);
         await().atMost(Teams.PATIENCE).until(() -> earlyCopy().orElseThrow().whole());
     }

@@ -3,6 +3,7 @@ package io.tidetable.tools.backup;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JobResources;
 import java.io.IOException;
@@ -62,6 +63,14 @@ public record JobBackup(String name, JobResources resources, BackupStore folder,
 
     public Catalog catalog() throws IOException {
         return BackupCatalog.read(folder, manifest);
+    }
+
+    public List<String> outputs() throws IOException {
+        return catalog().sources().stream()
+                .map(Catalog.Source::name)
+                .filter(Outputs::isLog)
+                .map(name -> name.substring(Outputs.PREFIX.length()))
+                .toList();
     }
 
     public JobSpec spec() throws IOException {

@@ -1,5 +1,7 @@
 package io.tidetable.tools.backup;
 
+import static java.util.function.Predicate.not;
+
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
@@ -7,6 +9,7 @@ import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
+import io.tidetable.client.UnknownNameException;
 import io.tidetable.node.feeds.FeedStart;
 import io.tidetable.node.feeds.FeedStream;
 import io.tidetable.node.feeds.Repacker;
@@ -16,6 +19,7 @@ import io.tidetable.wire.catalog.FeedFit;
 import io.tidetable.wire.catalog.OutputFields;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.FeedPosition;
+import io.tidetable.wire.jobs.Feeds;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
@@ -29,6 +33,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records of a followed output that lie between the follower's backup and the upstream's, which is taken later. A restore sends
@@ -102,13 +107,17 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
                         .isPresent();
     }
 
-    /** Takes the feed's cursor away before its job runs. If the restore is then cut short, the feed knows that it waits for these records. */
-    public void announce() {
+    /**
+     * Takes the feed's cursor away before its job runs. If the restore is then cut short, the feed knows that it waits for these records.
+     * If there are none, the feed moves on at once, since a paused job would take no batch later.
+     */
+    public void announce() throws IOException {
         var stream = new FeedStream(follower, feed);
         FeedPosition start = stream.start().orElseThrow();
-        if (start.cursor().isEmpty()) return;
-        stream.send(new FeedPosition(start.origin(), "", start.whole()));
-        stream.awaitCommits();
+        try (DataInputStream in = open()) {
+            if (in.readInt() == END) stream.send(afterRestoredRecords());
+            else if (!start.cursor().isEmpty()) stream.send(new FeedPosition(start.origin(), "", start.whole()));
+        }
     }
 
     private Optional<FeedPosition> positionInOldUpstream() {
@@ -117,49 +126,109 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
                 .filter(at -> at.origin().cluster() != upstream().map().cluster());
     }
 
-    /** Sends each feed's records when its follower's gate lets them in, which is after the copies have loaded. */
+    /**
+     * Sends each feed's records when its follower's gate lets them in, which is after the copies have loaded.
+     *
+     * @throws IOException once the other jobs have theirs, if a job cannot take its records until the operator acts
+     */
     public static void restoreAll(List<UnfedRecords> due) throws IOException {
         List<UnfedRecords> left = new ArrayList<>(due);
+        List<String> obstacles = new ArrayList<>();
         while (!left.isEmpty()) {
             UnfedRecords next = left.getFirst().firstInTurn(left);
+            Optional<String> obstacle = next.obstacle();
+            if (obstacle.isPresent()) {
+                obstacles.add("job '%s' cannot take the records that were on their way to it, because %s"
+                        .formatted(next.follower.jobId().name(), obstacle.get()));
+                left.removeIf(next::isOfSameJob);
+                continue;
+            }
             try {
                 if (next.positionInOldUpstream().isPresent()) next.restore();
                 left.remove(next);
             } catch (TidetableException e) {
-                if (next.partialFeeds().noneMatch(Feed::fillsCopy)) throw e;
+                if (awaitedFeeds(next.follower).noneMatch(Feed::fillsCopy)) throw e;
             }
         }
+        if (!obstacles.isEmpty())
+            throw new IOException("all rows are restored, but " + String.join(". Also, ", obstacles)
+                    + ". Then run this again, and keep the backup until that run has ended");
     }
 
     /** These, or those of an output that the backup caught in the middle of an epoch, since that feed keeps the others out. */
-    private UnfedRecords firstInTurn(List<UnfedRecords> left) throws IOException {
-        for (Feed copy : partialFeeds().filter(Feed::fillsCopy).toList()) {
-            if (follower.admin().job().job().paused()) throw blockedBy(copy, "Resume the job");
-            Catalog given = follower.jobOf(Outputs.PREFIX + copy.output()).map().catalog();
-            if (FeedFit.problem(copy, given, follower.map().catalog()).isPresent())
-                throw blockedBy(copy, "Do what status says about that feed");
-        }
-        Feed partial =
-                partialFeeds().filter(each -> !each.fillsCopy()).findFirst().orElse(feed);
+    private UnfedRecords firstInTurn(List<UnfedRecords> left) {
+        List<Feed> awaited = awaitedFeeds(follower).toList();
         return left.stream()
-                .filter(other -> other.follower.jobId().equals(follower.jobId()) && other.feed.equals(partial))
+                .filter(other -> isOfSameJob(other) && awaited.contains(other.feed))
                 .findFirst()
-                .orElseThrow(() -> blockedBy(partial, "Do what status says about that feed"));
+                .orElse(this);
     }
 
-    private Stream<Feed> partialFeeds() {
-        return follower.map().catalog().feeds().followed().stream()
-                .filter(each -> !FeedPosition.isWhole(
-                        each,
-                        Futures.await(follower.stream(each.source(), Feed.STREAM))
-                                .state()
-                                .bytes()));
+    private boolean isOfSameJob(UnfedRecords other) {
+        return other.follower.jobId().equals(follower.jobId());
     }
 
-    private IOException blockedBy(Feed partial, String cure) {
-        return new IOException(
-                "all rows are restored, but job '%s' cannot take the records that were on their way to it until %s has loaded. %s, and run this again"
-                        .formatted(follower.jobId().name(), partial.describe(), cure));
+    /** Why the follower cannot take these records, and what to do. */
+    private Optional<String> obstacle() throws IOException {
+        if (isPaused(follower))
+            return Optional.of("it is paused. Mend it if need be, and run: job resume "
+                    + follower.jobId().name());
+        List<String> saved = BackupCatalog.read(folder, BackupManifest.read(folder)).feeds().followed().stream()
+                .filter(old -> old.source().equals(feed.source()))
+                .flatMap(old -> old.fields().stream())
+                .toList();
+        List<String> added = feed.fields().stream().filter(not(saved::contains)).toList();
+        if (!added.isEmpty())
+            return Optional.of("they lack the fields %s, which %s has gained since the backup. Deploy the job without those"
+                    .formatted(added, feed.describe()));
+        List<Feed> awaited = awaitedFeeds(follower).toList();
+        return awaited.stream()
+                .filter(other -> other.fillsCopy() || !awaited.contains(feed))
+                .flatMap(other -> whyStuck(follower, other).stream())
+                .findFirst();
+    }
+
+    /** Why that feed would keep its job's gate closed for good, and what to do. A copy's table may be a copy too. */
+    private static Optional<String> whyStuck(Tidetable job, Feed feed) {
+        String name = job.jobId().name();
+        if (isPaused(job))
+            return Optional.of("%s in the paused job '%s' has not loaded. Run: job resume %<s".formatted(feed.describe(), name));
+        Tidetable upstream = feed.fillsCopy() ? giverOf(job, feed) : null;
+        if (upstream != null)
+            return upstream.map().catalog().feeds()
+                    .filling(feed.upstream())
+                    .filter(own -> !isWhole(upstream, own))
+                    .flatMap(own -> whyStuck(upstream, own));
+        return isWhole(job, feed)
+                ? Optional.empty()
+                : Optional.of("%s in job '%s' has not loaded. Do what status says about that feed".formatted(feed.describe(), name));
+    }
+
+    /** The job that gives all that the feed takes, or null. */
+    private static @Nullable Tidetable giverOf(Tidetable job, Feed feed) {
+        try {
+            Tidetable upstream = job.jobOf(Outputs.PREFIX + feed.output());
+            return FeedFit.problem(feed, upstream.map().catalog(), job.map().catalog()).isEmpty() ? upstream : null;
+        } catch (UnknownNameException _) {
+            return null;
+        }
+    }
+
+    private static boolean isPaused(Tidetable job) {
+        return job.admin().job().job().paused();
+    }
+
+    private static boolean isWhole(Tidetable job, Feed feed) {
+        return FeedPosition.isWhole(feed, positionOf(job, feed));
+    }
+
+    private static Stream<Feed> awaitedFeeds(Tidetable job) {
+        Feeds feeds = job.map().catalog().feeds();
+        return feeds.followed().stream().filter(each -> FeedPosition.holdsGate(each, positionOf(job, each), feeds));
+    }
+
+    private static byte[] positionOf(Tidetable job, Feed feed) {
+        return Futures.await(job.stream(feed.source(), Feed.STREAM)).state().bytes();
     }
 
     /** Sends those that an earlier run has not, and moves the feed to the first record that the restored upstream makes. */
@@ -168,7 +237,7 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
         FeedPosition start = stream.start().orElseThrow();
         var old = FeedPosition.Origin.ofOutput(start.origin().cluster(), feed);
         stream.closeGate(new FeedPosition(old, "", false, start.restored()));
-        try (var in = new DataInputStream(new BufferedInputStream(new GZIPInputStream(folder.open(file()))))) {
+        try (DataInputStream in = open()) {
             long count = 0;
             for (int length; (length = in.readInt()) != END; ) {
                 byte[] event = in.readNBytes(length);
@@ -176,11 +245,19 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
                 if (stream.isFull()) stream.send(new FeedPosition(old, "", false, count));
             }
         }
-        stream.send(new FeedPosition(
+        stream.send(afterRestoredRecords());
+        stream.awaitCommits();
+    }
+
+    private FeedPosition afterRestoredRecords() {
+        return new FeedPosition(
                 FeedPosition.Origin.ofOutput(upstream().map().cluster(), feed),
                 OutputCursor.afterRestored().toString(),
-                true));
-        stream.awaitCommits();
+                true);
+    }
+
+    private DataInputStream open() throws IOException {
+        return new DataInputStream(new BufferedInputStream(new GZIPInputStream(folder.open(file()))));
     }
 
     private Tidetable upstream() {

@@ -3,7 +3,6 @@ package io.tidetable.wire.catalog;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.jobs.Feed;
-import io.tidetable.wire.jobs.Feeds;
 import io.tidetable.wire.jobs.Lapse;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -86,7 +85,6 @@ public final class OutputFields {
     }
 
     private static Catalog with(Catalog catalog, List<Lapse> lapses) {
-        return catalog.declaring(draft -> draft.feeds =
-                new Feeds(draft.feeds.published(), draft.feeds.followed(), lapses, draft.feeds.formerCopies()));
+        return catalog.declaring(draft -> draft.feeds = draft.feeds.withLapses(lapses));
     }
 }

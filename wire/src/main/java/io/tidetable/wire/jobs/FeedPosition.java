@@ -1,5 +1,6 @@
 package io.tidetable.wire.jobs;
 
+import io.tidetable.wire.Reply;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.codec.Since;
@@ -12,7 +13,8 @@ import java.util.Optional;
  * @param origin what the records are counted in. A feed whose origin has changed has missed records.
  * @param cursor in the upstream's output; empty while a copy is being loaded from a snapshot, or a restore has records left to send
  * @param whole whether the follower has whole upstream epochs. While it has not, it takes no other input and its reads are stale.
- * @param restored how many of a backup's unfed records a restore has sent so far
+ * @param restored how far the feed has got since its job was restored or resumed. For an output, it counts the backup's unfed records
+ *     that have been sent. For a copy, it is the {@link Feeds#resumption} after which the copy has last caught up.
  * @param replaces while a copy is being loaded: the {@link #loadedSince} from before
  * @param unstarted whether the feed has yet to take its first record. It starts at the oldest, and the cursor is where it was deployed.
  */
@@ -34,6 +36,14 @@ public record FeedPosition(
     public record Origin(long cluster, int publishedSince, int followedSince) {
         public static Origin ofOutput(long cluster, Feed feed) {
             return new Origin(cluster, 0, feed.since());
+        }
+
+        /** Empty if the job with that map does not publish the table. */
+        public static Optional<Origin> ofCopy(Reply.ClusterMap upstream, Feed feed) {
+            return upstream.catalog()
+                    .feeds()
+                    .publication(feed.upstream())
+                    .map(published -> new Origin(upstream.cluster(), published.since(), feed.since()));
         }
 
         /** Whether the feed can go on from a position with that origin. An output's records are packed anew for other fields, but a copy must be loaded again. */
@@ -74,13 +84,32 @@ public record FeedPosition(
         }
     }
 
-    /** Whether a feed in that state lets its job run. A copy must have been loaded with the fields that it now has. */
+    /** Whether a feed in that state has whole upstream epochs. A copy must have been loaded with the fields that it now has. */
     public static boolean isWhole(Feed feed, byte[] state) {
         return of(state).map(at -> at.isWholeFor(feed)).orElse(!feed.fillsCopy());
     }
 
+    /** Whether a feed in that state keeps its job's gate closed. */
+    public static boolean holdsGate(Feed feed, byte[] state, Feeds ofJob) {
+        return feed.fillsCopy() ? of(state).filter(at -> at.isLevel(feed, ofJob)).isEmpty() : !isWhole(feed, state);
+    }
+
     public boolean isWholeFor(Feed feed) {
         return whole && (!feed.fillsCopy() || origin.followedSince == feed.since());
+    }
+
+    /** Whether that feed's copy has caught up with its table since the job was last resumed or restored. */
+    public boolean isLevel(Feed copy, Feeds ofJob) {
+        return isWholeFor(copy) && restored == ofJob.resumption();
+    }
+
+    /** This position of a copy, which has caught up. */
+    public FeedPosition level(Feeds ofJob) {
+        return new FeedPosition(origin, cursor, whole, ofJob.resumption());
+    }
+
+    public FeedPosition movedTo(String nextCursor, boolean endsEpoch) {
+        return new FeedPosition(origin, nextCursor, endsEpoch, restored);
     }
 
     public byte[] encode() {

@@ -15,12 +15,15 @@ import java.util.stream.Stream;
  * @param published none while the job is being restored, since a restore makes no changes
  * @param lapses those of its outputs, which only a deploy's taking effect can date
  * @param formerCopies the feeds of copies as earlier versions declared them. A copy may still have been loaded by one of those.
+ * @param resumption a number that the decision which last resumed or restored the job has made up, or 0. The job's gate stays closed
+ *     until each copy has committed a {@link FeedPosition} with that number.
  */
 public record Feeds(
         List<Published> published,
         List<Feed> followed,
         @Since(Format.V7) List<Lapse> lapses,
-        @Since(Format.V7) List<Feed> formerCopies) {
+        @Since(Format.V7) List<Feed> formerCopies,
+        @Since(Format.V8) long resumption) {
     public static final Feeds NONE = new Feeds(List.of(), List.of());
 
     /** The field of a published change that says whether there is a row afterwards. */
@@ -36,7 +39,15 @@ public record Feeds(
     }
 
     public Feeds(List<Published> published, List<Feed> followed) {
-        this(published, followed, List.of(), List.of());
+        this(published, followed, List.of(), List.of(), 0);
+    }
+
+    public Feeds withLapses(List<Lapse> others) {
+        return new Feeds(published, followed, others, formerCopies, resumption);
+    }
+
+    public Feeds resumed(long number) {
+        return new Feeds(published, followed, lapses, formerCopies, number);
     }
 
     /** The name of the output that holds a published table's changes. */
@@ -84,6 +95,7 @@ public record Feeds(
                         .toList(),
                 dated,
                 earlier.lapses,
-                Stream.concat(earlier.formerCopies.stream(), ended).toList());
+                Stream.concat(earlier.formerCopies.stream(), ended).toList(),
+                earlier.resumption);
     }
 }

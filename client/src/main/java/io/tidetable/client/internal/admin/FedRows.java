@@ -43,11 +43,7 @@ final class FedRows {
             return false;
         }
         Futures.await(upstream.refresh());
-        Optional<FeedPosition.Origin> current = upstream.map()
-                .catalog()
-                .feeds()
-                .publication(feed.upstream())
-                .map(published -> new FeedPosition.Origin(upstream.map().cluster(), published.since(), feed.since()));
+        Optional<FeedPosition.Origin> current = FeedPosition.Origin.ofCopy(upstream.map(), feed);
         return current.isPresent()
                 && current.equals(follower.withSnapshot(snapshot -> snapshot.positionOf(feed))
                         .map(FeedPosition::origin));

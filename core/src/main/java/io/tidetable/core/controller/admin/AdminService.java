@@ -8,6 +8,7 @@ import io.tidetable.core.message.ToMember;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.wire.AdminRequest;
+import io.tidetable.wire.Duty;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -90,7 +91,7 @@ public final class AdminService {
         Call call = current;
         Decision decision = call == null ? null : call.unsent;
         boolean isStaged = call != null && decision != null && !call.resting && call.jar.isDone(decision);
-        if (deploys.awaitsUpdates(isStaged ? decision : null)
+        if (deploys.awaitsUpdates(isStaged ? call : null, call == null ? List.of() : call.droppedDuties())
                 || call == null
                 || decision == null
                 || deploys.isHeld(decision)
@@ -189,6 +190,14 @@ public final class AdminService {
 
         Request.ForController request() {
             return forward.request() instanceof Request.Ticketed ticketed ? ticketed.request() : forward.request();
+        }
+
+        List<Duty> droppedDuties() {
+            return switch (request()) {
+                case AdminRequest.Deploy deploy -> deploy.deployment().droppedDuties();
+                case AdminRequest.RollBack back -> back.droppedDuties();
+                default -> List.of();
+            };
         }
 
         @Override

@@ -13,11 +13,13 @@ import io.tidetable.core.spi.input.NextVersion.Kind;
 import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deployment;
+import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.catalog.DroppedTables;
+import io.tidetable.wire.catalog.DutyChange;
 import io.tidetable.wire.catalog.OutputFields;
 import io.tidetable.wire.catalog.OutputFloors;
 import java.util.List;
@@ -168,14 +170,36 @@ final class Deploys {
                         .isPresent();
     }
 
-    /** Whether the decision is a deploy that must wait for its {@link LastUpdates}. */
-    boolean awaitsUpdates(@Nullable Decision decision) {
-        List<Integer> tables = decision instanceof Decision.Deploy deploy && !isHeld(decision)
-                ? FeedGate.tablesAtRisk(deploy.catalog(), context.state())
-                : List.of();
-        return coordinator
+    /**
+     * Whether the call's decision is a deploy that must wait for its {@link LastUpdates}, or has been refused for want of them.
+     *
+     * @param call null unless its decision could be proposed now
+     */
+    boolean awaitsUpdates(@Nullable AdminCall call, List<Duty> dropped) {
+        Decision.Deploy deploy =
+                call != null && call.unsent() instanceof Decision.Deploy unsent && !isHeld(unsent) ? unsent : null;
+        List<Integer> tables = deploy == null ? List.of() : FeedGate.tablesAtRisk(deploy.catalog(), context.state());
+        LastUpdates.Outcome outcome = coordinator
                 .lastUpdates()
                 .await(tables, context.now(), context.state().intervalNanos());
+        if (call == null || deploy == null || outcome != LastUpdates.Outcome.OVERDUE)
+            return outcome == LastUpdates.Outcome.AWAITED;
+        Optional<String> problem = lostChanges(deploy, tables, dropped);
+        problem.ifPresent(call::refuse);
+        return problem.isPresent();
+    }
+
+    /** A pause or a resume changes no code, and a job takes no updates while it is being restored. */
+    private Optional<String> lostChanges(Decision.Deploy deploy, List<Integer> tables, List<Duty> dropped) {
+        JobSpec running = context.state().job().spec();
+        if (running.isLike(deploy.job()) || running.restoring().isPresent()) return Optional.empty();
+        List<Duty> changes = tables.stream()
+                .map(table -> new Duty(Duty.Kind.UPDATES, deploy.catalog().tables().get(table).name()))
+                .toList();
+        return new DutyChange(changes, List.of(), dropped)
+                .problem("run this again", _ -> true)
+                .map(loss -> "the running job commits no epoch, so it cannot apply its saved updates before a copy loads."
+                        + " First deploy a fix that leaves the copies as they are. Otherwise, " + loss);
     }
 
     /** Gives up a held deploy. Its client tries again for as long as it has time. */
@@ -194,7 +218,7 @@ final class Deploys {
                         OutputFields.dated(
                                 OutputFloors.raised(
                                         context.state().job().catalog(),
-                                        deploy.catalog(),
+                                        FeedGate.catalogOf(deploy, context.state()),
                                         coordinator::lastOutputDeadline),
                                 context.state().committed() + 1,
                                 context.state().committedMillis()))

@@ -8,7 +8,14 @@ import java.util.List;
  * copy that has yet to load. So one more epoch runs, and from its opening on the owners refuse those tables' updates.
  */
 public final class LastUpdates {
-    /** A job may be replaced because its epochs hang. The changes that would look up the copy then become dead letters. */
+    public enum Outcome {
+        /** There are no such updates, or no longer. */
+        APPLIED,
+        AWAITED,
+        /** The running job commits no epoch, as when it hangs. */
+        OVERDUE
+    }
+
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private List<Integer> tables = List.of();
@@ -16,15 +23,17 @@ public final class LastUpdates {
     private boolean closed;
     private boolean applied;
 
-    /** Ask whenever a decision could be proposed, with no tables unless that is such a deploy. Returns whether the deploy must wait. */
-    public boolean await(List<Integer> wanted, long nowNanos, long intervalNanos) {
+    /** Ask whenever a decision could be proposed, with no tables unless that is such a deploy. */
+    public Outcome await(List<Integer> wanted, long nowNanos, long intervalNanos) {
         if (!wanted.equals(tables)) {
             tables = wanted;
             untilNanos = nowNanos + PATIENCE.toNanos() + 2 * intervalNanos;
             ticked();
         }
-        if (applied || nowNanos >= untilNanos) tables = List.of();
-        return areAwaited();
+        if (!applied && areAwaited() && nowNanos < untilNanos) return Outcome.AWAITED;
+        Outcome outcome = applied || !areAwaited() ? Outcome.APPLIED : Outcome.OVERDUE;
+        tables = List.of();
+        return outcome;
     }
 
     boolean areAwaited() {

@@ -4,10 +4,14 @@ import io.tidetable.core.message.ToController;
 import io.tidetable.core.metadata.FeedGate;
 import io.tidetable.core.metadata.decision.StreamId;
 import io.tidetable.core.spi.engine.EpochRun.StreamHash;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.jobs.Feed;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Chooses the streams to push back on because they run ahead of the watermark. See journal/streams-that-run-ahead.md.
@@ -32,12 +36,25 @@ final class Alignment {
     private boolean needsRelief;
 
     /** Call before each tick. The clocks stand still while the gate is closed, so only the feeds that it awaits can free what waits. */
-    void follow(FeedGate gate) {
-        if (!gate.isClosed()) return;
+    void follow(FeedGate gate, Catalog catalog) {
+        if (!gate.isClosed()) {
+            addCopies(catalog);
+            return;
+        }
         pushedBack = Set.of();
         slowest = gate.awaited().stream()
                 .map(feed -> StreamHash.of(feed.source(), feed.name()))
                 .toList();
+    }
+
+    /** The feed of an output that is behind waits for the copies. */
+    private void addCopies(Catalog catalog) {
+        List<Feed> feeds = catalog.feeds().followed();
+        Function<Feed, StreamHash> hash = feed -> StreamHash.of(catalog.sourceIndex(feed.source()), Feed.STREAM);
+        if (feeds.stream().map(hash).anyMatch(slowest::contains))
+            slowest = Stream.concat(slowest.stream(), feeds.stream().filter(Feed::fillsCopy).map(hash))
+                    .distinct()
+                    .toList();
     }
 
     /** Call for each tick: the streams that it lets in if memory keeps all others out, or else none. */

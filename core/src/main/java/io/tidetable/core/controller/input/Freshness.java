@@ -178,8 +178,7 @@ public final class Freshness {
         long ageNanos = Math.max(lagNanos.getOrDefault(member, 0L), outside.unsentNanos());
         for (Sources.Sent sent : outside.sent()) {
             long next = state.stream(new StreamId(sent.source(), sent.stream())).next();
-            for (Sources.Step step : sent.steps())
-                if (step.offset() > next) ageNanos = Math.max(ageNanos, step.ageNanos());
+            ageNanos = Math.max(ageNanos, sent.ageNanosAt(next));
         }
         input.sentNanos = tickNanos - ageNanos;
         input.deal = report.age().outside().deal();

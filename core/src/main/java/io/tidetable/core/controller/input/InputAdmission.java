@@ -65,7 +65,7 @@ public final class InputAdmission {
     }
 
     public ToExecutor.Tick tick(long number, long nowNanos) {
-        alignment.follow(FeedGate.of(state));
+        alignment.follow(FeedGate.of(state), state.job().catalog());
         return new ToExecutor.Tick(
                 number,
                 state.version(),

@@ -4,6 +4,7 @@ import io.tidetable.core.metadata.decision.CommittedEpoch;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.view.Problem;
 import io.tidetable.wire.view.TopicProgress;
 import java.util.List;
@@ -36,7 +37,19 @@ public interface Sources {
         }
     }
 
-    record Sent(int source, String stream, List<Step> steps) {}
+    record Sent(int source, String stream, List<Step> steps) {
+        /**
+         * The age of the oldest input that may be lacking while the stream stands at that offset. A feed's offsets are random, and
+         * a rival's batch may have taken the stream past them. So only a step's own offset shows that it has committed.
+         */
+        public long ageNanosAt(long next) {
+            boolean isRivals = stream.equals(Feed.STREAM) && steps.stream().noneMatch(step -> step.offset == next);
+            return steps.stream()
+                    .filter(step -> isRivals || step.offset > next)
+                    .mapToLong(Step::ageNanos)
+                    .reduce(0, Math::max);
+        }
+    }
 
     /** While the stream stands before that offset, input of that age may be lacking. */
     record Step(long offset, long ageNanos) {}
