@@ -18,8 +18,15 @@ public record Erasure(
      * @param nodes those, up or down, whose files may still hold the keys
      * @param waitsFor the waiting records, outputs and request ids that still hold the keys, in words
      * @param needsKeys whether the cluster has to be given the rows again, by {@link Tidetable#resumeErasure}
+     * @param undecided the tables in which the cluster has found the keys since the erasure began. It stays pending until each is
+     *     erased by {@link Tidetable#resumeErasure}, or spared by {@link Tidetable#spareInErasure}.
      */
-    public record Progress(int partitions, List<String> nodes, List<String> waitsFor, boolean needsKeys) {
+    public record Progress(
+            int partitions, List<String> nodes, List<String> waitsFor, boolean needsKeys, List<String> undecided) {
+        public Progress(int partitions, List<String> nodes, List<String> waitsFor, boolean needsKeys) {
+            this(partitions, nodes, waitsFor, needsKeys, List.of());
+        }
+
         public boolean gone() {
             return nodes.isEmpty() && waitsFor.isEmpty();
         }

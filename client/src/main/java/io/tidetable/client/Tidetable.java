@@ -166,10 +166,13 @@ public interface Tidetable extends Operator {
     Erasure.Progress erasure(long number);
 
     /**
-     * Gives an erasure that {@linkplain Erasure.Progress#needsKeys needs its keys} the same rows again. It needs the rights
-     * of {@link #erase}. Blocks.
+     * Gives an erasure that {@linkplain Erasure.Progress#needsKeys needs its keys} the same rows again. If the rows name one of
+     * its {@linkplain Erasure.Progress#undecided undecided} tables, it erases those rows too. It needs the rights of {@link #erase}. Blocks.
      */
     void resumeErasure(long number, List<RowKey> rows);
+
+    /** Lets an erasure end although that {@linkplain Erasure.Progress#undecided undecided} table keeps its rows. It needs the admin right. Blocks. */
+    void spareInErasure(long number, String table);
 
     /**
      * At most {@code limit} committed records of an output. If there are none yet, it waits that long for one. A call that

@@ -51,22 +51,33 @@ public final class EraseCommand extends OneJobCommand {
             names = "--resume",
             paramLabel = "NUMBER",
             description =
-                    "Wait for an erasure that has begun. If it needs its keys again, give the same tables and keys too.")
+                    "Wait for an erasure that has begun. If it needs its keys again, give the same tables and keys too."
+                            + " If it has found them in a further table, give that table and the keys to erase them there.")
     private @Nullable Long resumed;
+
+    @Option(
+            names = "--spare",
+            paramLabel = "TABLE",
+            split = ",",
+            description = "With --resume: let the erasure end although it has found the keys in this further table.")
+    private List<String> spared = new ArrayList<>();
 
     @Override
     public void run(Tidetable client) throws IOException {
         Optional<KeysFile> file = keysFile == null ? Optional.empty() : Optional.of(KeysFile.read(keysFile));
         file.ifPresent(listed -> keys.addAll(listed.keys()));
         List<RowKey> rows = resumed != null && tables.isEmpty() && keysFile == null ? List.of() : rows();
+        if (resumed == null && !spared.isEmpty()) throw new IllegalArgumentException("--spare needs --resume");
         ObjectNode json = JsonObjects.object();
         if (resumed == null) file.ifPresent(listed -> check(listed, client, json));
         long number = resumed != null ? resumed : begin(client, rows, json);
+        for (String table : spared) client.spareInErasure(number, table);
         Erasure.Progress progress = noWait ? look(client, number, rows) : awaitGone(client, number, rows);
         json.put("erasure", number).put("gone", progress.gone()).put("partitions_left", progress.partitions());
         progress.nodes().forEach(json.putArray("nodes_left")::add);
         progress.waitsFor().forEach(json.putArray("waits_for")::add);
         json.put("needs_keys", progress.needsKeys());
+        progress.undecided().forEach(json.putArray("undecided")::add);
         report(
                 progress.gone()
                         ? "erasure " + number + " is done: what it deleted is gone from every node's files"
@@ -122,7 +133,7 @@ public final class EraseCommand extends OneJobCommand {
 
     private static Erasure.Progress look(Tidetable client, long number, List<RowKey> rows) {
         Erasure.Progress progress = client.erasure(number);
-        if (!progress.needsKeys() || rows.isEmpty()) return progress;
+        if ((!progress.needsKeys() && progress.undecided().isEmpty()) || rows.isEmpty()) return progress;
         client.resumeErasure(number, rows);
         return client.erasure(number);
     }
@@ -134,7 +145,7 @@ public final class EraseCommand extends OneJobCommand {
                 Erasure.Progress progress = look(client, number, polls % POLLS_BETWEEN_REMARKS == 1 ? rows : List.of());
                 if (progress.gone()) return progress;
                 state = waits(number, progress);
-                if (progress.needsKeys() && rows.isEmpty()) throw new IllegalArgumentException(state);
+                if ((progress.needsKeys() && rows.isEmpty()) || !progress.undecided().isEmpty()) throw new IllegalArgumentException(state);
             } catch (RefusedException e) {
                 if (e.reason() != Refusal.UNAVAILABLE && e.reason() != Refusal.BUSY) throw e;
                 state = "the cluster does not answer just now: " + e.getMessage();
@@ -149,6 +160,10 @@ public final class EraseCommand extends OneJobCommand {
     }
 
     private static String waits(long number, Erasure.Progress progress) {
+        if (!progress.undecided().isEmpty())
+            return ("erasure %1$d has found the keys in tables that were not named: %2$s. To erase them there, run: erase %2$s KEYS"
+                            + " --resume %1$d. If they mean something else there, run: erase --resume %1$d --spare %2$s")
+                    .formatted(number, String.join(",", progress.undecided()));
         if (progress.needsKeys())
             return waitsFor(number, progress.waitsFor())
                     + ". The cluster no longer has its keys, so run: erase TABLES KEYS --resume " + number;

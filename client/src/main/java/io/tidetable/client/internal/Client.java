@@ -332,6 +332,11 @@ public final class Client implements Tidetable {
     }
 
     @Override
+    public void spareInErasure(long number, String table) {
+        erasures().spare(number, table);
+    }
+
+    @Override
     public Erasure.Progress erasure(long number) {
         if (number < 1) throw RefusedException.invalid("there has been no erasure " + number);
         return erasures().progress(number);

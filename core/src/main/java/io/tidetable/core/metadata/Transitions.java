@@ -86,6 +86,8 @@ final class Transitions {
                         new Decision.AddJob(add.job(), add.seeds(), whole(add.first()), add.absent()));
             case Decision.ChangeJob(JobChange change) -> state.namedJobs = state.namedJobs.with(change);
             case Decision.RecordJointErasure(JointErasure erasure) -> state.namedJobs = state.namedJobs.with(erasure);
+            case Decision.EndFeeds end ->
+                state.namedJobs = state.namedJobs.with(end, state.job().catalog().names(), state.version);
             case Decision.AcceptReplay _ -> state.acceptedEpoch = state.nextEpoch++;
             case Decision.Purge _ -> state.purges.want(state.wholeEpoch());
             case Decision.RecordErasure(ErasureState erasure) -> state.purges.record(erasure, state.wholeEpoch());

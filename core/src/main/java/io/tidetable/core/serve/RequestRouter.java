@@ -194,7 +194,10 @@ public final class RequestRouter {
             }
             case Request.RestoreStream restore -> restoring(restore, view, caller);
             case Request.ScanChecksums page -> () -> scans.scanChecksums(page, caller);
-            case Request.Pin pin -> () -> scans.pin(pin, caller);
+            case Request.Pin pin -> {
+                RestoreGate.passPin(pin, caller, view);
+                yield () -> scans.pin(pin, caller);
+            }
             case Request.Unpin unpin -> () -> scans.unpin(unpin, caller);
             case Request.ScanStreams page -> () -> scans.scanStreams(page, caller);
             case Request.Sync sync -> () -> reads.sync(sync, caller);

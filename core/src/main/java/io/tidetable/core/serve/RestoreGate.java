@@ -1,6 +1,7 @@
 package io.tidetable.core.serve;
 
 import io.tidetable.core.read.View;
+import io.tidetable.core.spi.Caller;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -44,6 +45,12 @@ final class RestoreGate {
     static void passBatch(Request.Produce batch, View view) {
         if (!view.beingRestored() || StreamKind.of(batch.stream()) == StreamKind.RESTORE) return;
         if (batch.count() > 0 || !batch.stream().equals(Feed.STREAM)) throw unfinished();
+    }
+
+    /** A scan has no stale mark, so a part of a table would pass for all of it. The restore itself must scan, and has the admin right. */
+    static void passPin(Request.Pin pin, Caller caller, View view) {
+        if (view.beingRestored() && pin.leaseMillis() > 0 && !caller.isAdmin())
+            throw new Closed(Refusal.INVALID, "a restore has not finished, so the tables are only partly there");
     }
 
     /** Only the job writes to an output, except that a restore loads what Kafka's sinks may have yet to write. */

@@ -29,6 +29,11 @@ public interface Caller {
         return true;
     }
 
+    /** Any thread. */
+    default boolean isAdmin() {
+        return true;
+    }
+
     /** Why this caller may not send that batch to the source of that name, if it may not. On the thread that brought it. */
     default Optional<String> forbids(Request.Produce batch, String source) {
         return Optional.empty();

@@ -30,6 +30,8 @@ record Endpoints(Clients clients, DataEndpoints data, StatusEndpoints status) {
                 client(request).thenCompose(client -> ErasureEndpoints.progress(client, get.number()));
             case Route.ResumeErasure resume ->
                 client(request).thenCompose(client -> ErasureEndpoints.resume(client, request, resume.number()));
+            case Route.SpareTable spare ->
+                client(request).thenCompose(client -> ErasureEndpoints.spare(client, spare.erasure(), spare.table()));
             case Route.Fixed.STATUS -> status.status(operator(request), request.job());
             case Route.Fixed.TABLES -> client(request).thenCompose(status::tables);
             case Route.Fixed.METRICS ->

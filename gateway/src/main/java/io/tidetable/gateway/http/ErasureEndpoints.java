@@ -34,6 +34,11 @@ final class ErasureEndpoints {
                 .thenCompose(_ -> progress(client, number));
     }
 
+    static CompletableFuture<Response> spare(Tidetable client, long number, String table) {
+        return CompletableFuture.runAsync(() -> client.spareInErasure(number, table), Thread::startVirtualThread)
+                .thenCompose(_ -> progress(client, number));
+    }
+
     static CompletableFuture<Response> progress(Tidetable client, long number) {
         return CompletableFuture.supplyAsync(
                 () -> {
@@ -45,6 +50,7 @@ final class ErasureEndpoints {
                         write(progress.nodes(), out.name("nodes_left"));
                         write(progress.waitsFor(), out.name("waits_for"));
                         out.name("needs_keys").raw(Boolean.toString(progress.needsKeys()));
+                        write(progress.undecided(), out.name("undecided"));
                     });
                 },
                 Thread::startVirtualThread);

@@ -33,6 +33,8 @@ sealed interface Route {
 
     record ResumeErasure(long number) implements Route {}
 
+    record SpareTable(long erasure, String table) implements Route {}
+
     /** Calls that are not reads or writes. */
     enum Fixed implements Route {
         STATUS,
@@ -49,12 +51,12 @@ sealed interface Route {
             case GetRow _, ReadRows _ -> Operation.READ;
             case UpdateRow _ -> Operation.UPDATE;
             case SendEvents _ -> Operation.INGEST;
-            case Erase _, GetErasure _, ResumeErasure _, ListRows _, ReadOutput _, Fixed _, Page _ -> Operation.OTHER;
+            case Erase _, GetErasure _, ResumeErasure _, SpareTable _, ListRows _, ReadOutput _, Fixed _, Page _ -> Operation.OTHER;
         };
     }
 
     default Right right() {
-        if (this instanceof Erase || this instanceof GetErasure || this instanceof ResumeErasure) return Right.ADMIN;
+        if (this instanceof Erase || this instanceof GetErasure || this instanceof ResumeErasure || this instanceof SpareTable) return Right.ADMIN;
         return switch (operation()) {
             case UPDATE -> Right.UPDATE;
             case INGEST -> Right.INGEST;

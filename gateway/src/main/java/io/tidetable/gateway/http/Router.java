@@ -24,6 +24,7 @@ final class Router {
     private static final Pattern EVENTS = Pattern.compile("/v1/sources/([^/]+)/events");
     private static final Pattern LISTING = Pattern.compile("/v1/tables/[^/]+/rows");
     private static final Pattern ERASURE = Pattern.compile("/v1/erasures/([1-9][0-9]{0,17})");
+    private static final Pattern SPARED = Pattern.compile(ERASURE.pattern() + "/spared/([^/]+)");
     private static final Pattern OFFSET = Pattern.compile("[0-9]{1,18}");
     private static final Map<String, Route> READ_ONLY = Map.of(
             "/v1/status", Route.Fixed.STATUS,
@@ -83,6 +84,12 @@ final class Router {
             if (method.equals(HttpMethod.POST)) return new Route.ResumeErasure(number);
             return only(isGet(method), target, new Route.GetErasure(number));
         }
+        Matcher spared = SPARED.matcher(path);
+        if (spared.matches())
+            return only(
+                    method.equals(HttpMethod.POST),
+                    target,
+                    new Route.SpareTable(Long.parseLong(spared.group(1)), text(spared.group(2))));
         Matcher output = OutputEndpoint.PATH.matcher(path);
         if (output.matches()) return only(isGet(method), target, OutputEndpoint.route(text(output.group(1)), query));
         Matcher events = EVENTS.matcher(path);

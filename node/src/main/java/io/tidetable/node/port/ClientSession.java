@@ -124,6 +124,11 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     @Override
+    public boolean isAdmin() {
+        return Objects.requireNonNull(account).may(Right.ADMIN);
+    }
+
+    @Override
     public boolean mayRead(String table) {
         return Objects.requireNonNull(account).may(Right.READ)
                 || port.catalog()

@@ -33,8 +33,9 @@ class FeedStartTest {
             teams.run("job", "deploy", jar).json();
             teams.run("job", "deploy", jar, "--name", "down", "--partitions", 8, "--param", "follows=nothing")
                     .json();
-            teams.run("job", "deploy", jar, "--name", "last", "--partitions", 8, "--param", "counts=relayed")
+            teams.run("job", "deploy", jar, "--name", "last", "--partitions", 8, "--param", "counts=nothing")
                     .json();
+            anErasureAsksAboutATableThatGetsItsKeyLater(teams);
             anErasureRunsAgainInAJobThatBeginsToFollow(teams);
             anErasureWaitsForACopyThatHasMissedItsDelete(teams);
             teams.run("job", "pause", "down").json();
@@ -66,6 +67,28 @@ class FeedStartTest {
                 await().atMost(Teams.PATIENCE)
                         .until(() -> Teams.sums(client, "heard"), Map.of("before", 1L, "during", 1L)::equals);
             }
+        }
+    }
+
+    private static void anErasureAsksAboutATableThatGetsItsKeyLater(Teams teams) throws IOException {
+        try (Tidetable client = teams.connect()) {
+            mark(client, "person");
+            mark(client, "video");
+            long ofPerson = client.erase(List.of(RowKey.of("marks", "person"))).number();
+            long ofVideo = client.erase(List.of(RowKey.of("marks", "video"))).number();
+
+            teams.run("job", "deploy", "--name", "last", "--param", "counts=relayed").json();
+
+            for (long erasure : List.of(ofPerson, ofVideo))
+                await().atMost(Teams.PATIENCE).until(() -> client.erasure(erasure).undecided(), List.of("last")::equals);
+            assertThat(teams.run("erase", "--resume", ofPerson).err()).contains("erase last KEYS --resume " + ofPerson);
+            teams.run("erase", "last", "person", "--resume", ofPerson, "--no-wait").json();
+            teams.run("erase", "--resume", ofVideo, "--spare", "last", "--no-wait").json();
+
+            assertThat(Teams.sums(client, "last")).containsOnlyKeys("video");
+            assertThat(client.erasure(ofVideo).undecided()).isEmpty();
+            assertThat(client.erasure(ofPerson).undecided()).isEmpty();
+            assertThat(client.erasure(ofPerson).waitsFor()).anyMatch(cause -> cause.endsWith("of table 'last'"));
         }
     }
 

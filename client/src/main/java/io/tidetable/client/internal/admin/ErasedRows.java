@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** What an erasure deletes in each job: the rows that its caller has named, their copies, and the copies of those. */
@@ -32,31 +33,31 @@ final class ErasedRows {
     private final Map<String, List<RowKey>> byJob;
 
     ErasedRows(List<RowKey> named, Tidetable asker, JobClients jobs, JobOutages outages) {
-        this(named, keysAlone(named), asker, jobs, outages);
+        this(named, table -> true, asker, jobs, outages);
     }
 
-    private ErasedRows(List<RowKey> named, List<RowKey> keys, Tidetable asker, JobClients jobs, JobOutages outages) {
+    private ErasedRows(List<RowKey> named, Predicate<String> exists, Tidetable asker, JobClients jobs, JobOutages outages) {
         this.named = named;
-        this.keys = keys;
+        keys = keysAlone(named);
         this.asker = asker;
         this.jobs = jobs;
         this.outages = outages;
-        byJob = withCopies().stream().collect(Collectors.groupingBy(row -> jobOf(row.table())));
+        byJob = withCopies().stream().filter(row -> exists.test(row.table())).collect(Collectors.groupingBy(row -> jobOf(row.table())));
     }
 
-    /** For an erasure that has waited. The key of a row whose table has gone meanwhile may still be in a job's history. */
+    /** For an erasure that has waited. A table may have gone meanwhile, while its copies and the jobs' histories still have the key. */
     static ErasedRows later(List<RowKey> named, Tidetable asker, JobClients jobs, JobOutages outages) {
-        return new ErasedRows(
-                named.stream().filter(row -> exists(row.table(), jobs)).toList(),
-                keysAlone(named),
-                asker,
-                jobs,
-                outages);
+        return new ErasedRows(named, table -> exists(table, jobs), asker, jobs, outages);
     }
 
     /** The jobs whose tables the caller has named. */
     Set<String> owners() {
         return named.stream().map(row -> jobOf(row.table())).collect(Collectors.toSet());
+    }
+
+    /** Those that the caller has named, and their copies. */
+    Set<String> tables() {
+        return byJob.values().stream().flatMap(List::stream).map(RowKey::table).collect(Collectors.toSet());
     }
 
     List<RowKey> in(String job) {
@@ -97,7 +98,7 @@ final class ErasedRows {
                         .orElseGet(() -> asker.jobOf(name).jobId().name()));
     }
 
-    private static boolean exists(String table, JobClients jobs) {
+    static boolean exists(String table, JobClients jobs) {
         return jobs.main().hasTable(table) || listing(table, jobs).isPresent();
     }
 

@@ -15,11 +15,13 @@ import io.tidetable.client.internal.jobs.JobClients;
 import io.tidetable.client.internal.net.Dispatcher;
 import io.tidetable.wire.AdminRequest;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.erasure.KeyHolder;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JointErasure;
+import io.tidetable.wire.jobs.JointErasure.Kept;
 import io.tidetable.wire.jobs.JointErasure.Part;
 import io.tidetable.wire.jobs.NamedJob;
 import java.util.ArrayList;
@@ -59,7 +61,7 @@ public final class JointEraser {
     public Erasure erase(List<RowKey> named) {
         Futures.await(jobs.main().refresh());
         if (jobs.directory().jobs().isEmpty() || named.isEmpty())
-            return eraser(asker).erase(named, Upstreams.NONE, true);
+            return inMainAlone(eraser(asker).erase(named, Upstreams.NONE, true), named);
         var rows = new ErasedRows(named, asker, jobs, outages);
         rows.requireOriginals();
         Set<String> owners = rows.owners();
@@ -86,19 +88,40 @@ public final class JointEraser {
         for (String owner : owners)
             if (outages.of(owner).isPresent())
                 throw stopped(owner, outages.of(owner).orElseThrow(), begun.keySet());
-        // An erasure in main alone keeps its own number.
         if (asker.jobId().isMain() && parts.size() == 1 && begun.containsKey(asker.jobId()))
-            return joined(parts.get(0).erasure(), begun, parts);
+            return inMainAlone(joined(parts.get(0).erasure(), begun, parts), named);
         long number = ThreadLocalRandom.current().nextLong(JointErasure.FIRST_NUMBER, 2 * JointErasure.FIRST_NUMBER);
         List<RowKey> shared = acrossJobs(named);
         if (!shared.isEmpty() && outputs.stream().anyMatch(Part::isWatched)) parts.addAll(outputs);
-        record(new JointErasure(number, parts, shared.size()), shared);
-        return joined(number, begun, parts);
+        Erasure erasure = joined(number, begun, parts);
+        record(new JointErasure(number, parts, shared.size(), toldOf(erasure)), shared);
+        return erasure;
+    }
+
+    /** An erasure in main alone keeps its own number. It needs a record only if a job that comes later could read its keys. */
+    private Erasure inMainAlone(Erasure erasure, List<RowKey> named) {
+        List<Part> parts = new ArrayList<>(List.of(new Part(JobDirectory.MAIN_NUMBER, erasure.number())));
+        List<RowKey> shared = acrossJobs(named);
+        if (!shared.isEmpty() && !erasure.waitsFor().isEmpty() && parts.addAll(watch.watchedIn(main(), parts)))
+            record(new JointErasure(erasure.number(), parts, shared.size(), toldOf(erasure)), shared);
+        return erasure;
+    }
+
+    private static List<Kept> toldOf(Erasure erasure) {
+        return erasure.keptIn().stream().map(Kept::spared).toList();
     }
 
     public Erasure.Progress progress(long number) {
-        if (number < JointErasure.FIRST_NUMBER) return eraser(asker).progress(number);
-        Reply.ErasureParts joint = fetch(number);
+        Reply.ErasureParts joint = find(number).orElse(null);
+        if (joint == null) return eraser(asker).progress(number);
+        Erasure.Progress progress = progress(joint);
+        if (!progress.gone() || !joint.erasure().isOpen()) return progress;
+        // A job that is deployed after the caller has heard of the end must not lose a row that was made anew.
+        record(joint.erasure().ended(), List.of());
+        return progress(fetch(number));
+    }
+
+    private Erasure.Progress progress(Reply.ErasureParts joint) {
         int partitions = 0;
         Set<String> nodes = new TreeSet<>();
         Set<String> waitsFor = new LinkedHashSet<>();
@@ -118,16 +141,45 @@ public final class JointEraser {
         }
         for (ListedJob job : watch.newFollowers(joint.erasure().parts(), upstreamFirst()))
             waitsFor.addAll(inJob(job.id(), List.of(AWAITED)));
-        return new Erasure.Progress(partitions, List.copyOf(nodes), List.copyOf(waitsFor), needsKeys);
+        List<String> undecided = undecidedIn(joint.erasure());
+        for (String table : undecided) waitsFor.add("you to erase or spare the keys in table '" + table + "'");
+        for (Kept table : joint.erasure().kept())
+            if (table.erasure() > 0 && !progress(table.erasure()).gone())
+                waitsFor.add("erasure %d, of table '%s'".formatted(table.erasure(), table.table()));
+        return new Erasure.Progress(partitions, List.copyOf(nodes), List.copyOf(waitsFor), needsKeys, undecided);
+    }
+
+    private List<String> undecidedIn(JointErasure joint) {
+        return joint.undecidedTables().stream()
+                .filter(table -> ErasedRows.exists(table, jobs))
+                .toList();
+    }
+
+    public void spare(long number, String table) {
+        JointErasure joint = find(number)
+                .map(Reply.ErasureParts::erasure)
+                .filter(found -> found.kept().stream().map(Kept::table).anyMatch(table::equals))
+                .orElseThrow(() -> RefusedException.invalid(
+                        "erasure %d has not found its keys in table '%s'".formatted(number, table)));
+        record(joint.withKept(List.of(Kept.spared(table))), List.of());
     }
 
     public void resume(long number, List<RowKey> named) {
-        var rows = new ErasedRows(named, asker, jobs, outages);
-        if (number < JointErasure.FIRST_NUMBER) {
-            eraser(asker).resume(number, rows.in(asker.jobId().name()));
+        Reply.ErasureParts joint = find(number).orElse(null);
+        if (joint == null) {
+            eraser(asker).resume(number, new ErasedRows(named, asker, jobs, outages).in(asker.jobId().name()));
             return;
         }
-        Reply.ErasureParts joint = fetch(number);
+        var rows = ErasedRows.later(named, asker, jobs, outages);
+        List<String> added = undecidedIn(joint.erasure()).stream()
+                .filter(rows.tables()::contains)
+                .toList();
+        if (!added.isEmpty()) {
+            long further = erase(named).number();
+            // That has taken a while, and older parts would undo what has happened since.
+            record(fetch(number).erasure().withKept(added.stream().map(table -> new Kept(table, further)).toList()), List.of());
+            return;
+        }
         if (joint.needsKeys()) {
             Eraser.requireRows(number, joint.erasure().namedRows(), acrossJobs(named));
             advance(joint.erasure(), acrossJobs(named), true);
@@ -153,15 +205,20 @@ public final class JointEraser {
         List<Part> parts = new ArrayList<>(joint.parts());
         parts.removeIf(part -> part.isAwaited() && jobs.directory().wasRemoved(part.job()));
         if (parts.stream().anyMatch(Part::isWatched)) watch.update(parts, this::upstreamFirst);
+        // A job that was found just now may have been deployed after the erasure's end.
+        if (!joint.parts().containsAll(parts) && !fetch(joint.number()).erasure().isOpen()) return;
+        List<Kept> kept = new ArrayList<>();
         for (ListedJob job : upstreamFirst()) {
             if (named.isEmpty() || !parts.contains(Part.awaited(job.number()))) continue;
             boolean wasHeard = job.partsAmong(parts).size() > 1;
-            awaitUpstreams(job, rows.in(job.name()), parts)
-                    .flatMap(upstreams -> begin(job, rows.in(job.name()), upstreams, wasHeard, parts))
-                    .ifPresent(part -> parts.remove(Part.awaited(job.number())));
+            Optional<Erasure> part = awaitUpstreams(job, rows.in(job.name()), parts)
+                    .flatMap(upstreams -> begin(job, rows.in(job.name()), upstreams, wasHeard, parts));
+            if (part.isEmpty()) continue;
+            parts.remove(Part.awaited(job.number()));
+            for (String table : part.get().keptIn())
+                if (!Catalog.isBuiltIn(table) && !rows.tables().contains(table)) kept.add(Kept.undecided(table));
         }
-        if (givesRows || !parts.equals(joint.parts()))
-            record(new JointErasure(joint.number(), parts, joint.namedRows()), named);
+        if (givesRows || !parts.equals(joint.parts())) record(joint.withParts(parts).withKept(kept), named);
     }
 
     /** Adds the job's new part to those. Empty if the job does not serve. */
@@ -189,14 +246,17 @@ public final class JointEraser {
 
     /** A job that has been removed has no part any more, since its files go whole. */
     private List<ListedJob> upstreamFirst() {
-        List<ListedJob> all = new ArrayList<>(List.of(
-                new ListedJob(jobs.main().jobId(), jobs.main().map().catalog().names())));
+        List<ListedJob> all = new ArrayList<>(List.of(main()));
         for (NamedJob job : jobs.directory().jobs())
             if (!job.isStarting()) all.add(new ListedJob(new JobId(job.number(), job.name()), job.names()));
         // Maps of different ages can show a cycle, whose jobs the sorting leaves out.
         return Stream.concat(JobDirectory.upstreamFirst(all, ListedJob::names).stream(), all.stream())
                 .distinct()
                 .toList();
+    }
+
+    private ListedJob main() {
+        return new ListedJob(jobs.main().jobId(), jobs.main().map().catalog().names());
     }
 
     /** A dead letter's key means nothing in another job, and no feed brings the letter back. */
@@ -218,6 +278,17 @@ public final class JointEraser {
     private void record(JointErasure joint, List<RowKey> named) {
         var rows = Eraser.toKeep(joint.isOpen() ? named : List.of());
         eraser(jobs.main()).ask(Reply.Done.class, id -> new AdminRequest.RecordJointErasure(id, joint, rows));
+    }
+
+    /** Empty for an erasure of one job that has needed no record. */
+    private Optional<Reply.ErasureParts> find(long number) {
+        if (number >= JointErasure.FIRST_NUMBER) return Optional.of(fetch(number));
+        try {
+            return asker.jobId().isMain() ? Optional.of(fetch(number)) : Optional.empty();
+        } catch (RefusedException e) {
+            if (e.reason() != Refusal.INVALID) throw e;
+            return Optional.empty();
+        }
     }
 
     private Reply.ErasureParts fetch(long number) {

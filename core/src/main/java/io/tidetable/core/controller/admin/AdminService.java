@@ -5,6 +5,7 @@ import io.tidetable.core.controller.epoch.EpochCoordinator;
 import io.tidetable.core.controller.membership.Leases;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
+import io.tidetable.core.metadata.ClusterState;
 import io.tidetable.core.metadata.decision.Decision;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.wire.AdminRequest;
@@ -15,6 +16,7 @@ import io.tidetable.wire.Request;
 import io.tidetable.wire.view.Problem;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -106,7 +108,12 @@ public final class AdminService {
         if (part.isPresent()) return List.of(part.get());
         call.unsent = null;
         call.sent = true;
-        return call.jar.proposal(decision instanceof Decision.Deploy deploy ? deploys.takingEffect(deploy) : decision);
+        ClusterState state = context.state();
+        List<Decision> proposal = new ArrayList<>();
+        state.namedJobs().feedsEndedBy(decision, state.job().catalog().names()).ifPresent(proposal::add);
+        proposal.addAll(
+                call.jar.proposal(decision instanceof Decision.Deploy deploy ? deploys.takingEffect(deploy) : decision));
+        return proposal;
     }
 
     public List<Problem> erasureNotes() {

@@ -63,8 +63,14 @@ final class PurgeRequests {
                 .erasure(request.erasure().number())
                 .map(request.erasure()::mergedWith)
                 .orElse(request.erasure());
-        remember(next.number(), next.isOpen() ? request.rows() : List.of());
+        if (!next.isOpen()) rows.remove(keyOf(next));
+        else if (!request.rows().isEmpty()) remember(keyOf(next), request.rows());
         call.propose(new Decision.RecordJointErasure(request.erasure()));
+    }
+
+    /** A joint erasure may have the same number as its part in main. */
+    private static long keyOf(JointErasure joint) {
+        return -joint.number();
     }
 
     private void remember(long number, List<ErasureState.Row> given) {
@@ -75,7 +81,7 @@ final class PurgeRequests {
             state.namedJobs()
                     .awaitingErasures()
                     .filter(joint -> joint.awaited().isEmpty())
-                    .forEach(joint -> rows.remove(joint.number()));
+                    .forEach(joint -> rows.remove(keyOf(joint)));
         if (hasRoomFor(given)) rows.put(number, given);
     }
 
@@ -97,7 +103,7 @@ final class PurgeRequests {
                 state.namedJobs()
                         .awaitingErasures()
                         .filter(not(this::needsKeys))
-                        .map(joint -> new JointErasure.WithRows(joint, rows.getOrDefault(joint.number(), List.of())))
+                        .map(joint -> new JointErasure.WithRows(joint, rows.getOrDefault(keyOf(joint), List.of())))
                         .toList());
     }
 
@@ -119,20 +125,33 @@ final class PurgeRequests {
 
     /** For the status: the erasures that will not end until somebody acts. */
     List<Problem> notes() {
-        return Stream.concat(
+        Stream<String> lackKeys = Stream.concat(
                         state.purges().pending().filter(this::needsKeys).map(ErasureState::number),
                         state.namedJobs()
                                 .awaitingErasures()
                                 .filter(this::needsKeys)
                                 .map(JointErasure::number))
+                .map("erasure %d needs its keys again: run erase TABLES KEYS --resume %<d"::formatted);
+        Stream<String> undecided = state.namedJobs().erasures().stream()
+                .filter(joint -> joint.undecidedTables().stream().anyMatch(this::exists))
+                .map(joint -> "erasure %d has found its keys in further tables: run erase --resume %<d"
+                        .formatted(joint.number()));
+        return Stream.concat(lackKeys, undecided)
                 .limit(MAX_NOTES)
-                .map(number -> Problem.Code.ERASURE.note(
-                        "erasure %d needs its keys again: run erase TABLES KEYS --resume %<d".formatted(number)))
+                .map(Problem.Code.ERASURE::note)
                 .toList();
     }
 
+    private boolean exists(String table) {
+        return state.job().catalog().tableIndex(table) >= 0
+                || state.namedJobs()
+                        .directory()
+                        .find(job -> job.names().tables().contains(table))
+                        .isPresent();
+    }
+
     private boolean needsKeys(JointErasure erasure) {
-        return !rows.containsKey(erasure.number())
+        return !rows.containsKey(keyOf(erasure))
                 && !erasure.awaited().stream().allMatch(state.namedJobs().directory()::wasRemoved);
     }
 

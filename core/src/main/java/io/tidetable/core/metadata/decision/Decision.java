@@ -152,6 +152,10 @@ public sealed interface Decision {
     @Tag(0x6a14)
     record RecordJointErasure(JointErasure erasure) implements Decision {}
 
+    /** Goes before the decision by which a job stops following those outputs, if an erasure watches one of them. */
+    @Tag(0x6a17)
+    record EndFeeds(long job, List<String> outputs) implements Decision {}
+
     /** R15: gives the next epoch's number to the replayed state of the partitions whose digests differ. */
     @Tag(0x572f)
     record AcceptReplay() implements Disruptive {}
