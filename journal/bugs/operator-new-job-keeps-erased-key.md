@@ -1,13 +1,24 @@
-# A job that is deployed during an erasure keeps the key, and nothing says so
+# A job that was deployed during an erasure kept the key, and nothing said so
 
-Found by a model testing the operator's tools, after the fix for [a new feed](operator-new-feed-brings-erased-row-back.md). It is open. By its code, 0.7.0 keeps the row too; that was not run.
+Found by a model testing the operator's tools, after the fix for [a new feed](operator-new-feed-brings-erased-row-back.md).
 
-**How it shows.** An erasure waits for an output's record. A new job then follows that output into a table of its own, which the caller could not name, since it did not exist. The erasure ends as done. The new table has a row of the key, and so do the job's files. The manual promises that the cluster erases the key again there, and that `erase` reports other tables that have the key.
+**How it showed.** An erasure waited for an output's record. A new job then followed that output into a table of its own, which the caller could not have named. The erasure ended as done, and the new table had a row of the key.
 
-**Cause.** `JointEraser.advance` begins the new job's part. `ErasedRows.in` gives a job without a named table only keys of `dead_letters`, so the row stays. The part's `Erasure.keptIn` names the table, but `advance` drops it, and neither the stored erasure nor `Erasure.Progress` has a place for it. By the code, an unnamed table of a job that was down at the call goes unreported in the same way; that was not run.
+**Cause.** The new job's part found the table, but the stored erasure had no place for it.
 
-**Rejected.** Deleting the row unasked could destroy other data, since a key may mean something else in another table. Waiting until the row has gone would, for the same reason, hold some erasures for good.
+**Fix.** `JointErasure` stores each table that a later part finds. The erasure stays pending until the caller erases the keys there or spares the table. Tables that the first call has reported count as spared.
 
-**What a fix needs.** The stored erasure must keep the tables that a later part finds, and `Erasure.Progress`, the HTTP answer and `erase --resume` must report them. That changes a stored format and a public record. It has not been tried, for lack of time.
+**Rejected.** Deleting the row unasked could destroy other data, since a key may mean something else in another table. Refusing the deploy would let hourly erasures block deploys for ever.
 
-**Test.** `bugs/operator-new-job-keeps-erased-key`, which is expected to fail.
+**Test.** `FeedStartTest.anErasureAsksAboutATableThatGetsItsKeyLater`, and `JointErasureTest`.
+
+## Four more gaps of the same kind
+
+A model found these by reading the code.
+
+| gap | fix |
+| --- | --- |
+| An erasure on a cluster without named jobs watched no output, so it missed the first job that was deployed. | It watches the outputs that hold its keys, under its own number. |
+| A feed that was added and removed between two looks was never found. | The decision that ends an unknown feed of a watched output makes the erasure await that job and its followers (`Decision.EndFeeds`). |
+| A copy was skipped if its upstream had been removed meanwhile. | Copies are found before the missing tables are left out. |
+| The watch outlived the erasure by up to a minute, so a later follower could lose a row that was made anew. | The call that would report the end first records the end of the watch. |

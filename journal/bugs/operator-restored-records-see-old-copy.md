@@ -15,3 +15,5 @@ Found by a model testing the operator's tools.
 **Left.** A paused follower's copy does not load, so [its records still find the old copy](operator-restore-feeds-paused-job.md).
 
 **Test.** `FeedsTest`, in `noFollowerRunsOnItsRestoredCopy`, which failed before the fix. It checks that the copy is marked when its job starts. To make the race itself certain, one backup was restored by builds whose feeds try again after 12 s. The follower sold 1 product without the fix, and 101 with it.
+
+**Later.** `RestoredCopies` is gone, since [the decision that ends a restore closes the gate](../who-closes-a-followers-gate.md).

@@ -1,8 +1,10 @@
 # A follower repeats the records of a job that was restored alone
 
-Found by a model testing the operator's tools. It is open.
+Found by a model testing the operator's tools.
 
-**How it shows.** Of three jobs in a chain, the middle one was restored. It read its own feed again from the backup's position, and made its records anew. Once the operator had accepted the gap, the last job counted those a second time.
+**Fix.** `restore` refuses before it changes anything, if a follower may have had records from after the backup (`FollowersAhead`). `--job` can now be repeated, so the follower can be restored with its upstream while other jobs run. An operator who has no such backup names the follower with `--accept-repeats`.
+
+**How it showed.** Of three jobs in a chain, the middle one was restored. It read its own feed again from the backup's position, and made its records anew. Once the operator had accepted the gap, the last job counted those a second time.
 
 **Cause.** A record has no identity beyond its epoch and place, and the restored job has other epochs. So the follower cannot tell which records it has had.
 
@@ -22,7 +24,7 @@ A producer may send its lost events again at any time, also after the follower h
 - Skip records whose bytes the follower has had. An event that is sent again and a new event with the same key give equal records.
 - Commit the offsets of all the upstream's streams with the follower's cursor, and have the restored job end an epoch at just those offsets. One producer that never sends again would then hold up the new input of all others.
 
-`bugs/operator-restored-upstream-repeats-records` shows it, and is expected to fail.
+**Test.** `FeedsTest.noRestoreOfAnUpstreamRepeatsARecord`, and `bugs/replaced/operator-restored-upstream-repeats-records`.
 
 ## Timers
 

@@ -264,7 +264,8 @@ class FeedGateTest extends Script {
         assertThat(slowAnswer(deploy(WITH_STAFF)))
                 .isInstanceOfSatisfying(
                         Reply.Refused.class,
-                        refused -> assertThat(refused.message()).endsWith("--drop updates:notes --drop updates:scores"));
+                        refused ->
+                                assertThat(refused.message()).endsWith("--drop updates:notes --drop updates:scores"));
         long epoch = state.committed();
         ask(leader(), deploy(1));
         within(60, () -> state.committed() > epoch);
@@ -280,7 +281,8 @@ class FeedGateTest extends Script {
         hangWithASavedUpdate();
         long epoch = state.committed();
 
-        var accepting = Deployment.of(LedgerJob.version(WITH_STAFF)).dropping(List.of(Duty.parse("updates:notes"), Duty.parse("updates:scores")));
+        var accepting = Deployment.of(LedgerJob.version(WITH_STAFF))
+                .dropping(List.of(Duty.parse("updates:notes"), Duty.parse("updates:scores")));
         ask(leader(), new AdminRequest.Deploy(0, accepting));
         within(60, () -> state.committed() > epoch);
         world.timeline.runFor(2 * Timeline.SECOND);
@@ -315,14 +317,17 @@ class FeedGateTest extends Script {
         assertThat(answer(follower(), ofOldSender)).isInstanceOf(Reply.Committed.class);
         List<Reply> play = produce(follower(), batch(PLAYS, true, "eve", 2));
         world.timeline.runFor(2 * Timeline.SECOND);
-        assertThat(((Reply.Row) read(key("missed", "eve"), state.committed())).stale()).isTrue();
+        assertThat(((Reply.Row) read(key("missed", "eve"), state.committed())).stale())
+                .isTrue();
         feed(MEMBERS, true, "eve", 1);
         feed(BANS, true, "eve", 1);
         within(10, () -> !play.isEmpty());
         world.timeline.runFor(2 * Timeline.SECOND);
 
         assertThat(play.getFirst()).isInstanceOf(Reply.Committed.class);
-        assertThat(has("missed", "eve")).as("the play and the timer found the new row").isFalse();
+        assertThat(has("missed", "eve"))
+                .as("the play and the timer found the new row")
+                .isFalse();
     }
 
     @Test
@@ -423,7 +428,12 @@ class FeedGateTest extends Script {
 
     private Request.Produce batch(String source, boolean whole, byte[] event) {
         var position = new FeedPosition(originOf(source), "", whole);
-        return batch(source, source.equals(PLAYS) ? position : position.level(state.job().catalog().feeds()), event);
+        return batch(
+                source,
+                source.equals(PLAYS)
+                        ? position
+                        : position.level(state.job().catalog().feeds()),
+                event);
     }
 
     private FeedPosition.Origin originOf(String source) {

@@ -145,7 +145,8 @@ public final class EraseCommand extends OneJobCommand {
                 Erasure.Progress progress = look(client, number, polls % POLLS_BETWEEN_REMARKS == 1 ? rows : List.of());
                 if (progress.gone()) return progress;
                 state = waits(number, progress);
-                if ((progress.needsKeys() && rows.isEmpty()) || !progress.undecided().isEmpty()) throw new IllegalArgumentException(state);
+                if ((progress.needsKeys() && rows.isEmpty())
+                        || !progress.undecided().isEmpty()) throw new IllegalArgumentException(state);
             } catch (RefusedException e) {
                 if (e.reason() != Refusal.UNAVAILABLE && e.reason() != Refusal.BUSY) throw e;
                 state = "the cluster does not answer just now: " + e.getMessage();

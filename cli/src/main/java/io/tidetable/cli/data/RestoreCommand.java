@@ -60,7 +60,8 @@ public final class RestoreCommand extends DataCommand {
     @Option(
             names = "--job",
             paramLabel = "NAME",
-            description = "Restore only this job, which must be new or empty. The others may be in use. Repeat it for several jobs.")
+            description =
+                    "Restore only this job, which must be new or empty. The others may be in use. Repeat it for several jobs.")
     private List<String> onlyJobs = new ArrayList<>();
 
     @Option(

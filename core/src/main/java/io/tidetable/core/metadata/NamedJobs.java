@@ -71,9 +71,15 @@ public record NamedJobs(JobDirectory directory, List<Founding> foundings, List<J
     public Optional<Decision.EndFeeds> feedsEndedBy(Decision decision, JobNames ofMain) {
         return switch (decision) {
             case Decision.Deploy deploy ->
-                ended(JobDirectory.MAIN_NUMBER, ofMain.follows(), deploy.catalog().names().follows());
+                ended(
+                        JobDirectory.MAIN_NUMBER,
+                        ofMain.follows(),
+                        deploy.catalog().names().follows());
             case Decision.ChangeJob(JobChange change) ->
-                ended(change.job(), followedBy(change.job(), directory), followedBy(change.job(), directory.with(change)));
+                ended(
+                        change.job(),
+                        followedBy(change.job(), directory),
+                        followedBy(change.job(), directory.with(change)));
             default -> Optional.empty();
         };
     }
@@ -81,7 +87,8 @@ public record NamedJobs(JobDirectory directory, List<Founding> foundings, List<J
     private Optional<Decision.EndFeeds> ended(long job, List<String> before, List<String> after) {
         List<String> watched = before.stream()
                 .filter(not(after::contains))
-                .filter(output -> erasures.stream().anyMatch(each -> each.parts().contains(JointErasure.Part.watched(output))))
+                .filter(output ->
+                        erasures.stream().anyMatch(each -> each.parts().contains(JointErasure.Part.watched(output))))
                 .toList();
         return watched.isEmpty() ? Optional.empty() : Optional.of(new Decision.EndFeeds(job, watched));
     }

@@ -87,7 +87,8 @@ final class Transitions {
             case Decision.ChangeJob(JobChange change) -> state.namedJobs = state.namedJobs.with(change);
             case Decision.RecordJointErasure(JointErasure erasure) -> state.namedJobs = state.namedJobs.with(erasure);
             case Decision.EndFeeds end ->
-                state.namedJobs = state.namedJobs.with(end, state.job().catalog().names(), state.version);
+                state.namedJobs =
+                        state.namedJobs.with(end, state.job().catalog().names(), state.version);
             case Decision.AcceptReplay _ -> state.acceptedEpoch = state.nextEpoch++;
             case Decision.Purge _ -> state.purges.want(state.wholeEpoch());
             case Decision.RecordErasure(ErasureState erasure) -> state.purges.record(erasure, state.wholeEpoch());

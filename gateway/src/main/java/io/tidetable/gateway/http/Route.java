@@ -51,12 +51,16 @@ sealed interface Route {
             case GetRow _, ReadRows _ -> Operation.READ;
             case UpdateRow _ -> Operation.UPDATE;
             case SendEvents _ -> Operation.INGEST;
-            case Erase _, GetErasure _, ResumeErasure _, SpareTable _, ListRows _, ReadOutput _, Fixed _, Page _ -> Operation.OTHER;
+            case Erase _, GetErasure _, ResumeErasure _, SpareTable _, ListRows _, ReadOutput _, Fixed _, Page _ ->
+                Operation.OTHER;
         };
     }
 
     default Right right() {
-        if (this instanceof Erase || this instanceof GetErasure || this instanceof ResumeErasure || this instanceof SpareTable) return Right.ADMIN;
+        if (this instanceof Erase
+                || this instanceof GetErasure
+                || this instanceof ResumeErasure
+                || this instanceof SpareTable) return Right.ADMIN;
         return switch (operation()) {
             case UPDATE -> Right.UPDATE;
             case INGEST -> Right.INGEST;

@@ -27,18 +27,21 @@ record CopyStart(Feed feed, Catalog follower, FeedStream stream) {
         }
         if (stream.start().filter(this::isLevel).isPresent()) return upstream;
         Status job = Futures.await(upstream.status(upstream.jobId().name()));
-        if (job.problemCodes().contains(Problem.Code.RESTORE)) throw new IllegalStateException("the restore of its job has not finished");
+        if (job.problemCodes().contains(Problem.Code.RESTORE))
+            throw new IllegalStateException("the restore of its job has not finished");
         Futures.await(upstream.refresh());
         Catalog given = upstream.map().catalog();
         if (FeedFit.misfit(feed, given, follower).isPresent()) openGate();
-        else if (!job.jobs().getFirst().state().equals(JobStatus.PAUSED)) given.feeds().filling(feed.upstream()).ifPresent(own -> requireLevel(upstream, own));
+        else if (!job.jobs().getFirst().state().equals(JobStatus.PAUSED))
+            given.feeds().filling(feed.upstream()).ifPresent(own -> requireLevel(upstream, own));
         return upstream;
     }
 
     /** The table is a copy too, and its job may have been resumed or restored just now. */
     private static void requireLevel(Tidetable upstream, Feed own) {
-        byte[] position =
-                Futures.await(upstream.stream(own.source(), Feed.STREAM)).state().bytes();
+        byte[] position = Futures.await(upstream.stream(own.source(), Feed.STREAM))
+                .state()
+                .bytes();
         if (FeedPosition.holdsGate(own, position, upstream.map().catalog().feeds()))
             throw new IllegalStateException("that table is a copy which has yet to load");
     }

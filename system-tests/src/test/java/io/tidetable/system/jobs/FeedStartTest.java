@@ -77,13 +77,17 @@ class FeedStartTest {
             long ofPerson = client.erase(List.of(RowKey.of("marks", "person"))).number();
             long ofVideo = client.erase(List.of(RowKey.of("marks", "video"))).number();
 
-            teams.run("job", "deploy", "--name", "last", "--param", "counts=relayed").json();
+            teams.run("job", "deploy", "--name", "last", "--param", "counts=relayed")
+                    .json();
 
             for (long erasure : List.of(ofPerson, ofVideo))
-                await().atMost(Teams.PATIENCE).until(() -> client.erasure(erasure).undecided(), List.of("last")::equals);
+                await().atMost(Teams.PATIENCE)
+                        .until(() -> client.erasure(erasure).undecided(), List.of("last")::equals);
             assertThat(teams.run("erase", "--resume", ofPerson).err()).contains("erase last KEYS --resume " + ofPerson);
-            teams.run("erase", "last", "person", "--resume", ofPerson, "--no-wait").json();
-            teams.run("erase", "--resume", ofVideo, "--spare", "last", "--no-wait").json();
+            teams.run("erase", "last", "person", "--resume", ofPerson, "--no-wait")
+                    .json();
+            teams.run("erase", "--resume", ofVideo, "--spare", "last", "--no-wait")
+                    .json();
 
             assertThat(Teams.sums(client, "last")).containsOnlyKeys("video");
             assertThat(client.erasure(ofVideo).undecided()).isEmpty();

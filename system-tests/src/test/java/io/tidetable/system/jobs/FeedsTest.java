@@ -99,7 +99,8 @@ class FeedsTest {
                     .atMost(Teams.PATIENCE)
                     .until(() -> !skip.endsWith(
                             "=" + Futures.await(client.job("next").position("lead_seen", Feed.STREAM))));
-            teams.run("restore", backups, "--job", "lead", "--accept-repeats", "next").json();
+            teams.run("restore", backups, "--job", "lead", "--accept-repeats", "next")
+                    .json();
             Teams.add(client.job("lead"), "bob", 1);
             awaitSum("next_heard", "bob", 1);
             assertThat(Teams.sums(client, "next_heard")).containsEntry("ann", 2L);

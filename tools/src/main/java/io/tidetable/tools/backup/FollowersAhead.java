@@ -24,7 +24,8 @@ public record FollowersAhead(Tidetable cluster, JobBackup backup) {
     public void refuseUnless(List<JobBackup> restored, List<String> accepted) throws IOException {
         Futures.await(cluster.refresh());
         Reply.ClusterMap map = cluster.map();
-        long savedCluster = backup.manifest().hasParts() ? BackupParts.read(backup.folder()).cluster() : 0;
+        long savedCluster =
+                backup.manifest().hasParts() ? BackupParts.read(backup.folder()).cluster() : 0;
         List<String> outputs = backup.outputs();
         List<String> ahead = outputs.stream()
                 .flatMap(output -> map.jobs().followersOf(output, map.catalog().names()).stream())
@@ -40,7 +41,9 @@ public record FollowersAhead(Tidetable cluster, JobBackup backup) {
                         .formatted(
                                 ahead,
                                 backup.name(),
-                                ahead.stream().map(job -> " --accept-repeats " + job).collect(Collectors.joining())));
+                                ahead.stream()
+                                        .map(job -> " --accept-repeats " + job)
+                                        .collect(Collectors.joining())));
     }
 
     /** A copy is loaded anew, and reports only the rows that differ. */

@@ -179,8 +179,9 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
                 .toList();
         List<String> added = feed.fields().stream().filter(not(saved::contains)).toList();
         if (!added.isEmpty())
-            return Optional.of("they lack the fields %s, which %s has gained since the backup. Deploy the job without those"
-                    .formatted(added, feed.describe()));
+            return Optional.of(
+                    "they lack the fields %s, which %s has gained since the backup. Deploy the job without those"
+                            .formatted(added, feed.describe()));
         List<Feed> awaited = awaitedFeeds(follower).toList();
         return awaited.stream()
                 .filter(other -> other.fillsCopy() || !awaited.contains(feed))
@@ -192,23 +193,30 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
     private static Optional<String> whyStuck(Tidetable job, Feed feed) {
         String name = job.jobId().name();
         if (isPaused(job))
-            return Optional.of("%s in the paused job '%s' has not loaded. Run: job resume %<s".formatted(feed.describe(), name));
+            return Optional.of(
+                    "%s in the paused job '%s' has not loaded. Run: job resume %<s".formatted(feed.describe(), name));
         Tidetable upstream = feed.fillsCopy() ? giverOf(job, feed) : null;
         if (upstream != null)
-            return upstream.map().catalog().feeds()
+            return upstream.map()
+                    .catalog()
+                    .feeds()
                     .filling(feed.upstream())
                     .filter(own -> !isWhole(upstream, own))
                     .flatMap(own -> whyStuck(upstream, own));
         return isWhole(job, feed)
                 ? Optional.empty()
-                : Optional.of("%s in job '%s' has not loaded. Do what status says about that feed".formatted(feed.describe(), name));
+                : Optional.of("%s in job '%s' has not loaded. Do what status says about that feed"
+                        .formatted(feed.describe(), name));
     }
 
     /** The job that gives all that the feed takes, or null. */
     private static @Nullable Tidetable giverOf(Tidetable job, Feed feed) {
         try {
             Tidetable upstream = job.jobOf(Outputs.PREFIX + feed.output());
-            return FeedFit.problem(feed, upstream.map().catalog(), job.map().catalog()).isEmpty() ? upstream : null;
+            return FeedFit.problem(feed, upstream.map().catalog(), job.map().catalog())
+                            .isEmpty()
+                    ? upstream
+                    : null;
         } catch (UnknownNameException _) {
             return null;
         }

@@ -91,7 +91,9 @@ public record FeedPosition(
 
     /** Whether a feed in that state keeps its job's gate closed. */
     public static boolean holdsGate(Feed feed, byte[] state, Feeds ofJob) {
-        return feed.fillsCopy() ? of(state).filter(at -> at.isLevel(feed, ofJob)).isEmpty() : !isWhole(feed, state);
+        return feed.fillsCopy()
+                ? of(state).filter(at -> at.isLevel(feed, ofJob)).isEmpty()
+                : !isWhole(feed, state);
     }
 
     public boolean isWholeFor(Feed feed) {

@@ -21,7 +21,10 @@ import java.util.stream.Stream;
  * @param kept the tables that the caller has not named, and in which a part has found a key
  */
 public record JointErasure(
-        long number, List<Part> parts, @Since(Format.V7) int namedRows, @Since(Format.V8) List<Kept> kept) {
+        long number,
+        List<Part> parts,
+        @Since(Format.V7) int namedRows,
+        @Since(Format.V8) List<Kept> kept) {
     public static final long FIRST_NUMBER = 1_000_000_000_000_000L;
 
     /**
@@ -154,8 +157,8 @@ public record JointErasure(
      * unless the other has found a new feed.
      */
     public JointErasure mergedWith(JointErasure other) {
-        return withKept(other.kept).withParts(
-                Stream.concat(parts.stream(), other.parts.stream())
+        return withKept(other.kept)
+                .withParts(Stream.concat(parts.stream(), other.parts.stream())
                         .distinct()
                         .filter(part -> !part.isOpen() || keepsOpen(part, other) || other.keepsOpen(part, this))
                         .toList());

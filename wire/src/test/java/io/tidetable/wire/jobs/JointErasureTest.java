@@ -51,7 +51,8 @@ class JointErasureTest {
 
     @Test
     void aKnownFeedThatEndsCountsAsNewIfItComesBack() {
-        assertThat(of(BEGUN, WATCHED, FOLLOWED).afterFeeds(1, List.of("seen"), REACHED, 40)).isEqualTo(of(BEGUN, WATCHED));
+        assertThat(of(BEGUN, WATCHED, FOLLOWED).afterFeeds(1, List.of("seen"), REACHED, 40))
+                .isEqualTo(of(BEGUN, WATCHED));
     }
 
     @Test

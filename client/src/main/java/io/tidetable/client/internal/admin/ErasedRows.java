@@ -36,13 +36,16 @@ final class ErasedRows {
         this(named, table -> true, asker, jobs, outages);
     }
 
-    private ErasedRows(List<RowKey> named, Predicate<String> exists, Tidetable asker, JobClients jobs, JobOutages outages) {
+    private ErasedRows(
+            List<RowKey> named, Predicate<String> exists, Tidetable asker, JobClients jobs, JobOutages outages) {
         this.named = named;
         keys = keysAlone(named);
         this.asker = asker;
         this.jobs = jobs;
         this.outages = outages;
-        byJob = withCopies().stream().filter(row -> exists.test(row.table())).collect(Collectors.groupingBy(row -> jobOf(row.table())));
+        byJob = withCopies().stream()
+                .filter(row -> exists.test(row.table()))
+                .collect(Collectors.groupingBy(row -> jobOf(row.table())));
     }
 
     /** For an erasure that has waited. A table may have gone meanwhile, while its copies and the jobs' histories still have the key. */

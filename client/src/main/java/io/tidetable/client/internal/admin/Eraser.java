@@ -240,7 +240,10 @@ public final class Eraser {
                         upstream,
                         client,
                         List.of(),
-                        job -> new Eraser(job, dispatchers).left(upstream.number()).holders().isEmpty())) return Optional.empty();
+                        job -> new Eraser(job, dispatchers)
+                                .left(upstream.number())
+                                .holders()
+                                .isEmpty())) return Optional.empty();
         if (holder instanceof KeyHolder.RequestIds ids && oldestIdStamp > ids.throughEpoch()) return Optional.empty();
         if (!(holder instanceof KeyHolder.OutputRecords output) || isKept(output)) return Optional.of(holder);
         // A sink's letter commits before the output may drop its record.

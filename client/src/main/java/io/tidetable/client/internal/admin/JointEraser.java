@@ -167,7 +167,11 @@ public final class JointEraser {
     public void resume(long number, List<RowKey> named) {
         Reply.ErasureParts joint = find(number).orElse(null);
         if (joint == null) {
-            eraser(asker).resume(number, new ErasedRows(named, asker, jobs, outages).in(asker.jobId().name()));
+            eraser(asker)
+                    .resume(
+                            number,
+                            new ErasedRows(named, asker, jobs, outages)
+                                    .in(asker.jobId().name()));
             return;
         }
         var rows = ErasedRows.later(named, asker, jobs, outages);
@@ -177,7 +181,13 @@ public final class JointEraser {
         if (!added.isEmpty()) {
             long further = erase(named).number();
             // That has taken a while, and older parts would undo what has happened since.
-            record(fetch(number).erasure().withKept(added.stream().map(table -> new Kept(table, further)).toList()), List.of());
+            record(
+                    fetch(number)
+                            .erasure()
+                            .withKept(added.stream()
+                                    .map(table -> new Kept(table, further))
+                                    .toList()),
+                    List.of());
             return;
         }
         if (joint.needsKeys()) {
@@ -206,7 +216,8 @@ public final class JointEraser {
         parts.removeIf(part -> part.isAwaited() && jobs.directory().wasRemoved(part.job()));
         if (parts.stream().anyMatch(Part::isWatched)) watch.update(parts, this::upstreamFirst);
         // A job that was found just now may have been deployed after the erasure's end.
-        if (!joint.parts().containsAll(parts) && !fetch(joint.number()).erasure().isOpen()) return;
+        if (!joint.parts().containsAll(parts)
+                && !fetch(joint.number()).erasure().isOpen()) return;
         List<Kept> kept = new ArrayList<>();
         for (ListedJob job : upstreamFirst()) {
             if (named.isEmpty() || !parts.contains(Part.awaited(job.number()))) continue;
@@ -218,7 +229,8 @@ public final class JointEraser {
             for (String table : part.get().keptIn())
                 if (!Catalog.isBuiltIn(table) && !rows.tables().contains(table)) kept.add(Kept.undecided(table));
         }
-        if (givesRows || !parts.equals(joint.parts())) record(joint.withParts(parts).withKept(kept), named);
+        if (givesRows || !parts.equals(joint.parts()))
+            record(joint.withParts(parts).withKept(kept), named);
     }
 
     /** Adds the job's new part to those. Empty if the job does not serve. */

@@ -111,8 +111,8 @@ public final class AdminService {
         ClusterState state = context.state();
         List<Decision> proposal = new ArrayList<>();
         state.namedJobs().feedsEndedBy(decision, state.job().catalog().names()).ifPresent(proposal::add);
-        proposal.addAll(
-                call.jar.proposal(decision instanceof Decision.Deploy deploy ? deploys.takingEffect(deploy) : decision));
+        proposal.addAll(call.jar.proposal(
+                decision instanceof Decision.Deploy deploy ? deploys.takingEffect(deploy) : decision));
         return proposal;
     }
 

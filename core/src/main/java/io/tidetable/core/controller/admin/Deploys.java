@@ -194,12 +194,14 @@ final class Deploys {
         JobSpec running = context.state().job().spec();
         if (running.isLike(deploy.job()) || running.restoring().isPresent()) return Optional.empty();
         List<Duty> changes = tables.stream()
-                .map(table -> new Duty(Duty.Kind.UPDATES, deploy.catalog().tables().get(table).name()))
+                .map(table -> new Duty(
+                        Duty.Kind.UPDATES, deploy.catalog().tables().get(table).name()))
                 .toList();
         return new DutyChange(changes, List.of(), dropped)
                 .problem("run this again", _ -> true)
-                .map(loss -> "the running job commits no epoch, so it cannot apply its saved updates before a copy loads."
-                        + " First deploy a fix that leaves the copies as they are. Otherwise, " + loss);
+                .map(loss ->
+                        "the running job commits no epoch, so it cannot apply its saved updates before a copy loads."
+                                + " First deploy a fix that leaves the copies as they are. Otherwise, " + loss);
     }
 
     /** Gives up a held deploy. Its client tries again for as long as it has time. */

@@ -52,7 +52,9 @@ final class Alignment {
         List<Feed> feeds = catalog.feeds().followed();
         Function<Feed, StreamHash> hash = feed -> StreamHash.of(catalog.sourceIndex(feed.source()), Feed.STREAM);
         if (feeds.stream().map(hash).anyMatch(slowest::contains))
-            slowest = Stream.concat(slowest.stream(), feeds.stream().filter(Feed::fillsCopy).map(hash))
+            slowest = Stream.concat(
+                            slowest.stream(),
+                            feeds.stream().filter(Feed::fillsCopy).map(hash))
                     .distinct()
                     .toList();
     }
