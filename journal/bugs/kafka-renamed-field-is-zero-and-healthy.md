@@ -26,3 +26,5 @@ Found by a model that checked what the manual admits. Models testing Kafka then 
 **Elsewhere:** the note on fields listed a dropped field both as unread and as absent. It is now only unread.
 
 **Tests:** `FieldWatchTest`, `FieldCensusTest`, and `KafkaSourceTest`'s cases on fields. With the alarm switched off, nine cases of `FieldWatchTest` failed. `FieldCensusTest` failed once dropped fields counted as absent. `KafkaSourceTest` was not run without the fix.
+
+**In 0.9.0** the rejected option became the rule: each such record is a dead letter, and the job declares its optional fields. See [Declared field names](../declared-field-names.md). The alarm and its tests have gone, and their cases are in `NameRuleTest`.

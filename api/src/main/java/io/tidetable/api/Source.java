@@ -11,6 +11,34 @@ public interface Source extends Schema, Flow {
     IntegerField integer(String name, long least);
 
     /**
+     * Declares other names of a field. An event may have any of them, also if it was sent or stored before the deploy. If it has
+     * several, one whose value is not 0, false or empty counts, and the field's own name comes first. The cluster remembers
+     * these names for later versions of the job.
+     *
+     * @return that field
+     */
+    <F extends Field> F formerly(F field, String... names);
+
+    /**
+     * Declares that a field has taken the place of others, whose values it cannot take because its type or meaning differs. An event
+     * that has one of those names and lacks the field is refused.
+     *
+     * @return that field
+     */
+    <F extends Field> F replaces(F field, String... names);
+
+    /**
+     * Declares that a Kafka record or a file may lack the field although it has names that the job does not know. The field then has its
+     * default. Without this, such input is taken for misnamed, and is not applied.
+     *
+     * @return that field
+     */
+    <F extends Field> F optional(F field);
+
+    /** Declares names that events may have and that the job does not need, such as those of fields that it has dropped. */
+    void ignores(String... names);
+
+    /**
      * Declares the source's clock, which the table {@code SOURCE_time} shows.
      *
      * @param time when the event happened, in milliseconds since 1970

@@ -12,6 +12,7 @@ import io.tidetable.wire.batch.TimeRules;
 import io.tidetable.wire.catalog.Rename;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -38,6 +39,7 @@ public final class EventBatch {
     private final int[] named;
 
     private final Rename[] renames;
+    private final int[] required;
     private final int mostEventBytes;
     private int count;
     private int mostSourceFields;
@@ -72,11 +74,16 @@ public final class EventBatch {
         this.kind = kind;
         this.kafkaFormat = kafkaFormat;
         mostEventBytes = Limits.entryBytes(kind, source.name());
-        fields = source.fields().toArray(Catalog.Field[]::new);
+        fields = IntStream.range(0, source.fields().size())
+                .mapToObj(source::readAs)
+                .toArray(Catalog.Field[]::new);
         starts = new int[fields.length];
         ends = new int[fields.length];
         given = new boolean[fields.length];
         named = new int[fields.length];
+        required = IntStream.range(0, fields.length)
+                .filter(field -> source.fields().get(field).required())
+                .toArray();
         renames = source.dropped().renames().toArray(Rename[]::new);
         discardEvent();
     }
@@ -110,14 +117,12 @@ public final class EventBatch {
         var packing = new Packing(
                 catalogVersion,
                 fields.length,
-                IntStream.range(0, fields.length)
-                        .filter(source::isDropped)
-                        .boxed()
-                        .toList(),
+                List.of(),
                 IntStream.range(0, fields.length)
                         .filter(field -> named[field] == count())
                         .boxed()
-                        .toList());
+                        .toList(),
+                source.dropped().replaced().stream().map(Rename::packed).toList());
         return new BatchOptions(kind, kafkaFormat, mostSourceFields, rules, false, false, packing);
     }
 
@@ -195,13 +200,13 @@ public final class EventBatch {
     }
 
     /**
-     * For a reader whose value for that field has just been refused. If the job has dropped the field, the value no longer has to fit,
+     * For a reader whose value for that field has just been refused. If the job has dropped the field, and no other gets its values, the value no longer has to fit,
      * and counts as null.
      *
      * @throws RefusedException that refusal, for any other field
      */
     public void forgiveIfDropped(int field, RefusedException refusal) {
-        if (!source.isDropped(field)) throw refusal;
+        if (!source.isDropped(field) || source.successorOf(field) != field) throw refusal;
         starts[field] = NULL;
         hasStrayBytes = true;
     }
@@ -209,13 +214,15 @@ public final class EventBatch {
     /** Adds the event. Fields that were not set have their defaults, unless they are required. */
     public void endEvent() {
         for (Rename rename : renames)
-            if (starts[rename.dropped()] != UNSET && starts[rename.successor()] == UNSET)
-                throw RefusedException.invalid(rename.problem(source.fields()));
+            if (isNamed(rename.dropped()) && !source.underAnyName(rename.successor(), this::isNamed))
+                throw RefusedException.invalid(rename.problem(source.name(), source.fields()));
+        for (int field : required)
+            if (starts[field] < 0 && !source.underAnyName(field, name -> starts[name] >= 0))
+                throw RefusedException.invalid("field '" + fields[field].name() + "' is missing");
         boolean inOrder = true;
         for (int i = 0; i < fields.length; i++) {
             if (starts[i] != UNSET) named[i]++;
             if (starts[i] == UNSET || starts[i] == NULL) {
-                if (fields[i].required()) throw RefusedException.invalid("field '" + fields[i].name() + "' is missing");
                 starts[i] = values.size();
                 values.putDefault(fields[i]);
                 end(i);

@@ -49,12 +49,12 @@ public record Row(Schema schema, byte[] packed) {
         return ListText.items(getBytes(field));
     }
 
-    /** Each field's value in schema order: a Long, Double, Boolean, String, byte[] or float[]. */
+    /** Each field's value in schema order: a Long, Double, Boolean, String, byte[] or float[]. An output's record has null for a field that its job had dropped. */
     public List<Object> values() {
         PackedReader in = new PackedReader(packed, 0, packed.length);
         List<Object> values = new ArrayList<>(schema.fields().size());
         for (Catalog.Field field : schema.fields()) values.add(Values.read(field, packed, in));
-        return values;
+        return withoutDropped(values);
     }
 
     /** As {@link #values}, but with each string as its bytes, which need not be UTF-8. */
@@ -62,6 +62,12 @@ public record Row(Schema schema, byte[] packed) {
         PackedReader in = new PackedReader(packed, 0, packed.length);
         List<Object> values = new ArrayList<>(schema.fields().size());
         for (Catalog.Field field : schema.fields()) values.add(Values.readExact(field, packed, in));
+        return withoutDropped(values);
+    }
+
+    /** A dropped field keeps its place, since callers find values by the numbers of their fields. */
+    private List<Object> withoutDropped(List<Object> values) {
+        for (int field = 0; field < values.size(); field++) if (!schema.isGiven(field)) values.set(field, null);
         return values;
     }
 

@@ -4,9 +4,11 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Projection;
+import io.tidetable.wire.catalog.DeclaredNames;
 import io.tidetable.wire.catalog.DroppedFields;
 import io.tidetable.wire.catalog.Rename;
 import io.tidetable.wire.jobs.Lapse;
+import io.tidetable.wire.names.SourceNames;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,7 @@ public final class Schema {
     private final @Nullable Schema whole;
     private final Map<List<String>, Schema> selections = new ConcurrentHashMap<>();
     private final List<Catalog.Field> fields;
+    private final Catalog.Field[] readAs;
     private final Map<String, Integer> byName = new LinkedHashMap<>();
     private final Map<String, List<Integer>> byParent = new HashMap<>();
 
@@ -43,22 +47,42 @@ public final class Schema {
     /**
      * The fields that a source or an output keeps, although the running job does not declare them.
      *
+     * @param renames the replaced fields that an event may not give without their successors
      * @param lapses for an output: the epochs whose records lack some fields
+     * @param declared for a source: what its jobs have said of its names
+     * @param renamed the fields whose values count as their successors'
+     * @param replaced as {@code renames}, with those that a sender has excused
      */
-    public record Dropped(Set<String> names, List<Rename> renames, List<Lapse> lapses) {
+    public record Dropped(
+            Set<String> names,
+            List<Rename> renames,
+            List<Lapse> lapses,
+            SourceNames declared,
+            List<Rename> renamed,
+            List<Rename> replaced) {
         public static final Dropped NONE = new Dropped(Set.of(), List.of(), List.of());
 
+        /** For a schema without declared names. */
+        public Dropped(Set<String> names, List<Rename> renames, List<Lapse> lapses) {
+            this(names, renames, lapses, SourceNames.NONE, List.of(), renames);
+        }
+
         public Dropped keepingRenames(Predicate<Rename> kept) {
-            return new Dropped(names, renames.stream().filter(kept).toList(), lapses);
+            return new Dropped(names, renames.stream().filter(kept).toList(), lapses, declared, renamed, replaced);
         }
 
         public static Dropped in(Catalog catalog, Catalog.Source source) {
+            SourceNames declared = DeclaredNames.of(catalog, source.name());
+            List<Rename> replaced = Rename.replaced(declared, source.fields());
             return new Dropped(
                     DroppedFields.of(catalog, source.name()),
-                    Rename.allIn(catalog, source),
+                    replaced,
                     catalog.feeds().lapses().stream()
                             .filter(lapse -> source.name().equals(Outputs.PREFIX + lapse.output()))
-                            .toList());
+                            .toList(),
+                    declared,
+                    Rename.renamed(declared, source.fields()),
+                    replaced);
         }
     }
 
@@ -90,6 +114,8 @@ public final class Schema {
         this.name = name;
         this.number = number;
         this.fields = List.copyOf(fields);
+        readAs = fields.toArray(Catalog.Field[]::new);
+        for (Rename pair : dropped.renamed) readAs[pair.dropped()] = fields.get(pair.successor());
         declaredBytes = fields.stream()
                 .mapToLong(field -> (long) field.size() * (field.type() == FieldType.FLOATS ? Float.BYTES : 1))
                 .sum();
@@ -128,12 +154,36 @@ public final class Schema {
         return then;
     }
 
+    /** False for a field that keeps its place in an output's record, although the job that made the record had dropped it. */
+    public boolean isGiven(int field) {
+        return byName.size() == fields.size()
+                || byName.containsKey(fields.get(field).name());
+    }
+
     public Dropped dropped() {
         return dropped;
     }
 
     public boolean isDropped(int field) {
         return dropped.names.contains(fields.get(field).name());
+    }
+
+    /** The number of the field that gets that one's values. It differs only for a former name. */
+    public int successorOf(int field) {
+        for (Rename pair : dropped.renamed) if (pair.dropped() == field) return pair.successor();
+        return field;
+    }
+
+    /** The declaration that a value for that field must meet, and whose name gives the unit of a time. A former name has its successor's. */
+    public Catalog.Field readAs(int field) {
+        return readAs[field];
+    }
+
+    /** Whether the test holds for the field, or for one of its former names. */
+    public boolean underAnyName(int field, IntPredicate test) {
+        if (test.test(field)) return true;
+        for (Rename pair : dropped.renamed) if (pair.successor() == field && test.test(pair.dropped())) return true;
+        return false;
     }
 
     /** The job of a source that a client gave. */
@@ -203,7 +253,7 @@ public final class Schema {
         return whole == null ? this : whole;
     }
 
-    /** As it may have been before a deploy: from those numbers on, no field is required, and none has a lower bound. None counts as renamed. */
+    /** As it may have been before a deploy: from those numbers on, no field is required, and none has a lower bound. None counts as replaced. */
     public Schema withoutRules(int requiredFrom, int boundsFrom) {
         List<Catalog.Field> eased = new ArrayList<>();
         for (Catalog.Field field : fields)

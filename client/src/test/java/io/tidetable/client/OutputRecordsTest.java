@@ -12,6 +12,7 @@ import io.tidetable.wire.jobs.Feeds;
 import io.tidetable.wire.jobs.Lapse;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class OutputRecordsTest {
@@ -32,6 +33,17 @@ class OutputRecordsTest {
                 .next();
         assertThat(next.completeEpoch()).isEqualTo(40);
         assertThat(next.fromEpoch()).isEqualTo(999_999);
+    }
+
+    @Test
+    void aRecordsValuesAndTextHaveNoDefaultForADroppedField() {
+        var lapse = new Lapse("bans", List.of("banned"), 10, 20, 9000, 19_000);
+        Schema output = BANS.with(new Schema.Dropped(Set.of(), List.of(), List.of(lapse)));
+        Row row = OutputRecord.of(output, new Reply.OutputBatch(10, 10_000, new byte[] {3, 1, 'a', 0}))
+                .get(0)
+                .fields();
+        assertThat(row.values()).containsExactly("a", null);
+        assertThat(row).hasToString("{\"key\":\"a\"}");
     }
 
     @Test

@@ -41,6 +41,16 @@ class KeyFieldsTest {
     }
 
     @Test
+    void soDoesAFormerNameOfThatField() {
+        assertThat(keysOfStages(job -> {
+                    var events = job.source("events");
+                    events.keyBy(events.formerly(events.key("user"), "viewer"))
+                            .fold("count", job.table("users"), (_, _, _) -> {});
+                }))
+                .containsExactlyInAnyOrder("count user users", "count viewer users");
+    }
+
+    @Test
     void stagesThatShareASchemaDoNotShareItsKeys() {
         assertThat(keysOfStages(job -> {
                     var events = job.source("events");

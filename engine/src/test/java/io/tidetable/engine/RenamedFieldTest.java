@@ -29,13 +29,14 @@ class RenamedFieldTest {
         IN_EVENT_TIME
     }
 
-    /** Sums the fields of those names. */
+    /** Sums the fields of those names. A new name is followed by "=" and the one that it renames, or by "/" and one that it replaces. */
     private static Job spending(Kind kind, String... names) {
         return job -> {
             Source orders = job.source("orders");
             StringField customer = orders.key("customer");
             IntegerField at = orders.integer("at");
-            List<IntegerField> amounts = Stream.of(names).map(orders::integer).toList();
+            List<IntegerField> amounts =
+                    Stream.of(names).map(name -> declare(orders, name)).toList();
             Table customers = job.table("customers");
             IntegerField spent = customers.integer("spent");
             KeyedFlow keyed = orders.filter(_ -> {
@@ -59,17 +60,54 @@ class RenamedFieldTest {
         };
     }
 
+    private static IntegerField declare(Source orders, String names) {
+        String[] pair = names.split("[=/]", 2);
+        IntegerField field = orders.integer(pair[0]);
+        if (pair.length == 1) return field;
+        return names.contains("=") ? orders.formerly(field, pair[1]) : orders.replaces(field, pair[1]);
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = ".*THROWS")
+    void aLetterGivesItsValueToTheRenamedFieldAlsoAfterARollback(Kind broken) {
+        try (Rig rig = new Rig(spending(broken, "amount"), 2, 1)) {
+            rig.send("orders", Packing.pack("a", 1L, 250L)).commit();
+            rig.deploy(spending(broken, "cents=amount"));
+            rig.send("orders", Packing.pack("a", 1L, 20L), Packing.pack("a", 1L, 0L, 3L))
+                    .commit();
+            rig.deploy(spending(Kind.SOUND, "total=cents"));
+            assertThat(rig.scan(Catalog.DEAD_LETTERS, resend(rig).commit())).isEmpty();
+            assertThat(rig.read("customers", "a")).containsExactly(273L);
+
+            rig.deploy(spending(broken, "total"));
+            rig.send("orders", Packing.pack("b", 1L, 0L, 0L, 7L)).commit();
+            rig.deploy(spending(Kind.SOUND, "amount"));
+            resend(rig).commit();
+            assertThat(rig.read("customers", "b")).containsExactly(7L);
+        }
+    }
+
+    @Test
+    void soDoesARecordThatWaitsForEventTime() {
+        try (Rig rig = new Rig(spending(Kind.IN_EVENT_TIME, "amount"), 2, 1)) {
+            rig.send("orders", Packing.pack("a", 100L, 250L)).commit();
+            rig.deploy(spending(Kind.IN_EVENT_TIME, "cents=amount"));
+            rig.send("orders", Packing.pack("b", 900L)).commit();
+            assertThat(rig.read("customers", "a")).containsExactly(250L);
+        }
+    }
+
     private static void failIf(boolean broken) {
         if (broken) throw new IllegalStateException("not mended");
     }
 
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = ".*THROWS")
-    void aLetterStaysUntilTheJobReadsItsValue(Kind broken) {
+    void aLetterWithAReplacedFieldStaysUntilTheJobReadsItsValue(Kind broken) {
         try (Rig rig = new Rig(spending(broken, "amount"), 2, 1)) {
             rig.send("orders", Packing.pack("a", 1L, 250L), Packing.pack("free", 1L, 0L))
                     .commit();
-            rig.deploy(spending(Kind.SOUND, "cents"));
+            rig.deploy(spending(Kind.SOUND, "cents/amount"));
             assertThat(rig.scan("customers", resend(rig).commit())).containsOnlyKeys("free");
 
             rig.deploy(spending(Kind.SOUND, "cents", "amount"));
@@ -89,7 +127,7 @@ class RenamedFieldTest {
                             Packing.pack("new", 1L, 0L, 250L),
                             Packing.pack("both", 1L, 250L, 250L))
                     .commit();
-            rig.deploy(spending(Kind.SOUND, "cents"));
+            rig.deploy(spending(Kind.SOUND, "cents/amount"));
             assertThat(rig.scan("customers", resend(rig).commit())).containsOnlyKeys("new", "both");
 
             rig.deploy(spending(Kind.SOUND, "cents", "amount"));
@@ -99,9 +137,9 @@ class RenamedFieldTest {
     }
 
     @Test
-    void soDoesOneAfterTheRenameIsRolledBack() {
+    void soDoesOneAfterTheReplacementIsRolledBack() {
         try (Rig rig = new Rig(spending(Kind.SOUND, "amount"), 2, 1)) {
-            rig.deploy(spending(Kind.FOLD_THROWS, "cents"));
+            rig.deploy(spending(Kind.FOLD_THROWS, "cents/amount"));
             rig.send("orders", Packing.pack("a", 1L, 0L, 250L)).commit();
             rig.deploy(spending(Kind.SOUND, "amount"));
             assertThat(rig.scan(Catalog.DEAD_LETTERS, resend(rig).commit())).hasSize(1);
@@ -118,24 +156,22 @@ class RenamedFieldTest {
         }
     }
 
-    /** Such a letter has the same bytes as one with only the old name, from the time when the job read both. */
     @Test
-    void expectedToFailALetterThatWasMadeAfterTheDropMayGiveTheNewFieldAsZero() {
+    void aLetterThatWasMadeAfterTheDropMayGiveTheNewFieldAsZero() {
         try (Rig rig = new Rig(spending(Kind.SOUND, "fee"), 2, 1)) {
             rig.deploy(spending(Kind.SOUND, "fee", "tip"));
             rig.deploy(spending(Kind.FOLD_THROWS, "tip"));
             rig.send("orders", Packing.pack("a", 1L, 9L, 0L)).commit();
             rig.deploy(spending(Kind.SOUND, "tip"));
-            var letters = rig.scan(Catalog.DEAD_LETTERS, resend(rig).commit());
-            assertThatThrownBy(() -> assertThat(letters).isEmpty()).isInstanceOf(AssertionError.class);
+            assertThat(rig.scan(Catalog.DEAD_LETTERS, resend(rig).commit())).isEmpty();
         }
     }
 
     @Test
-    void itIsRefusedWhereRecordsMayWaitForEventTime() {
+    void aReplacementIsRefusedWhereRecordsMayWaitForEventTime() {
         try (Rig rig = new Rig(spending(Kind.IN_EVENT_TIME, "amount"), 2, 1)) {
             rig.send("orders", Packing.pack("a", 100L, 250L)).commit();
-            assertThatThrownBy(() -> rig.deploy(spending(Kind.IN_EVENT_TIME, "cents")))
+            assertThatThrownBy(() -> rig.deploy(spending(Kind.IN_EVENT_TIME, "cents/amount")))
                     .hasMessageContaining("stage 'spend' have [amount] and lack [cents]");
 
             rig.deploy(spending(Kind.IN_EVENT_TIME, "amount", "cents"));

@@ -17,6 +17,7 @@ import io.tidetable.wire.Outputs;
 import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.TimerDates;
 import io.tidetable.wire.catalog.DutyChange;
+import io.tidetable.wire.catalog.FieldAnswers;
 import io.tidetable.wire.catalog.OutputFields;
 import io.tidetable.wire.catalog.OutputFloors;
 import io.tidetable.wire.jobs.Feed;
@@ -72,7 +73,10 @@ public final class JobTester implements AutoCloseable {
         return deploy(next, parameters, Set.of());
     }
 
-    /** @param dropped what the new job may lack, as {@code job deploy --drop} names it, such as {@code "timer:carts.idle_at"} */
+    /**
+     * @param dropped what the new job may lack, as {@code job deploy --drop} names it, such as {@code "timer:carts.idle_at"}. The flags
+     *     {@code --renamed} and {@code --replaced} are written as in {@code "renamed:orders.cents=amount"}.
+     */
     public JobTester deploy(Job next, Map<String, String> parameters, Set<String> dropped) {
         return deploy(next, parameters, dropped, Set.of());
     }
@@ -92,10 +96,13 @@ public final class JobTester implements AutoCloseable {
     /** Adds an event to the next epoch. Values are numbers, booleans, strings (for choices too), byte[] or float[]. */
     public JobTester send(String source, Map<String, ?> event) {
         int number = known(deployed.catalog.sourceIndex(source), "source", source);
-        Schema schema = new Schema(
-                source, number, deployed.catalog.sources().get(number).fields());
+        Catalog.Source declared = deployed.catalog.sources().get(number);
+        Schema schema =
+                new Schema(source, number, declared.fields()).with(Schema.Dropped.in(deployed.catalog, declared));
         EventBatch batch = new EventBatch(schema);
-        event.forEach((field, value) -> batch.set(schema.field(field), value));
+        event.forEach((field, value) -> {
+            if (!schema.dropped().declared().ignores(field)) batch.set(schema.field(field), value);
+        });
         batch.endEvent();
         partitions.add(number, batch.toBytes());
         return this;
@@ -189,11 +196,16 @@ public final class JobTester implements AutoCloseable {
                 parameters.entrySet().stream()
                         .map(entry -> new JobSpec.Parameter(entry.getKey(), entry.getValue()))
                         .toList());
-        Catalog catalog = TimerDates.dated(engine.describe(spec, previous), lastEpochMillis);
+        Catalog catalog = TimerDates.dated(
+                engine.describe(spec, previous == null ? null : FieldAnswers.noted(previous, dropped)),
+                lastEpochMillis);
         if (previous != null) {
-            Optional<String> problem = new DutyChange(previous.duties(), catalog.duties(), dropped)
+            var duties = new DutyChange(previous.duties(), catalog.duties(), dropped)
                     .withCopies(previous, catalog)
-                    .problem("deploy", stage -> !rows(stage.heldTable()).isEmpty());
+                    .withFields(previous, catalog);
+            Optional<String> problem = FieldAnswers.misfit(catalog, dropped)
+                    .or(() -> duties.problem(
+                            "deploy", stage -> !rows(stage.heldTable()).isEmpty()));
             if (problem.isPresent()) throw new IllegalArgumentException(problem.get());
             List<OutputDeadline> deadlines = partitions.outputDeadlines(previous);
             catalog = OutputFloors.raised(previous, catalog, table -> OutputDeadline.last(deadlines, table));

@@ -3,8 +3,10 @@ package io.tidetable.wire;
 import io.tidetable.wire.codec.Format;
 import io.tidetable.wire.codec.Since;
 import io.tidetable.wire.jobs.Feeds;
+import io.tidetable.wire.names.SourceNames;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -15,7 +17,7 @@ import java.util.TreeMap;
  * @param sharedRoundsFrom how many sources the catalog had when a job's stages in event time first shared their rounds, or 0 if
  *     none has yet
  * @param firstWidths the {@link Catalog#firstWidth} of each source that has gained fields
- * @param everDropped by source: the fields that some job has dropped, even if a later job has brought them back
+ * @param everDropped by source: the fields that some job of a release up to 0.8.0 has dropped, even if a later one brought them back
  * @param undeclared by source: the fields that the current job does not declare
  * @param waitingFields by stage in event time: the fields that the last job with that stage gave its records
  * @param waitingOrder by table of waiting records: the key and the time under which the records wait
@@ -23,6 +25,7 @@ import java.util.TreeMap;
  * @param ranked by table: the fields by which the current job ranks it
  * @param everyCallWrites whether a fold's call to change a row renews the row even if it changes no byte. Up to 0.7.0 some such
  *     calls did not, and the lineage of those releases replays only by their rule.
+ * @param sourceNames by source. One that only releases up to 0.8.0 have deployed has no entry.
  */
 public record Declarations(
         List<String> order,
@@ -35,9 +38,26 @@ public record Declarations(
         Map<String, Long> unnamedChanges,
         Map<String, List<String>> ranked,
         Feeds feeds,
-        @Since(Format.V7) boolean everyCallWrites) {
+        @Since(Format.V7) boolean everyCallWrites,
+        @Since(Format.V8) Map<String, SourceNames> sourceNames) {
     public static final Declarations NONE = new Declarations(
-            List.of(), 0, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Feeds.NONE, false);
+            List.of(),
+            0,
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            Feeds.NONE,
+            false,
+            Map.of());
+
+    /** A backup has these as JSON, and one of a release up to 0.8.0 lacks that member. */
+    public Declarations {
+        sourceNames = Objects.requireNonNullElse(sourceNames, Map.of());
+    }
 
     /** A copy that may be changed; see {@link Catalog#declaring}. */
     public static final class Draft {
@@ -52,6 +72,7 @@ public record Declarations(
         public final Map<String, List<Catalog.Field>> waitingOrder;
         public final Map<String, Long> unnamedChanges;
         public final Map<String, List<String>> ranked;
+        public final Map<String, SourceNames> sourceNames;
 
         Draft(Declarations from) {
             order = from.order;
@@ -65,6 +86,7 @@ public record Declarations(
             waitingOrder = new TreeMap<>(from.waitingOrder);
             unnamedChanges = new TreeMap<>(from.unnamedChanges);
             ranked = new TreeMap<>(from.ranked);
+            sourceNames = new TreeMap<>(from.sourceNames);
         }
 
         Declarations finish() {
@@ -79,7 +101,8 @@ public record Declarations(
                     unnamedChanges,
                     ranked,
                     feeds,
-                    everyCallWrites);
+                    everyCallWrites,
+                    sourceNames);
         }
     }
 }

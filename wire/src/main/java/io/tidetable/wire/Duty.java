@@ -28,7 +28,15 @@ public record Duty(Kind kind, String name) {
                 false,
                 "the dropped copy '%s' would report all rows as new, so tables that the job has derived from its changes would count them twice"),
         /** The changes of a table's saved updates, which a job that hangs has not applied. No catalog lists it. */
-        UPDATES(false, "the changes of saved updates of '%s' would become dead letters if they could look up a copy");
+        UPDATES(false, "the changes of saved updates of '%s' would become dead letters if they could look up a copy"),
+        /** The reading of a source's field, named {@code SOURCE.FIELD}. No catalog lists it. */
+        FIELD(
+                false,
+                "the values of field '%s' would be ignored (if the field has a new name, declare that by formerly(), or give --renamed %s=NEW)"),
+        /** As {@link #FIELD}, if another field is to get the values. It is named {@code SOURCE.OLD=NEW}. */
+        RENAMED(false, "a field would be renamed: %s"),
+        /** As {@link #RENAMED}, if events that have only the old field are to be refused. */
+        REPLACED(false, "a field would be replaced: %s");
 
         private final boolean onlyWithBacklog;
         private final String loss;
@@ -51,6 +59,10 @@ public record Duty(Kind kind, String name) {
 
     public static Duty stage(String table, String stage) {
         return new Duty(Kind.STAGE, table + "." + stage);
+    }
+
+    public static Duty field(String source, String field) {
+        return new Duty(Kind.FIELD, source + "." + field);
     }
 
     /** @throws IllegalArgumentException unless the text is {@code KIND:NAME} */

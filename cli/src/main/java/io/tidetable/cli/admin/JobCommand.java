@@ -13,6 +13,7 @@ import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.WatchDates;
 import io.tidetable.wire.catalog.DutyChange;
+import io.tidetable.wire.catalog.FieldAnswers;
 import io.tidetable.wire.jobs.JobDirectory;
 import io.tidetable.wire.jobs.JobResources;
 import io.tidetable.wire.jobs.JobStatus;
@@ -30,6 +31,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -104,11 +106,14 @@ public final class JobCommand {
         @Option(names = "--undo", description = "Return to the version that the last rollback left.")
         private boolean undo;
 
+        @Mixin
+        private FieldFlags fields = new FieldFlags();
+
         @Override
         public void run(Tidetable client) {
             try {
-                if (undo) client.jobs().undoRollBack(name, droppedDuties);
-                else client.jobs().rollBack(name, droppedDuties);
+                if (undo) client.jobs().undoRollBack(name, fields.beside(droppedDuties));
+                else client.jobs().rollBack(name, fields.beside(droppedDuties));
             } catch (RefusedException e) {
                 String flags =
                         DutyChange.flagsAskedBy(String.valueOf(e.getMessage())).orElseThrow(() -> e);
@@ -209,8 +214,11 @@ public final class JobCommand {
                 converter = DutyConverter.class,
                 description =
                         "Accept that the new job lacks this: writers:TABLE, timer:TABLE.FIELD, changes:TABLE,"
-                                + " stage:TABLE.STAGE, sink:OUTPUT, feed:OUTPUT, rows:TABLE, copy:TABLE or updates:TABLE. A refused deploy lists the ones that it needs.")
+                                + " stage:TABLE.STAGE, sink:OUTPUT, feed:OUTPUT, rows:TABLE, copy:TABLE, updates:TABLE or field:SOURCE.FIELD. A refused deploy lists the ones that it needs.")
         private Set<Duty> droppedDuties = new LinkedHashSet<>();
+
+        @Mixin
+        private FieldFlags fields = new FieldFlags();
 
         @Option(
                 names = "--again",
@@ -230,7 +238,14 @@ public final class JobCommand {
                     .map(entry -> new JobSpec.Parameter(entry.getKey(), entry.getValue()))
                     .toList();
             var resources = new JobResources(partitions, memoryBytes, workers);
-            if (jar == null && named.isEmpty() && dropped.isEmpty() && changesSince.isEmpty() && !again) {
+            Set<Duty> flags = fields.beside(droppedDuties);
+            boolean namesFields = flags.stream().anyMatch(FieldAnswers::isAnswer);
+            if (jar == null
+                    && named.isEmpty()
+                    && dropped.isEmpty()
+                    && !namesFields
+                    && changesSince.isEmpty()
+                    && !again) {
                 if (resources.equals(JobResources.DEFAULTS))
                     throw new IOException("name a jar, or a parameter to change, or say --again");
                 client.jobs().resize(name, resources);
@@ -247,7 +262,7 @@ public final class JobCommand {
                             name,
                             deployment
                                     .withoutParameters(dropped)
-                                    .dropping(droppedDuties)
+                                    .dropping(flags)
                                     .withChangesSince(dates),
                             resources);
             var job = new JobSummary(client.job(name).admin().job());

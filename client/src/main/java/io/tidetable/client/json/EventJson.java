@@ -34,7 +34,7 @@ public final class EventJson {
         this.skipped = skipped;
     }
 
-    /** Refuses an event with a field that the source lacks. */
+    /** Refuses an event with a field that the source lacks, unless the job has declared that it ignores the name. */
     public static EventJson strict() {
         return new EventJson(null, (path, isNull) -> {}, SkippedObjects.UNSEEN);
     }
@@ -178,7 +178,8 @@ public final class EventJson {
             } else if (ignored != null && !isField) {
                 ignored.accept(path);
                 skipped.skip(in, path);
-            } else readValue(in, names.field(path) + shift, batch);
+            } else if (!isField && names.dropped().declared().ignores(path)) in.skipChildren();
+            else readValue(in, names.field(path) + shift, batch);
         }
     }
 

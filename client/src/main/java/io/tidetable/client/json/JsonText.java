@@ -116,7 +116,11 @@ public final class JsonText {
         PackedReader in = new PackedReader(packed, from, to);
         List<Catalog.Field> fields = table.fields();
         put('{');
-        for (int i = 0; i < fields.size(); i++) name(fields.get(i).name()).value(fields.get(i), packed, in);
+        for (int i = 0; i < fields.size(); i++) {
+            int start = size;
+            name(fields.get(i).name()).value(fields.get(i), packed, in);
+            if (!table.isGiven(i)) size = start;
+        }
         put('}');
         return this;
     }

@@ -17,7 +17,7 @@ final class JsonValues {
     private JsonValues() {}
 
     static EventBatch read(JsonParser in, int number, EventBatch batch) {
-        Catalog.Field field = batch.source().fields().get(number);
+        Catalog.Field field = batch.source().readAs(number);
         FieldType type = field.type();
         return switch (in.currentToken()) {
             case VALUE_STRING -> batch.set(number, Values.parse(field, in.getString()));

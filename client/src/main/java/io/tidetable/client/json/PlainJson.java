@@ -119,7 +119,7 @@ final class PlainJson {
     }
 
     void readValue(int number) {
-        Catalog.Field field = batch.source().fields().get(number);
+        Catalog.Field field = batch.source().readAs(number);
         byte first = peek();
         int from = at;
         boolean read = switch (field.type()) {

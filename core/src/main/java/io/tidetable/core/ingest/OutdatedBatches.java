@@ -10,27 +10,16 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.batch.Packing;
-import io.tidetable.wire.catalog.DroppedFields;
+import io.tidetable.wire.catalog.DeclaredNames;
 import io.tidetable.wire.catalog.Rename;
 import io.tidetable.wire.codec.MalformedException;
+import io.tidetable.wire.names.SourceNames;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** Refuses the new events of a sender that has missed a deploy, if the job would lose or misread them. */
 final class OutdatedBatches {
-    private static final Set<FieldType> NUMBERS = EnumSet.of(FieldType.INTEGER, FieldType.DOUBLE, FieldType.FLOATS);
-
-    /** What an event has in a field. */
-    private enum Value {
-        DEFAULT,
-        /** A text without a digit. */
-        WORD,
-        OTHER
-    }
-
     private OutdatedBatches() {}
 
     static Optional<Reply.Refused> refusal(Request.Produce batch, Catalog catalog) {
@@ -70,30 +59,35 @@ final class OutdatedBatches {
                 || new StreamId(batch.source(), batch.stream()).isFeed()) return Optional.empty();
         Packing packing = batch.options().packing();
         List<Catalog.Field> fields = source.fields();
+        SourceNames names = DeclaredNames.of(catalog, source.name());
+        List<Rename> renamed = Rename.renamed(names, fields);
         for (int field = packing.width(); field > 0 && field < fields.size(); field++)
             if (fields.get(field).type() == FieldType.CHOICE
-                    && !DroppedFields.of(catalog, source.name())
-                            .contains(fields.get(field).name()))
+                    && fields.get(field).required()
+                    && !namesFormer(packing, renamed, field))
                 return Optional.of("field '%s' is missing: a deploy has added it, and every event must give it"
                         .formatted(fields.get(field).name()));
-        List<Rename> unchecked = Rename.allIn(catalog, source).stream()
-                .filter(rename -> !packing.rulesOut(rename.dropped(), rename.successor()))
+        List<Rename> unchecked = Rename.replaced(names, fields).stream()
+                .filter(pair -> !packing.rulesOut(pair.packed(), catalog.firstWidth(source.name()))
+                        && !namesFormer(packing, renamed, pair.successor()))
                 .toList();
         return unchecked.isEmpty()
                 ? Optional.empty()
-                : lostValue(batch.events(), fields, unchecked, packing.width() > 0)
-                        .map(rename -> rename.problem(fields));
+                : lostValue(batch.events(), fields, renamed, unchecked)
+                        .map(pair -> pair.problem(source.name(), fields));
     }
 
-    /**
-     * The first rename for which some event has a value under the old name, and the default under the new one.
-     *
-     * @param namesFields whether the sender says which fields it has given. A client of 0.7.0 does not, so its default may have been
-     *     given. Its old value then counts only if it could have been meant for the new field, and a word is no number.
-     */
+    /** Whether every event names one former name of that field. */
+    private static boolean namesFormer(Packing packing, List<Rename> renamed, int field) {
+        return renamed.stream()
+                .anyMatch(pair ->
+                        pair.successor() == field && packing.namedFields().contains(pair.dropped()));
+    }
+
+    /** The first replaced field in which some event has a value, while it has the default in the successor. */
     private static Optional<Rename> lostValue(
-            byte[] events, List<Catalog.Field> fields, List<Rename> renames, boolean namesFields) {
-        Value[] values = new Value[fields.size()];
+            byte[] events, List<Catalog.Field> fields, List<Rename> renamed, List<Rename> replaced) {
+        boolean[] given = new boolean[fields.size()];
         for (var all = new PackedReader(events, 0, events.length); all.hasMore(); ) {
             int from;
             try {
@@ -101,38 +95,24 @@ final class OutdatedBatches {
             } catch (MalformedException _) {
                 break; // The rest of the batch becomes a dead letter.
             }
-            if (!findValues(new PackedReader(events, from, all.position()), events, fields, values)) continue;
-            for (Rename rename : renames) {
-                Value old = values[rename.dropped()];
-                if (old == Value.DEFAULT || values[rename.successor()] != Value.DEFAULT) continue;
-                if (namesFields
-                        || old != Value.WORD
-                        || !NUMBERS.contains(fields.get(rename.successor()).type())) return Optional.of(rename);
-            }
+            if (!findValues(new PackedReader(events, from, all.position()), events, fields, given)) continue;
+            for (Rename pair : renamed) given[pair.successor()] |= given[pair.dropped()];
+            for (Rename pair : replaced)
+                if (given[pair.dropped()] && !given[pair.successor()]) return Optional.of(pair);
         }
         return Optional.empty();
     }
 
     /** A default packs to zeros, or is left off the end. Returns false for an event that will be a dead letter. */
-    private static boolean findValues(PackedReader event, byte[] bytes, List<Catalog.Field> fields, Value[] values) {
-        Arrays.fill(values, Value.DEFAULT);
+    private static boolean findValues(PackedReader event, byte[] bytes, List<Catalog.Field> fields, boolean[] given) {
+        Arrays.fill(given, false);
         try {
-            for (int field = 0; field < values.length && event.hasMore(); field++) {
-                FieldType type = fields.get(field).type();
-                if (type == FieldType.STRING)
-                    values[field] = ofText(bytes, event.skip(event.length()), event.position());
-                else
-                    for (int back = event.skipValue(type); back > 0 && values[field] == Value.DEFAULT; back--)
-                        if (bytes[event.position() - back] != 0) values[field] = Value.OTHER;
-            }
+            for (int field = 0; field < given.length && event.hasMore(); field++)
+                for (int back = event.skipValue(fields.get(field).type()); back > 0 && !given[field]; back--)
+                    given[field] = bytes[event.position() - back] != 0;
             return true;
         } catch (MalformedException _) {
             return false;
         }
-    }
-
-    private static Value ofText(byte[] bytes, int from, int to) {
-        for (int at = from; at < to; at++) if (bytes[at] >= '0' && bytes[at] <= '9') return Value.OTHER;
-        return from == to ? Value.DEFAULT : Value.WORD;
     }
 }

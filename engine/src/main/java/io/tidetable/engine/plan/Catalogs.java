@@ -62,7 +62,8 @@ public final class Catalogs {
         }
         for (DeclaredSource source : job.all(DeclaredSource.class)) {
             Catalog.Source old = sources.get(source.name);
-            addLive(sources, source.name, merge(source, old == null ? List.of() : old.fields()));
+            List<Catalog.Field> merged = merge(source, old == null ? List.of() : old.fields());
+            addLive(sources, source.name, SourceFields.withFormerNames(source, merged, previous));
         }
         for (DeclaredOutput output : job.all(DeclaredOutput.class)) {
             Catalog.Source old = sources.get(output.catalogName());
@@ -138,18 +139,7 @@ public final class Catalogs {
     private static List<Catalog.Field> merge(DeclaredSchema schema, List<Catalog.Field> before) {
         Map<String, Catalog.Field> fields = new LinkedHashMap<>();
         // A field that the job has dropped stays, but events need no longer give it.
-        for (Catalog.Field old : before)
-            fields.put(
-                    old.name(),
-                    new Catalog.Field(
-                            old.name(),
-                            old.type(),
-                            old.size(),
-                            old.choices(),
-                            Long.MIN_VALUE,
-                            false,
-                            old.mostItems(),
-                            old.mostItemBytes()));
+        for (Catalog.Field old : before) fields.put(old.name(), SourceFields.withoutRules(old.name(), old));
         for (Catalog.Field field : schema.fields)
             fields.merge(field.name(), field, (old, now) -> FieldChanges.widened(schema.toString(), old, now));
         List<Catalog.Field> merged = List.copyOf(fields.values());

@@ -17,6 +17,8 @@ import io.tidetable.engine.tuple.FieldIds;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.catalog.DeclaredNames;
+import io.tidetable.wire.names.SourceNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -118,7 +120,8 @@ class DeclaredSchema implements Schema {
 
         List<String> names = placed.stream().map(Catalog.Field::name).toList();
         var ids = new FieldIds(firstId, handles, handle -> names.indexOf(handle.name()));
-        return new Shape(name, placed, ids, SourceFields.successors(this, catalog));
+        return new Shape(
+                name, placed, ids, this instanceof Source ? DeclaredNames.of(catalog, name) : SourceNames.NONE);
     }
 
     <F extends Field> F add(Catalog.Field field, F handle) {

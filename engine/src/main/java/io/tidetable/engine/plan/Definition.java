@@ -187,6 +187,7 @@ public final class Definition implements JobBuilder {
 
     private void check() {
         timing.check(this);
+        all(DeclaredSource.class).forEach(DeclaredSource::check);
         for (String name : parameters.keySet())
             require(
                     askedFor.contains(name)

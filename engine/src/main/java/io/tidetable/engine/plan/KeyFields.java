@@ -49,7 +49,7 @@ public final class KeyFields {
         for (Plan.Inlet inlet : plan.inlets())
             if (!SourceKind.of(inlet.name()).onlyTakesLetters())
                 for (Use use : follow(inlet.shape(), inlet.steps(), Set.of()))
-                    found.add(describe("", inlet.name(), use));
+                    found.addAll(describe("", inlet.name(), inlet.shape(), use));
         for (Watch watch : plan.watches()) {
             Set<Use> changedRow = Set.of(new Use(watch.change().field(0).name(), watch.table()));
             deliver(watch.allSteps(), union(changedRow, keysFurtherOn(watch.allSteps())), changedRow);
@@ -60,7 +60,7 @@ public final class KeyFields {
                 .toList()) {
             Plan.Stage folder = folder(stage.id());
             Set<Use> uses = union(Set.of(keyOf(folder)), arriving.getOrDefault(folder.id(), Set.of()));
-            for (Use use : uses) found.add(describe(stage.name(), stage.retrySource(), use));
+            for (Use use : uses) found.addAll(describe(stage.name(), stage.retrySource(), stage.input(), use));
             if (folder.id() == stage.id()) follow(stage.emits(), stage.then(), uses);
         }
         return found;
@@ -136,8 +136,11 @@ public final class KeyFields {
         return all;
     }
 
-    private KeyField describe(String stage, String source, Use use) {
-        return new KeyField(
-                stage, source, use.field, plan.tables().get(use.table).shape().name());
+    /** A dead letter may have the key under a former name. */
+    private List<KeyField> describe(String stage, String source, Shape shape, Use use) {
+        String table = plan.tables().get(use.table).shape().name();
+        return Stream.concat(Stream.of(use.field), shape.formerNamesOf(use.field))
+                .map(field -> new KeyField(stage, source, field, table))
+                .toList();
     }
 }

@@ -90,7 +90,7 @@ final class ResentLetters {
         return Optional.ofNullable(unmarkedTakers.get(taker.source)).filter(_ -> !FailureMark.wasLeftBy(letter.key()));
     }
 
-    /** Whether the letter has an event, between those addresses, whose source may have renamed a field since. */
+    /** Whether the letter has an event, between those addresses, that gives a replaced field alone. */
     boolean mayLoseValue(Resent letter, Taker taker, long from, long end) {
         if (!letter.stage().equals(Resent.READING) || letter.kind() != BatchKind.EVENTS) return false;
         Shape shape = plan.inlets().get(taker.source).shape();

@@ -3,6 +3,7 @@ package io.tidetable.engine.tuple;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.catalog.Rename;
 import io.tidetable.wire.codec.MalformedException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,8 +22,6 @@ public final class Conversion {
     /** A schema that has both lost and gained fields may have renamed one, whose value would be dropped in silence. */
     private final boolean mayBeRenamed;
 
-    private final Renaming renaming;
-
     public Conversion(Shape from, Shape to) {
         old = new Slots(new Shape(
                 from.name(),
@@ -39,17 +38,17 @@ public final class Conversion {
                 .toArray();
         long shared = IntStream.of(positions).filter(position -> position >= 0).count();
         mayBeRenamed = shared < from.width() && shared < to.width();
-        renaming = new Renaming(old.shape(), to);
     }
 
-    /** Whether the record has a value in a source's field that may have been renamed. A malformed one has none. */
+    /** Whether the record has a value in a source's replaced field, and none in its successor. A malformed one has none. */
     public boolean mayLoseValue(long from, long end) {
+        if (converted.shape().replaced.isEmpty()) return false;
         try {
-            old.decodeChecked(from, end);
+            convert(from, end);
         } catch (MalformedException _) {
             return false;
         }
-        return renaming.mayHaveRobbed(old, from, end);
+        return losesValue();
     }
 
     /**
@@ -58,11 +57,43 @@ public final class Conversion {
      * @throws MalformedException if the new schema cannot hold this record
      */
     public Slots of(long from, long end) {
-        if (mayBeRenamed || mayLoseValue(from, end)) throw new MalformedException("fields have been renamed");
+        if (mayBeRenamed) throw new MalformedException("fields may have been renamed");
+        convert(from, end);
+        if (losesValue()) throw new MalformedException("a field has been replaced");
+        return converted;
+    }
+
+    private void convert(long from, long end) {
         old.decodeChecked(from, end);
         converted.clear();
         for (int i = 0; i < positions.length; i++) if (positions[i] >= 0) copy(i, positions[i]);
-        return converted;
+        Shape shape = converted.shape();
+        for (Rename pair : shape.renamed) {
+            int slot = shape.slot(pair.successor());
+            // An empty run that was written is marked as owned, and so would not count as a default.
+            if (isDefault(pair.successor())) converted.setNumber(slot, 0);
+            Decoding.move(
+                    0,
+                    0,
+                    converted.slots(),
+                    shape.slot(pair.dropped()),
+                    slot,
+                    Shape.slotBytes(shape.field(pair.successor())));
+        }
+    }
+
+    private boolean losesValue() {
+        return converted.shape().replaced.stream()
+                .anyMatch(pair -> !isDefault(pair.dropped()) && isDefault(pair.successor()));
+    }
+
+    private boolean isDefault(int position) {
+        Shape shape = converted.shape();
+        int slot = shape.slot(position);
+        if (!shape.isRun(position)) return converted.number(slot) == 0;
+        return converted.length(slot) == 0
+                || (shape.type(position) == FieldType.FLOATS
+                        && Memory.isZero(converted.address(slot), converted.length(slot)));
     }
 
     private void copy(int from, int to) {

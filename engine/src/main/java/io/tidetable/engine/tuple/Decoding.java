@@ -4,8 +4,10 @@ import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Varints;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Packed;
+import io.tidetable.wire.catalog.Rename;
 import io.tidetable.wire.codec.MalformedException;
 import java.lang.invoke.MethodHandles;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -17,14 +19,30 @@ final class Decoding {
     private Decoding() {}
 
     static FieldLoop of(Shape shape) {
-        return FieldLoop.of(MethodHandles.lookup(), reading(shape));
+        return FieldLoop.of(
+                MethodHandles.lookup(),
+                Stream.concat(reading(shape).stream(), moving(shape).stream()).toList());
     }
 
     /** Also holds an event to its declaration. If a field breaks that, the loop ends with the complement of the first such slot. */
     static FieldLoop checked(Shape shape) {
-        return FieldLoop.of(
-                MethodHandles.lookup(),
-                Stream.concat(reading(shape).stream(), checking(shape).stream()).toList());
+        List<FieldLoop.Turn> checks = checking(shape);
+        List<FieldLoop.Turn> turns = new ArrayList<>(reading(shape));
+        // The event's own bytes may be passed on, so a former name's value must fit even if it does not count.
+        for (Rename pair : shape.renamed) turns.add(checks.get(pair.dropped()));
+        turns.addAll(moving(shape));
+        turns.addAll(checks);
+        return FieldLoop.of(MethodHandles.lookup(), turns);
+    }
+
+    private static List<FieldLoop.Turn> moving(Shape shape) {
+        return shape.renamed.stream()
+                .map(pair -> new FieldLoop.Turn(
+                        "move",
+                        shape.slot(pair.dropped()),
+                        shape.slot(pair.successor()),
+                        Shape.slotBytes(shape.field(pair.successor()))))
+                .toList();
     }
 
     private static List<FieldLoop.Turn> reading(Shape shape) {
@@ -81,6 +99,19 @@ final class Decoding {
         Memory.putLong(slots + slot, units * unitBytes);
         Memory.putLong(slots + slot + Slots.ADDRESS, from);
         return within(from + units * unitBytes, end);
+    }
+
+    /**
+     * Gives a field that has its default the value of its former name. The former slot is emptied, so that the value cannot come
+     * back once a stage has changed the field and packed the record again.
+     */
+    static long move(long at, long end, long slots, long former, long slot, long slotBytes) {
+        if (at < 0) return at;
+        if (Memory.getLong(slots + slot) == 0)
+            for (long word = 0; word < slotBytes; word += Long.BYTES)
+                Memory.putLong(slots + slot + word, Memory.getLong(slots + former + word));
+        Memory.putLong(slots + former, 0);
+        return at;
     }
 
     static long between(long at, long end, long slots, long slot, long least, long most) {

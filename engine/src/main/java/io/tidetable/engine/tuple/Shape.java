@@ -4,12 +4,13 @@ import io.tidetable.api.Field;
 import io.tidetable.engine.memory.Varints;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.catalog.Rename;
+import io.tidetable.wire.names.SourceNames;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of a kind of record, in their packed order: where their {@link Slots} lie, and which a job's handles name. */
@@ -21,7 +22,9 @@ public final class Shape {
     private final FieldIds ids;
     final int[] slotOfIndex;
     private final int[] sizeOfIndex;
-    private final Map<String, Set<String>> successors;
+    private final SourceNames names;
+    final List<Rename> renamed;
+    final List<Rename> replaced;
     private final int mostPackedBytes;
 
     // Made on first use, since most shapes need few of them. A race only makes one twice.
@@ -30,11 +33,11 @@ public final class Shape {
     private @Nullable FieldLoop packing;
     private @Nullable FieldLoop copying;
 
-    /**
-     * @param successors for each field that a source has dropped, those that may have taken its place
-     */
-    public Shape(String name, List<Catalog.Field> fields, FieldIds ids, Map<String, Set<String>> successors) {
-        this.successors = successors;
+    /** @param names those of a source */
+    public Shape(String name, List<Catalog.Field> fields, FieldIds ids, SourceNames names) {
+        this.names = names;
+        renamed = Rename.renamed(names, fields);
+        replaced = Rename.replaced(names, fields);
         this.name = name;
         this.fields = fields.toArray(Catalog.Field[]::new);
         this.ids = ids;
@@ -49,7 +52,7 @@ public final class Shape {
 
     /** A shape that no user code sees. */
     public Shape(String name, List<Catalog.Field> fields) {
-        this(name, fields, FieldIds.NONE, Map.of());
+        this(name, fields, FieldIds.NONE, SourceNames.NONE);
     }
 
     /** The same fields, for records that are past the rules for events: that a key is given, and an integer's lowest value. */
@@ -61,11 +64,14 @@ public final class Shape {
                                 field.name(), field.type(), field.size(), field.choices(), Long.MIN_VALUE, false))
                         .toList(),
                 ids,
-                successors);
+                names);
     }
 
-    Set<String> successorsOf(String dropped) {
-        return successors.getOrDefault(dropped, Set.of());
+    /** The other names under which a source's events give that field's values. */
+    public Stream<String> formerNamesOf(String field) {
+        return renamed.stream()
+                .filter(pair -> fields[pair.successor()].name().equals(field))
+                .map(pair -> fields[pair.dropped()].name());
     }
 
     public String name() {

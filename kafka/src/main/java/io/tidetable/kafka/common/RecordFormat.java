@@ -3,18 +3,23 @@ package io.tidetable.kafka.common;
 import io.tidetable.client.Schema;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.catalog.Rename;
+import io.tidetable.wire.names.FormerName;
+import io.tidetable.wire.names.SourceNames;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * Where a source's fields lie in its records.
  *
  * @param dropped the names of the fields that the source keeps, though the job no longer declares them
+ * @param names what has been declared of the source's other names
  * @param parts the fields that do not come from the value
  * @param envelope the path of the object in the value that holds the other fields, with a dot after it; or empty
  * @param registry always present if the values are Avro or Protobuf
@@ -23,6 +28,7 @@ public record RecordFormat(
         Catalog.Source source,
         int sourceNumber,
         Set<String> dropped,
+        SourceNames names,
         List<RecordPart> parts,
         String envelope,
         Optional<RegistrySettings> registry) {
@@ -31,42 +37,62 @@ public record RecordFormat(
 
     /** @throws IllegalArgumentException with the cause */
     public static RecordFormat parse(
-            Catalog.Source source, int number, Set<String> dropped, Map<String, String> settings) {
+            Catalog.Source source, int number, Set<String> dropped, SourceNames names, Map<String, String> settings) {
         List<RecordPart> parts = new ArrayList<>();
         settings.forEach((name, value) -> {
-            if (name.startsWith(FIELD_PREFIX))
-                parts.add(RecordPart.parse(source, name.substring(FIELD_PREFIX.length()), value));
+            if (!name.startsWith(FIELD_PREFIX)) return;
+            String field = name.substring(FIELD_PREFIX.length());
+            // A parameter carries over a rename, until there is one for the new name.
+            String present = names.newName(field).orElse(field);
+            if (present.equals(field) || !settings.containsKey(FIELD_PREFIX + present))
+                parts.add(RecordPart.parse(source, present, value));
         });
         String path = settings.get(ENVELOPE);
         if (path != null && !path.matches("[^.\\s]+(\\.[^.\\s]+)*"))
             throw new IllegalArgumentException(
                     "envelope is a path such as payload or payload.after, not '" + path + "'");
         var format = new RecordFormat(
-                source, number, dropped, parts, path == null ? "" : path + ".", RegistrySettings.parse(settings));
+                source,
+                number,
+                dropped,
+                names,
+                parts,
+                path == null ? "" : path + ".",
+                RegistrySettings.parse(settings));
         if (path != null && format.rawField() >= 0)
             throw new IllegalArgumentException("a single bytes field takes the whole value, so envelope cannot be set");
         return format;
     }
 
     public Schema schema() {
-        return new Schema(source.name(), sourceNumber, source.fields());
+        return new Schema(source.name(), sourceNumber, source.fields())
+                .with(new Schema.Dropped(
+                        dropped, List.of(), List.of(), names, Rename.renamed(names, source.fields()), List.of()));
     }
 
-    /** The source's fields by their paths in the value. Those that come from elsewhere, or that the job has dropped, get a name that no member has. */
+    /** The name of the field that gets the values of that name. */
+    public String presentName(String name) {
+        return names.newName(name).orElse(name);
+    }
+
+    /** The source's fields by their paths in the value. Those that come from elsewhere, or whose values the job does not take, get a name that no member has. */
     public Schema paths() {
         List<Catalog.Field> fields = new ArrayList<>();
         for (Catalog.Field field : source.fields()) {
-            String path = (isRead(fields.size()) ? envelope : "\0") + field.name();
+            String path = (isRead(presentName(field.name())) ? envelope : "\0") + field.name();
             fields.add(new Catalog.Field(
                     path, field.type(), field.size(), field.choices(), field.least(), field.required()));
         }
-        return new Schema(source.name(), sourceNumber, fields);
+        Set<String> former = dropped.stream().map(envelope::concat).collect(Collectors.toSet());
+        return new Schema(source.name(), sourceNumber, fields).with(new Schema.Dropped(former, List.of(), List.of()));
     }
 
-    /** The paths of the objects in the value that held a dropped field, at any depth. */
+    /** The paths of the objects in the value that hold a dropped field or a declared name, at any depth. */
     public Set<String> parentsOfDropped() {
         Set<String> parents = new HashSet<>();
-        for (String name : dropped)
+        Set<String> unread = new HashSet<>(dropped);
+        for (FormerName former : names.former()) unread.add(former.name());
+        for (String name : unread)
             for (int dot = name.indexOf('.'); dot >= 0; dot = name.indexOf('.', dot + 1))
                 parents.add(envelope + name.substring(0, dot));
         return parents;
@@ -110,7 +136,7 @@ public record RecordFormat(
     /** What to call a part of the value that is not read. Empty if the source fills that field from elsewhere. */
     public Optional<String> unreadName(String path) {
         String name = path.startsWith(envelope) ? path.substring(envelope.length()) : path;
-        return comesFromElsewhere(name) ? Optional.empty() : Optional.of(name);
+        return comesFromElsewhere(presentName(name)) ? Optional.empty() : Optional.of(name);
     }
 
     private boolean comesFromElsewhere(String field) {
@@ -125,8 +151,8 @@ public record RecordFormat(
     }
 
     /** Whether the field is filled from the value. */
-    boolean isRead(int field) {
-        return inValue(field) && !dropped.contains(source.fields().get(field).name());
+    boolean isRead(String field) {
+        return !comesFromElsewhere(field) && !dropped.contains(field);
     }
 
     private boolean inValue(int field) {

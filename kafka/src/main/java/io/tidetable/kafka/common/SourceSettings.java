@@ -3,8 +3,8 @@ package io.tidetable.kafka.common;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.catalog.DeclaredNames;
 import io.tidetable.wire.catalog.DroppedFields;
-import io.tidetable.wire.catalog.Rename;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -142,8 +142,12 @@ public record SourceSettings(
         String readers = values.getOrDefault(
                 "readers", Integer.toString(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8)));
         require(readers.matches("[1-9][0-9]?"), "readers is a number from 1 to 99, not '" + readers + "'");
-        var format =
-                RecordFormat.parse(catalog.sources().get(number), number, DroppedFields.of(catalog, source), values);
+        var format = RecordFormat.parse(
+                catalog.sources().get(number),
+                number,
+                DroppedFields.of(catalog, source),
+                DeclaredNames.of(catalog, source),
+                values);
         List<String> topics = topics(values);
         var missing = MissingParameter.parse(values, format, catalog);
         List<SourceSettings> all = new ArrayList<>();
@@ -240,7 +244,7 @@ public record SourceSettings(
      */
     public Set<String> newFields(Collection<SourceSettings> running) {
         Set<String> names = new HashSet<>(format.valueFields());
-        names.removeAll(missing.entries());
+        names.removeAll(missing.fields());
         names.removeAll(format.dropped());
         for (SourceSettings other : running) {
             if (other.sourceNumber() == sourceNumber()
@@ -250,26 +254,10 @@ public record SourceSettings(
                     && other.access().equals(access()))
                 other.format.valueFields().stream()
                         .filter(field -> !other.format.dropped().contains(field))
+                        .map(format::presentName)
                         .forEach(names::remove);
         }
         return format.rawField() < 0 ? names : Set.of();
-    }
-
-    /** The renames for which a deploy of these settings would begin to make dead letters of the topic's records. */
-    public List<Rename> newRenames(Collection<SourceSettings> running) {
-        List<Rename> fresh = new ArrayList<>(missing.renames());
-        for (SourceSettings other : running)
-            if (other.sourceNumber() == sourceNumber() && other.topic.equals(topic))
-                fresh.removeAll(other.missing.renames());
-        return fresh;
-    }
-
-    /** Whether the running job reads this source from Kafka, and does not declare that field. */
-    public boolean addsField(int field, Collection<SourceSettings> running) {
-        return running.stream()
-                .anyMatch(other -> other.sourceNumber() == sourceNumber()
-                        && (field >= other.source().fields().size()
-                                || other.format.dropped().contains(nameOf(field))));
     }
 
     /** The settings that decide whether the brokers can be reached. */

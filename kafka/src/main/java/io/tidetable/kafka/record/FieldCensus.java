@@ -1,8 +1,8 @@
 package io.tidetable.kafka.record;
 
 import io.tidetable.client.EventBatch;
+import io.tidetable.client.Schema;
 import io.tidetable.kafka.common.RecordFormat;
-import io.tidetable.wire.Catalog;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -11,16 +11,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
- * Which fields a source's records bring, against those that it declares. A misnamed field is no error, since topics carry
- * more than one job needs and a field may be left out. But the job then sees a default in its place. Any thread.
+ * Which fields a source's records bring, against those that it declares. It only informs: the
+ * {@link NameRule} decides which records are applied. Any thread.
  */
 public final class FieldCensus {
     private static final int MAX_NAMES = 100;
     private static final int NAMES_IN_NOTE = 20;
     private static final int NAME_CHARS = 64;
 
-    private final List<Catalog.Field> declared;
-    private final Set<String> dropped;
+    private final Schema source;
     private final Set<String> unread = ConcurrentHashMap.newKeySet();
 
     /** Since the newest unread name first came, so that a field which its producer renames is found too. */
@@ -29,8 +28,7 @@ public final class FieldCensus {
     private boolean counted;
 
     public FieldCensus(RecordFormat format) {
-        declared = format.source().fields();
-        dropped = format.dropped();
+        source = format.schema();
     }
 
     /** The record that is being added to the batch has this field, which the source lacks. */
@@ -59,11 +57,10 @@ public final class FieldCensus {
         return counted ? lacking() : List.of();
     }
 
-    public synchronized List<String> lacking() {
-        return IntStream.range(0, declared.size())
-                .filter(field -> !arrived.get(field))
-                .mapToObj(field -> declared.get(field).name())
-                .filter(name -> !dropped.contains(name))
+    private List<String> lacking() {
+        return IntStream.range(0, source.fields().size())
+                .filter(field -> !source.isDropped(field) && !source.underAnyName(field, arrived::get))
+                .mapToObj(field -> source.fields().get(field).name())
                 .toList();
     }
 

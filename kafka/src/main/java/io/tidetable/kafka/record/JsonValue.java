@@ -67,7 +67,7 @@ final class JsonValue {
         // Topics are shared, and tend to carry more than one job needs.
         json = EventJson.ignoringUnknown(this::onUnread)
                 .withNestingListener(this::onObject)
-                .lookingInto(format.parentsOfDropped(), shape::addInsideUnread);
+                .lookingInto(format.parentsOfDropped(), shape::addUnread);
     }
 
     /**

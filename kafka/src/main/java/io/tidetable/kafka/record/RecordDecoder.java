@@ -75,7 +75,7 @@ public final class RecordDecoder {
                 .filter(settings -> settings.source().name().equals(source))
                 .findFirst()
                 .map(settings -> new RecordDecoder(
-                        settings.format(), new FieldCensus(settings.format()), 0, new Spellings(settings)));
+                        settings.format(), new FieldCensus(settings.format()), 0, new NameRule(settings)));
     }
 
     /** From now on, adding a record that no letter can hold whole throws {@link OversizedRecord}, and adds nothing. */
@@ -165,6 +165,11 @@ public final class RecordDecoder {
         for (RecordPart part : parts) part.fill(record, deleted, event);
     }
 
+    /** How the cause of a record's dead letter starts. */
+    public static String placeOf(String topic, int partition) {
+        return "topic " + topic + ", partition " + partition + ", offset ";
+    }
+
     private void reject(KeptRecord record, String cause) {
         addLetter(placed(record, cause), KeptRecord.CODEC.encode(record));
     }
@@ -176,7 +181,7 @@ public final class RecordDecoder {
     }
 
     private static String placed(KeptRecord record, String cause) {
-        String where = "topic " + record.topic() + ", partition " + record.partition() + ", offset " + record.offset();
+        String where = placeOf(record.topic(), record.partition()) + record.offset();
         return where + ": " + cause.substring(0, Math.min(cause.length(), CAUSE_CHARS));
     }
 

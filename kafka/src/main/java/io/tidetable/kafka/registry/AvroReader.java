@@ -73,6 +73,7 @@ final class AvroReader implements RegistryValues.ValueReader {
             return () -> branches.get(in.readIndex()).read();
         }
         if (schema.getType() == Schema.Type.NULL) return event.onNull(path)::run;
+        if (schema.getType() == Schema.Type.RECORD && event.holdsFields(path)) return record(schema, path);
         return event.field(path)
                 .map(target -> time(schema, target).orElseGet(() -> value(schema, target)))
                 .orElseGet(() -> record(schema, path));
@@ -84,7 +85,7 @@ final class AvroReader implements RegistryValues.ValueReader {
         if (unread.getType() != Schema.Type.RECORD) return;
         for (Schema.Field field : unread.getFields()) {
             String child = Event.child(path, field.name());
-            event.shape.addInsideUnread(child);
+            event.shape.addUnread(child);
             reportInside(field.schema(), child);
         }
     }

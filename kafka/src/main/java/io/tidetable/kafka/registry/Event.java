@@ -41,7 +41,7 @@ final class Event {
         if (number >= 0) shape.addField(number);
         return number < 0
                 ? Optional.empty()
-                : Optional.of(new Target(batch, number, batch.source().fields().get(number)));
+                : Optional.of(new Target(batch, number, batch.source().readAs(number)));
     }
 
     /** Whether the path is a field or the envelope, or leads to one. */
@@ -50,6 +50,11 @@ final class Event {
                 || paths.find(path) >= 0
                 || !paths.fieldsUnder(path).isEmpty()
                 || leadsToEnvelope(path);
+    }
+
+    /** Such a path may be a field's former name as well, as when "user" has become "user.id". */
+    boolean holdsFields(String path) {
+        return !paths.fieldsUnder(path).isEmpty();
     }
 
     boolean heldDroppedField(String path) {

@@ -97,14 +97,16 @@ final class ProtobufReader implements RegistryValues.ValueReader {
         if (!(types.resolve(unread.type(), unread.scope()).orElse(null) instanceof ProtoTypes.Message inner)) return;
         for (ProtoField field : inner.fields()) {
             String child = Event.child(path, field.name());
-            event.shape.addInsideUnread(child);
+            event.shape.addUnread(child);
             reportInside(field, child);
         }
     }
 
     private Binding<?> bind(ProtoField field, String path) {
-        Target target = event.field(path).orElse(null);
         ProtoTypes.Type type = types.resolve(field.type(), field.scope()).orElse(null);
+        Target target = type instanceof ProtoTypes.Message && event.holdsFields(path)
+                ? null
+                : event.field(path).orElse(null);
         if (target == null) {
             if (!field.isRepeated() && type instanceof ProtoTypes.Message inner)
                 return message(inner, path, field.isGroup());

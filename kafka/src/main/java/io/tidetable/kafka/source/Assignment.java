@@ -6,9 +6,9 @@ import io.tidetable.kafka.common.KnownBrokers;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.common.Topic;
 import io.tidetable.kafka.record.FieldCensus;
+import io.tidetable.kafka.record.NameRule;
 import io.tidetable.kafka.record.RecordDecoder;
 import io.tidetable.kafka.upgrade.ReleasedMarks;
-import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -26,10 +25,7 @@ import org.apache.kafka.common.TopicPartition;
 final class Assignment implements AutoCloseable {
     private final List<PartitionStream> streams = new ArrayList<>();
     private final Map<Reader, Thread> readers = new LinkedHashMap<>();
-    private final Feed.Task task;
-    private final Topic topic;
-    private final FieldCensus fields;
-    private volatile FieldAlarm alarm;
+    private final MisnamedLetters misnamed;
 
     Assignment(
             Feed.Task task,
@@ -40,10 +36,9 @@ final class Assignment implements AutoCloseable {
             FieldCensus fields,
             Runnable endReading) {
         SourceSettings settings = task.settings();
-        this.task = task;
-        this.topic = topic;
-        this.fields = fields;
-        alarm = new FieldAlarm(settings, List.of());
+        misnamed = new MisnamedLetters(cluster, settings, partitions.keySet());
+        if (!partitions.isEmpty())
+            Thread.ofVirtual().name("kafka-letters-" + settings.source().name()).start(misnamed);
         var options = ProducerOptions.of(settings.source().name())
                 .withPendingBytes(task.pendingBytes() / Math.max(1, partitions.size()));
         partitions.forEach((partition, progress) -> streams.add(new PartitionStream(
@@ -54,7 +49,8 @@ final class Assignment implements AutoCloseable {
                 new LogCheck(
                         tail -> Brokers.compare(settings.through(brokers), partition, tail),
                         settings.leniency().readsUnverified()),
-                new FieldWatch(settings),
+                new NameRule(settings),
+                misnamed::onLetter,
                 options.withStream(topic.stream(partition.partition()), 0),
                 task.inEventTime())));
         int threads = Math.min(settings.readers(), streams.size());
@@ -98,26 +94,9 @@ final class Assignment implements AutoCloseable {
                 .filter(Objects::nonNull);
     }
 
-    /** Those that do not keep a partition from being read. Any thread. */
-    Stream<String> fieldProblems() {
-        return streams.stream()
-                .flatMap(stream ->
-                        alarm.problem(stream.partition.partition(), stream.fieldHistory(), fields.unread()).stream());
-    }
-
-    /** While a field is suspect here, learns what the topic's other partitions know of it. */
-    void compareFields() throws ExecutionException, InterruptedException {
-        if (streams.stream()
-                .flatMap(stream -> stream.fieldHistory().absences().stream())
-                .noneMatch(FieldHistory.Absence::isSuspect)) return;
-        Map<String, Reply.StreamOffset> all = task.streams(topic.namePrefix()).get();
-        alarm = new FieldAlarm(
-                task.settings(),
-                topic.all().stream()
-                        .flatMap(partition -> Stream.ofNullable(all.get(topic.stream(partition.partition()))))
-                        .filter(stream -> !stream.state().isEmpty())
-                        .map(stream -> PartitionState.of(stream.state()).fields())
-                        .toList());
+    /** A problem that keeps no partition from being read. Any thread. */
+    Optional<String> misnamedRecords() {
+        return misnamed.problem();
     }
 
     /** The numbers of the partitions whose logs are taken on trust. Any thread. */
@@ -131,6 +110,7 @@ final class Assignment implements AutoCloseable {
     /** Does not wait: a reader that goes on a little beside its successor does no harm (R1). */
     @Override
     public void close() {
+        misnamed.stop();
         readers.forEach((reader, thread) -> {
             reader.stop();
             thread.interrupt();

@@ -247,7 +247,7 @@ final class Feed implements AutoCloseable {
             problems.add("cannot confirm topic " + settings.topic() + ": " + unconfirmed
                     + ", so some brokers may be cut off from Kafka's controller, and lack new records");
         if (reading != null)
-            Stream.concat(reading.problems(), reading.fieldProblems())
+            Stream.concat(reading.problems(), reading.misnamedRecords().stream())
                     .limit(MAX_PROBLEMS)
                     .forEach(problems::add);
         long backlogNanos = backlogNanos();
@@ -261,7 +261,7 @@ final class Feed implements AutoCloseable {
     List<String> notes() {
         List<String> notes = new ArrayList<>();
         if (startIsOpen) notes.add(settings.openStart());
-        fields.note(settings.missing().entries()).ifPresent(note -> notes.add(settings + ": " + note));
+        fields.note(settings.missing().fields()).ifPresent(note -> notes.add(settings + ": " + note));
         Assignment reading = assignment;
         if (reading != null && !reading.unproven().isEmpty())
             notes.add(
@@ -338,10 +338,7 @@ final class Feed implements AutoCloseable {
         if (ends == null || !ends.isOf(clients.ends(), own))
             ends = new EndsProbe(clients.ends(), own, task.inEventTime());
         ends.await();
-        Assignment reading = assignment;
-        if (reading == null) return;
-        starting = false;
-        reading.compareFields();
+        if (assignment != null) starting = false;
     }
 
     private void follow(Tidetable cluster, Brokers admin, Topic described)

@@ -2,12 +2,14 @@ package io.tidetable.kafka.source;
 
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.record.FieldCensus;
+import io.tidetable.kafka.record.NameRule;
 import io.tidetable.kafka.record.RecordDecoder;
-import io.tidetable.wire.catalog.Rename;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,10 +19,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
-/**
- * Looks for a misnamed field in a topic's newest records, before a deploy lets the job apply that field's default for good. A
- * record may lack a field, and may have names that the job does not know. Both together are how a misnamed field looks.
- */
+/** Tries the {@link NameRule} on a topic's newest records, so that a deploy is refused instead of making dead letters of such records. */
 final class FieldSample {
     private static final int RECORDS = 1000;
     private static final int PARTITIONS = 16;
@@ -37,12 +36,7 @@ final class FieldSample {
      * @param patience for each answer of the brokers, and for all of the records
      */
     static Optional<String> objection(SourceSettings source, List<SourceSettings> running, Duration patience) {
-        for (SourceSettings other : running) {
-            if (other.sourceNumber() != source.sourceNumber()) continue;
-            Optional<String> unasked = source.missing().objectionAfter(other.missing());
-            if (unasked.isPresent()) return unasked;
-        }
-        if (source.newFields(running).isEmpty() && source.newRenames(running).isEmpty()) return Optional.empty();
+        if (source.newFields(running).isEmpty()) return Optional.empty();
         try {
             return judge(source, running, newest(source, patience));
         } catch (KafkaException e) {
@@ -50,45 +44,38 @@ final class FieldSample {
         }
     }
 
+    /**
+     * Records from before a field first came in their partition do not count, since their producers have moved on.
+     *
+     * @param records each partition's in the order of their offsets
+     */
     static Optional<String> judge(
             SourceSettings source, List<SourceSettings> running, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
-        return misnamed(source, running, records).or(() -> RenameSample.judge(source, running, records));
-    }
-
-    private static Optional<String> misnamed(
-            SourceSettings source, List<SourceSettings> running, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
         Set<String> doubted = source.newFields(running);
-        var census = new FieldCensus(source.format());
-        var decoder = new RecordDecoder(source.format(), census);
-        boolean anyEvent = false;
-        // The census starts again at each unknown name that is new to it, and in the second pass none is.
-        for (int pass = 0; pass < 2; pass++) {
-            for (var record : records) {
-                anyEvent |= decoder.add(record);
-                decoder.clear();
-            }
+        var rule = new NameRule(source);
+        var decoder = new RecordDecoder(source.format(), new FieldCensus(source.format()));
+        Map<Integer, BitSet> notYetByPartition = new HashMap<>();
+        BitSet lackedEarly = new BitSet();
+        BitSet misnamed = new BitSet();
+        Set<String> unknown = new HashSet<>();
+        for (var record : records) {
+            decoder.add(record, (_, shape) -> {
+                BitSet notYet = notYetByPartition.computeIfAbsent(
+                        record.partition(), _ -> (BitSet) shape.lacking().clone());
+                notYet.and(shape.lacking());
+                for (int field : rule.misnamed(shape).stream().toArray()) {
+                    if (!doubted.contains(source.nameOf(field))) continue;
+                    (notYet.get(field) ? lackedEarly : misnamed).set(field);
+                    unknown.addAll(rule.unknown(shape));
+                }
+            });
+            decoder.clear();
         }
-        // Records of another shape altogether become dead letters, which say what to set and can be sent again.
-        if (!anyEvent
-                && source.format().valueFields().stream()
-                        .filter(field -> !source.format().dropped().contains(field))
-                        .allMatch(census.lacking()::contains)) return Optional.empty();
-        List<String> missing =
-                census.lacking().stream().filter(doubted::contains).toList();
-        List<String> unread = census.unread();
-        if (missing.isEmpty() || unread.isEmpty()) return Optional.empty();
-        // A dropped field may be too rare for the sample.
-        List<String> beside = new ArrayList<>(unread);
-        for (Rename pair : source.newRenames(running))
-            if (source.addsField(pair.successor(), running)) beside.add(source.nameOf(pair.dropped()));
-        return Optional.of(
-                "none of the %d newest records of topic %s has the fields %s, and the job does not know their %s. %s"
-                        .formatted(
-                                records.size(),
-                                source.topic(),
-                                FieldCensus.some(missing),
-                                FieldCensus.some(unread),
-                                source.missing().misnamedAdvice(missing, beside)));
+        notYetByPartition.values().forEach(lackedEarly::and);
+        misnamed.or(lackedEarly);
+        if (misnamed.isEmpty()) return Optional.empty();
+        return Optional.of("of the %d newest records of topic %s, some would become dead letters. Such a record %s"
+                .formatted(records.size(), source.topic(), rule.problem(misnamed, unknown)));
     }
 
     private static List<ConsumerRecord<ByteBuffer, ByteBuffer>> newest(SourceSettings source, Duration patience) {

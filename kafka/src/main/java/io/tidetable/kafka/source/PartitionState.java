@@ -1,5 +1,6 @@
 package io.tidetable.kafka.source;
 
+import io.tidetable.kafka.upgrade.FieldHistory;
 import io.tidetable.kafka.upgrade.ReleasedMarks;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.batch.StreamState;
@@ -94,10 +95,6 @@ record PartitionState(
 
     PartitionState with(Backfill.History offsets) {
         return new PartitionState(topicId, next, withAborted, tail, history, offsets, fields);
-    }
-
-    PartitionState with(FieldHistory known) {
-        return new PartitionState(topicId, next, withAborted, tail, history, backfill, known);
     }
 
     StreamState toStreamState() {

@@ -4,6 +4,7 @@ import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
+import io.tidetable.kafka.record.NameRule;
 import io.tidetable.kafka.record.OversizedRecord;
 import io.tidetable.kafka.record.RecordDecoder;
 import java.nio.ByteBuffer;
@@ -42,7 +43,8 @@ final class PartitionStream {
     final Progress progress;
     final LogCheck check;
 
-    private final FieldWatch fields;
+    private final NameRule names;
+    private final Runnable onMisnamed;
     private final Tidetable cluster;
     private final Supplier<CompletableFuture<Optional<PartitionState>>> committed;
     private final ProducerOptions options;
@@ -78,16 +80,19 @@ final class PartitionStream {
     private long resumeNanos = System.nanoTime();
     private AtomicBoolean broken = new AtomicBoolean();
     private volatile @Nullable String problem;
-    private volatile FieldHistory fieldHistory = FieldHistory.NONE;
 
-    /** @param committed asks the cluster where the partition stands. The answer is empty if its stream has been closed. */
+    /**
+     * @param committed asks the cluster where the partition stands. The answer is empty if its stream has been closed.
+     * @param onMisnamed runs when a batch has ended that has a record which those names refused
+     */
     PartitionStream(
             TopicPartition partition,
             Progress progress,
             Tidetable cluster,
             Supplier<CompletableFuture<Optional<PartitionState>>> committed,
             LogCheck check,
-            FieldWatch fields,
+            NameRule names,
+            Runnable onMisnamed,
             ProducerOptions options,
             boolean inEventTime) {
         this.inEventTime = inEventTime;
@@ -96,8 +101,8 @@ final class PartitionStream {
         this.cluster = cluster;
         this.committed = committed;
         this.check = check;
-        this.fields = fields;
-
+        this.names = names;
+        this.onMisnamed = onMisnamed;
         this.options = options;
     }
 
@@ -127,8 +132,7 @@ final class PartitionStream {
         producer = cluster.producer((bulk ? options.asBulk() : options).withStream(options.stream(), offset));
         handed = stored;
         check.startFrom(stored.tail());
-        fields.startFrom(stored.fields());
-        fieldHistory = fields.history();
+        names.excuse(stored.fields());
         seek.accept(stored.next());
         return true;
     }
@@ -167,7 +171,7 @@ final class PartitionStream {
         for (int end = 1; end <= records.size(); end++) {
             ConsumerRecord<ByteBuffer, ByteBuffer> record = records.get(end - 1);
             try {
-                var _ = events.add(record, fields);
+                var _ = events.add(record, names);
             } catch (OversizedRecord e) {
                 stopAfter(records.subList(first, end - 1), String.valueOf(e.getMessage()), events);
                 return false;
@@ -213,7 +217,6 @@ final class PartitionStream {
                 : !inEventTime || progress.awaitCommits(() -> sender.hasRoomFor(events.batch()));
         lackedBytes = fits ? 0 : Math.min(2 * events.batch().sizeBytes(), options.pendingBytes());
         if (!fits) {
-            fields.startFrom(fieldHistory);
             events.clear();
             return false;
         }
@@ -247,15 +250,14 @@ final class PartitionStream {
         long to = after.next().streamOffset();
         if (producer != null && to > producer.nextOffset()) {
             AtomicBoolean flag = broken;
-            fieldHistory = fields.history();
+            boolean misnamed = names.takeRefused();
             CompletableFuture<Long> sent = producer.send(
-                    events.batch(),
-                    to,
-                    after.with(progress.history()).with(fieldHistory).toStreamState());
+                    events.batch(), to, after.with(progress.history()).toStreamState());
             handed = after;
             sentBytes += events.batch().sizeBytes();
             progress.onHanded(to, System.nanoTime());
             var _ = sent.whenComplete((epoch, failure) -> {
+                if (misnamed) onMisnamed.run();
                 if (failure == null) progress.onCommitted(to, System.nanoTime());
                 else if (!flag.getAndSet(true))
                     LOG.debug("Stream {} rewinds: {}", options.stream(), failure.getMessage());
@@ -311,10 +313,5 @@ final class PartitionStream {
     @Nullable
     String problem() {
         return problem;
-    }
-
-    /** As of the last batch that the producer was given. Any thread. */
-    FieldHistory fieldHistory() {
-        return fieldHistory;
     }
 }

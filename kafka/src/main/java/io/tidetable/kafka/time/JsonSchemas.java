@@ -2,7 +2,6 @@ package io.tidetable.kafka.time;
 
 import io.tidetable.client.Schema;
 import io.tidetable.kafka.common.RecordFormat;
-import io.tidetable.wire.Catalog;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,13 +13,13 @@ public final class JsonSchemas {
     private static final int MAX_STEPS = 100_000, MAX_DEPTH = 200;
 
     private final Schema paths;
-    private final List<Catalog.Field> fields;
+    private final Schema source;
     private final Map<String, TimeType.Conversion> times = new HashMap<>();
     private int steps;
 
     private JsonSchemas(RecordFormat format) {
         paths = format.paths();
-        fields = format.source().fields();
+        source = format.schema();
     }
 
     /** @param schema as Kafka Connect's JsonConverter writes it, for the payload at that path */
@@ -82,6 +81,6 @@ public final class JsonSchemas {
     private void note(JsonNode typeName, String path) {
         int field = paths.find(path);
         if (field >= 0 && typeName.isString())
-            TimeType.ofConnect(typeName.asString()).ifPresent(type -> times.put(path, type.into(fields.get(field))));
+            TimeType.ofConnect(typeName.asString()).ifPresent(type -> times.put(path, type.into(source.readAs(field))));
     }
 }

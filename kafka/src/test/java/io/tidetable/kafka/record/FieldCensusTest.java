@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.kafka.common.RecordFormat;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.names.SourceNames;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +20,8 @@ class FieldCensusTest {
     private final List<Catalog.Field> fields = Stream.of("cents", "unit_price", "former")
             .map(name -> new Catalog.Field(name, FieldType.INTEGER, 8, List.of(), Long.MIN_VALUE, false))
             .toList();
-    private final RecordFormat format =
-            RecordFormat.parse(new Catalog.Source("orders", fields, true), 0, Set.of("former"), Map.of());
+    private final RecordFormat format = RecordFormat.parse(
+            new Catalog.Source("orders", fields, true), 0, Set.of("former"), SourceNames.NONE, Map.of());
     private final FieldCensus census = new FieldCensus(format);
     private final RecordDecoder decoder = new RecordDecoder(format, census);
 

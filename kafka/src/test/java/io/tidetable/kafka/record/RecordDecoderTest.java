@@ -14,6 +14,7 @@ import io.tidetable.wire.batch.KafkaEntry;
 import io.tidetable.wire.catalog.DroppedFields;
 import io.tidetable.wire.catalog.KafkaFormat;
 import io.tidetable.wire.frame.Rejected;
+import io.tidetable.wire.names.SourceNames;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -204,7 +205,8 @@ class RecordDecoderTest {
     }
 
     private void use(Map<String, String> settings, Catalog.Field... fields) {
-        var format = RecordFormat.parse(new Catalog.Source("events", List.of(fields), true), 0, Set.of(), settings);
+        var format = RecordFormat.parse(
+                new Catalog.Source("events", List.of(fields), true), 0, Set.of(), SourceNames.NONE, settings);
         census = new FieldCensus(format);
         decoder = new RecordDecoder(format, census);
     }

@@ -5,26 +5,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
+import io.tidetable.client.Row;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.record.FieldCensus;
+import io.tidetable.kafka.record.NameRule;
 import io.tidetable.kafka.record.RecordDecoder;
-import io.tidetable.kafka.record.Spellings;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.catalog.DeclaredNames;
 import io.tidetable.wire.catalog.DroppedFields;
+import io.tidetable.wire.names.FormerName;
+import io.tidetable.wire.names.SourceNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 
-/** A source has gained the field amount and has dropped price.net.cents, so it reads nothing under price. */
+/** A source has gained the field amount in place of price.net.cents, so it reads nothing under price. */
 class NestedRenameTest {
     private SourceSettings settings = source();
+    private EventBatch batch = new EventBatch(settings.format().schema());
 
     @Test
     void jsonWithOnlyTheOldNameIsALetter() {
@@ -75,18 +80,65 @@ class NestedRenameTest {
         }
     }
 
+    @Test
+    void aFormerNameIsReadAtAnyDepthAndMayHaveBecomeAnObject() throws IOException {
+        settings = source(
+                List.of("user", "price.cents", "user.id", "amount"),
+                Set.of("user.id", "amount"),
+                List.of(
+                        new FormerName("user", FormerName.Fate.RENAMED, "user.id"),
+                        new FormerName("price.cents", FormerName.Fate.RENAMED, "amount")));
+        assertThat(takesJson("{'user': 1, 'price': {'cents': 5, 'tax': 1}}")).isTrue();
+        assertThat(takesJson("{'user': {'id': 1}, 'amount': 5, 'extra': 0}")).isTrue();
+        assertThat(takesJson("{'user': 1, 'price': {'pence': 5}}")).isFalse();
+
+        Event avro = event();
+        new AvroReader(List.of(new SchemaText("order", """
+                {"type": "record", "name": "Order", "fields": [{"name": "extra", "type": "long"},
+                  {"name": "user", "type": {"type": "record", "name": "User", "fields": [{"name": "id", "type": "long"}]}},
+                  {"name": "price", "type": {"type": "record", "name": "Price", "fields": [{"name": "cents", "type": "long"}]}}]}""")), avro).read(new byte[] {0, 2, 10}, 0, 3);
+        assertThat(takes(avro)).isTrue();
+        assertThat(takeValues()).containsExactly(0L, 5L, 1L, 0L);
+
+        Event protobuf = event();
+        var types = new ProtoTypes(List.of(new SchemaText("order", """
+                syntax = "proto3";
+                message Order { User user = 1; Price price = 2; int64 extra = 3; }
+                message User { int64 id = 1; }
+                message Price { int64 cents = 1; }""")));
+        new ProtobufReader(types, protobuf).read(new byte[] {0, 10, 2, 8, 1, 18, 2, 8, 5}, 0, 9);
+        assertThat(takes(protobuf)).isTrue();
+        assertThat(takeValues()).containsExactly(0L, 5L, 1L, 0L);
+    }
+
+    @Test
+    void anIgnoredMemberExcusesItsObjectAndNoOtherMember() {
+        settings = source(
+                List.of("id", "coupon"),
+                Set.of("id", "coupon"),
+                List.of(FormerName.ignored("meta.agent"), FormerName.ignored("trace")));
+        assertThat(takesJson("{'id': 1, 'meta': {'agent': 'x'}, 'trace': {'span': 1}}"))
+                .isTrue();
+        assertThat(takesJson("{'id': 1, 'meta': {'agent': 'x', 'coupon': 1}}")).isFalse();
+    }
+
+    private List<Object> takeValues() {
+        batch.endEvent();
+        return new Row(batch.source(), Arrays.copyOfRange(batch.toBytes(), 1, batch.sizeBytes())).values();
+    }
+
     /** The elements of an array are read by another parser, which must agree. */
     private boolean takesJson(String value) {
         var decoder = new RecordDecoder(settings.format(), new FieldCensus(settings.format()));
-        boolean taken = decoder.add(record(value), new Spellings(settings));
-        assertThat(decoder.add(record("[" + value + "]"), new Spellings(settings)))
+        boolean taken = decoder.add(record(value), new NameRule(settings));
+        assertThat(decoder.add(record("[" + value + "]"), new NameRule(settings)))
                 .isEqualTo(taken);
         return taken;
     }
 
     private boolean takes(Event event) {
         try {
-            new Spellings(settings).see(record(""), event.shape);
+            new NameRule(settings).see(record(""), event.shape);
             return true;
         } catch (RefusedException e) {
             assertThat(e).hasMessageContainingAll("'amount'", "'price.net.cents'");
@@ -95,7 +147,8 @@ class NestedRenameTest {
     }
 
     private Event event() {
-        return new Event(settings.format(), new EventBatch(settings.format().schema()), _ -> {});
+        batch = new EventBatch(settings.format().schema());
+        return new Event(settings.format(), batch, _ -> {});
     }
 
     private static ConsumerRecord<ByteBuffer, ByteBuffer> record(String value) {
@@ -104,15 +157,25 @@ class NestedRenameTest {
     }
 
     private static SourceSettings source(JobSpec.Parameter... more) {
-        List<Catalog.Field> fields = Stream.of("id", "price.net.cents", "amount")
+        List<JobSpec.Parameter> parameters = new ArrayList<>(List.of(more));
+        parameters.add(new JobSpec.Parameter("kafka.events.missing", "id,amount"));
+        return source(
+                List.of("id", "price.net.cents", "amount"),
+                Set.of("id", "amount"),
+                List.of(new FormerName("price.net.cents", FormerName.Fate.REPLACED, "amount")),
+                parameters.toArray(JobSpec.Parameter[]::new));
+    }
+
+    private static SourceSettings source(
+            List<String> names, Set<String> declared, List<FormerName> former, JobSpec.Parameter... more) {
+        List<Catalog.Field> fields = names.stream()
                 .map(name -> new Catalog.Field(name, FieldType.INTEGER, 0, List.of(), Long.MIN_VALUE, false))
                 .toList();
         var whole = new Catalog(2, List.of(), List.of(new Catalog.Source("events", fields, true)));
-        Catalog catalog = DroppedFields.noted(whole, "events", Set.of("id", "amount"))
-                .declaring(draft -> draft.firstWidths.put("events", 2));
+        Catalog catalog = DeclaredNames.noted(
+                DroppedFields.noted(whole, "events", declared), "events", SourceNames.NONE.with(former));
         List<JobSpec.Parameter> parameters = new ArrayList<>(List.of(more));
         parameters.add(new JobSpec.Parameter("kafka.events.topic", "orders"));
-        parameters.add(new JobSpec.Parameter("kafka.events.missing", "amount,price.net.cents"));
         parameters.add(new JobSpec.Parameter("kafka.events.bootstrap.servers", "127.0.0.1:1"));
         return SourceSettings.parseAll(parameters, catalog).getFirst();
     }

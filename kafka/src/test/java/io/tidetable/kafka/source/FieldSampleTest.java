@@ -28,11 +28,19 @@ class FieldSampleTest {
     }
 
     @Test
-    void eitherAloneIsUsualAndOneRecordWithTheFieldIsEnough() {
+    void soIsOneThatRecordsStillLackBesideSuchAName() {
+        assertThat(judge("{\"id\": 1, \"price\": 2}", "{\"id\": 1, \"more\": 2}"))
+                .get()
+                .asString()
+                .contains("[more]", "kafka.events.missing=price");
+    }
+
+    @Test
+    void eitherAloneIsUsualAndSoAreRecordsFromBeforeTheField() {
         assertThat(judge()).isEmpty();
         assertThat(judge("{\"schema\": {}, \"payload\": {\"id\": 1}}")).isEmpty();
         assertThat(judge("{\"id\": 1}")).isEmpty();
-        assertThat(judge("{\"id\": 1, \"price\": 2}", "{\"id\": 1, \"more\": 2}", "{bad"))
+        assertThat(judge("{\"id\": 1, \"more\": 2}", "{\"id\": 1, \"price\": 2}", "{bad"))
                 .isEmpty();
     }
 

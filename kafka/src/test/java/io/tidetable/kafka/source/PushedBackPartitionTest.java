@@ -7,6 +7,7 @@ import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.record.FieldCensus;
+import io.tidetable.kafka.record.NameRule;
 import io.tidetable.kafka.record.RecordDecoder;
 import io.tidetable.kafka.upgrade.ReleasedMarks;
 import io.tidetable.wire.Catalog;
@@ -69,7 +70,8 @@ class PushedBackPartitionTest {
                 cluster,
                 () -> CompletableFuture.completedFuture(Optional.of(START)),
                 new LogCheck(_ -> LogCheck.Evidence.NONE, false),
-                new FieldWatch(SETTINGS),
+                new NameRule(SETTINGS),
+                () -> {},
                 ProducerOptions.of("events").withStream("clicks-0", 0),
                 true);
         assertThat(mayFetch()).isTrue();

@@ -8,6 +8,7 @@ import io.tidetable.kafka.common.KnownBrokers;
 import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.common.Topic;
 import io.tidetable.kafka.record.FieldCensus;
+import io.tidetable.kafka.record.NameRule;
 import io.tidetable.kafka.record.RecordDecoder;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
@@ -46,7 +47,8 @@ class ReaderTest {
                         throw new UnsatisfiedLinkError("libsnappyjava.so");
                     },
                     new LogCheck(_ -> LogCheck.Evidence.NONE, false),
-                    new FieldWatch(settings),
+                    new NameRule(settings),
+                    () -> {},
                     ProducerOptions.of("events").withStream("clicks-0", 0),
                     false);
             var events = new RecordDecoder(settings.format(), new FieldCensus(settings.format()));

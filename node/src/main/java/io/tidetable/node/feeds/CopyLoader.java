@@ -27,7 +27,7 @@ record CopyLoader(Feed feed, Tidetable upstream, Tidetable follower, FeedStream 
             var rows = new Repacker(
                     feed,
                     catalog.tables().get(catalog.tableIndex(feed.upstream())).fields(),
-                    stream.fields());
+                    stream.source());
             theirs.scan(feed.upstream(), SCAN_THREADS, page -> {
                 synchronized (stream) {
                     page.forEach((key, row) -> add(rows.ofRow(key, row.packed()), loading));
@@ -50,7 +50,7 @@ record CopyLoader(Feed feed, Tidetable upstream, Tidetable follower, FeedStream 
     }
 
     private void deleteSurplus(Snapshot theirs, FeedPosition loading) {
-        var deletes = new Repacker(feed, List.of(), stream.fields());
+        var deletes = new Repacker(feed, List.of(), stream.source());
         try (Snapshot own = follower.snapshot()) {
             SurplusKeys.forEach(
                     new SurplusKeys.Table(

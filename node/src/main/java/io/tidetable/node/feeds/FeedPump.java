@@ -186,7 +186,7 @@ final class FeedPump implements AutoCloseable {
                     .count();
             epochs.add(
                     page.first(good),
-                    new Repacker(feed, OutputFields.all(map.catalog(), feed.output()), stream.fields())::ofRecord);
+                    new Repacker(feed, OutputFields.all(map.catalog(), feed.output()), stream.source())::ofRecord);
             for (WholeEpochs.Cut cut : epochs.takeBatches()) at = send(cut, at, stream);
             if (lacksLevel(at) && at.whole() && epochs.takenThrough() >= levelEpoch) {
                 at = at.level(task.catalog.feeds());

@@ -5,7 +5,6 @@ import io.tidetable.client.Futures;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
-import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.batch.StreamState;
@@ -66,8 +65,8 @@ public final class FeedStream {
         return underWay.isEmpty() ? next : underWay.element().from;
     }
 
-    public List<Catalog.Field> fields() {
-        return batch.source().fields();
+    public Schema source() {
+        return batch.source();
     }
 
     public void add(byte[] event) {

@@ -1,9 +1,11 @@
 package io.tidetable.node.feeds;
 
+import io.tidetable.client.Schema;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.catalog.Rename;
 import io.tidetable.wire.codec.Varint;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.Feeds;
@@ -27,9 +29,9 @@ public final class Repacker {
     private final ByteArrayOutputStream event = new ByteArrayOutputStream();
 
     /** @param from the fields of the upstream's output, or of its table */
-    public Repacker(Feed feed, List<Catalog.Field> from, List<Catalog.Field> to) {
+    public Repacker(Feed feed, List<Catalog.Field> from, Schema source) {
         this.from = from;
-        this.to = to;
+        to = source.fields();
         List<String> names = from.stream().map(Catalog.Field::name).toList();
         // The source may have fields that an earlier version declared, with other types than the upstream's.
         Predicate<String> taken = name ->
@@ -38,6 +40,14 @@ public final class Repacker {
                 .map(Catalog.Field::name)
                 .mapToInt(name -> taken.test(name) ? names.indexOf(name) : ABSENT)
                 .toArray();
+        // Records from before the upstream had a field's new name have the value under a former one.
+        for (Rename pair : source.dropped().renamed()) {
+            Catalog.Field former = to.get(pair.dropped());
+            int origin = names.indexOf(former.name());
+            if (origin != ABSENT
+                    && from.get(origin).type() == former.type()
+                    && former.choices().containsAll(from.get(origin).choices())) origins[pair.dropped()] = origin;
+        }
         starts = new int[from.size() + 1];
     }
 

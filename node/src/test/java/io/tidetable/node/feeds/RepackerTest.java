@@ -6,9 +6,12 @@ import io.tidetable.client.Row;
 import io.tidetable.client.Schema;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.catalog.Rename;
 import io.tidetable.wire.jobs.Feed;
 import io.tidetable.wire.jobs.Feeds;
+import io.tidetable.wire.names.SourceNames;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class RepackerTest {
@@ -28,7 +31,7 @@ class RepackerTest {
                     field("kind", FieldType.CHOICE, "c", "b", "a")));
 
     private final Repacker repacker =
-            new Repacker(new Feed("t", "copy", List.of("kind", "score"), 1), TABLE.fields(), SOURCE.fields());
+            new Repacker(new Feed("t", "copy", List.of("kind", "score"), 1), TABLE.fields(), SOURCE);
     private final byte[] key = {'k'};
 
     @Test
@@ -42,6 +45,17 @@ class RepackerTest {
         assertThat(new Row(SOURCE, repacker.ofRow(key, new byte[0])).values()).containsExactly("k", true, 0.0, 0L, "a");
         assertThat(new Row(SOURCE, repacker.ofMissingRow(key)).getBoolean(Feeds.EXISTS))
                 .isFalse();
+    }
+
+    @Test
+    void aFormerNameIsTakenToo() {
+        var output = new Schema("o", 0, List.of(field("cents", FieldType.INTEGER), field("amount", FieldType.INTEGER)));
+        var follower = output.with(new Schema.Dropped(
+                Set.of("cents"), List.of(), List.of(), SourceNames.NONE, List.of(new Rename(0, 1)), List.of()));
+        var renaming = new Repacker(new Feed("o", "", List.of("amount"), 1), output.fields(), follower);
+        byte[] fromBeforeAmount = Row.of(output, List.of(5L)).packed();
+        assertThat(new Row(follower, renaming.ofRecord(fromBeforeAmount)).values())
+                .containsExactly(5L, 0L);
     }
 
     private static Catalog.Field field(String name, FieldType type, String... choices) {

@@ -19,6 +19,7 @@ import io.tidetable.system.support.LedgerJob;
 import io.tidetable.system.support.Run;
 import io.tidetable.tools.cluster.LocalCluster;
 import io.tidetable.wire.Duty;
+import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.catalog.DroppedTables;
 import java.io.IOException;
 import java.net.URI;
@@ -191,10 +192,10 @@ class ChangingAJobTest {
     }
 
     @Test
-    void postsWithAFieldsFormerNameAreRefusedAfterADeployAndAfterItsRollback() throws Exception {
-        deploy("--param=field=a");
+    void postsWithAReplacedFieldAreRefusedAfterADeployAndAfterItsRollback() throws Exception {
+        replaceField("a");
         assertThat(post("resent", "\"a\":1")).isEqualTo(200);
-        deploy("--param=field=b");
+        replaceField("b");
         assertThat(post("old", "\"a\":1")).isEqualTo(400);
         assertThat(post("resent", "\"a\":1")).isEqualTo(200);
         assertThat(post("both", "\"a\":1,\"b\":1")).isEqualTo(200);
@@ -208,11 +209,11 @@ class ChangingAJobTest {
     }
 
     @Test
-    void eventsThatAreOnTheirWayAtARenameCountOrAreRefused() {
-        deploy("--param=field=e");
+    void eventsThatAreOnTheirWayAtAReplacementCountOrAreRefused() {
+        replaceField("e");
         job.refresh().join();
         Schema plays = job.source("plays");
-        var renamed = CompletableFuture.runAsync(() -> deploy("--param=field=f"));
+        var renamed = CompletableFuture.runAsync(() -> replaceField("f"));
         List<CompletableFuture<Integer>> acknowledged = new ArrayList<>();
         while (!renamed.isDone()) {
             var event = new EventBatch(plays).set(0, "under way").set(plays.field("e"), 1);
@@ -232,13 +233,13 @@ class ChangingAJobTest {
     }
 
     @Test
-    void filesAndProducersWithAFieldsFormerNameAreRefused() throws IOException {
-        deploy("--param=field=c");
+    void filesAndProducersWithAReplacedFieldAreRefused() throws IOException {
+        replaceField("c");
         job.refresh().join();
         Producer producer = job.producer("plays");
         EventBatch event =
                 producer.newBatch().set(0, "ann").set(job.source("plays").field("c"), 5);
-        deploy("--param=field=d");
+        replaceField("d");
         assertThatThrownBy(() -> send(producer, event)).hasMessageContaining("no longer reads 'c'");
 
         Path csv = Files.writeString(folder.resolve("old.csv"), "viewer,c\nann,5\n");
@@ -258,8 +259,41 @@ class ChangingAJobTest {
     }
 
     @Test
+    void aRenamedFieldGetsItsValuesFromEveryWayInAlsoAfterARollback() throws Exception {
+        replaceField("old");
+        job.refresh().join();
+        Producer producer = job.producer("plays");
+        EventBatch event =
+                producer.newBatch().set(0, "renamed").set(job.source("plays").field("old"), 1);
+        assertThat(run("job", "deploy", "--name=plays", "--param=field=new").error())
+                .contains("--renamed plays.old=NEW", "--drop field:plays.old");
+        deploy("--param=field=new", "--renamed=plays.old=new");
+
+        send(producer, event);
+        assertThat(post("former", "renamed", "\"old\":20")).isEqualTo(200);
+        run(
+                        "ingest",
+                        Files.writeString(folder.resolve("former.csv"), "viewer,old,more\nrenamed,300,1\n"),
+                        "--job=plays",
+                        "--missing=optional")
+                .json();
+        run(
+                        "ingest",
+                        Files.writeString(folder.resolve("former.jsonl"), "{\"viewer\":\"renamed\",\"old\":4000}\n"),
+                        "--job=plays")
+                .json();
+        assertThat(post("words", "renamed", "\"old\":\"many\"")).isEqualTo(400);
+        run("job", "rollback", "plays").json();
+        assertThat(post("later", "renamed", "\"new\":50000")).isEqualTo(200);
+
+        var session = job.session();
+        session.sync();
+        assertThat(session.get("viewers", "renamed").row().getLong("total")).isEqualTo(54_321);
+    }
+
+    @Test
     void aPortGoesByANewRuleAtOnce() throws Exception {
-        deploy("--param=field=e");
+        replaceField("e");
         assertThat(post("before", "\"e\":0")).isEqualTo(200);
         deploy("--param=least=1");
         assertThat(post("after", "\"e\":0")).isEqualTo(400);
@@ -291,11 +325,24 @@ class ChangingAJobTest {
                 .contains("{\"key\":\"ann\",\"banned\":true}", "{\"key\":\"ann\",\"is_banned\":true}");
     }
 
+    private static void replaceField(String name) {
+        String running = job.admin().job().job().parameters().stream()
+                .filter(parameter -> parameter.name().equals("field"))
+                .map(JobSpec.Parameter::value)
+                .findAny()
+                .orElse("watch_ms");
+        if (!running.equals(name)) deploy("--param=field=" + name, "--replaced=plays." + running + "=" + name);
+    }
+
     private static int post(String stream, String members) throws IOException, InterruptedException {
+        return post(stream, "poster", members);
+    }
+
+    private static int post(String stream, String viewer, String members) throws IOException, InterruptedException {
         var request = HttpRequest.newBuilder(URI.create(
                         "http://" + nodes.nodes().getFirst().address().http()
                                 + "/v1/sources/plays/events?offset=0&stream=" + stream))
-                .POST(HttpRequest.BodyPublishers.ofString("{\"viewer\":\"poster\"," + members + "}"));
+                .POST(HttpRequest.BodyPublishers.ofString("{\"viewer\":\"" + viewer + "\"," + members + "}"));
         return http.send(request.build(), HttpResponse.BodyHandlers.discarding())
                 .statusCode();
     }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidetable.client.ReadResult;
 import io.tidetable.system.support.Run;
 import io.tidetable.tools.cluster.LocalNode;
+import io.tidetable.wire.Deployment;
+import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -311,7 +313,7 @@ class KafkaSourceTest extends KafkaFixture {
         send(0, 1, 3);
         producer.send(new ProducerRecord<>(topic, event(0, 3).value().replace("watch_ms", "watchMs")))
                 .get();
-        awaitProblem("the records from offset 3 on lack the fields [watch_ms]");
+        awaitProblem("offset 3: the record seems misnamed: it lacks the fields [watch_ms]");
         assertThat(client.status().join().healthy()).isFalse();
         awaitEvents(0, LongStream.rangeClosed(1, 3));
 
@@ -319,6 +321,9 @@ class KafkaSourceTest extends KafkaFixture {
         producer.send(new ProducerRecord<>(topic, event(0, 3).value().replace("watch_ms", "watchMs")))
                 .get();
         awaitEvents(0, LongStream.rangeClosed(0, 3));
+        awaitProblem("offset 3: the record seems misnamed");
+        Run.on(cluster, "dead-letters", "resend");
+        awaitEvents(0, LongStream.of(0, 0, 1, 2, 3));
         soon().until(() -> client.status().join().healthy());
         soon().untilAsserted(() -> assertThat(metrics())
                 .contains(
@@ -328,30 +333,32 @@ class KafkaSourceTest extends KafkaFixture {
     }
 
     @Test
-    void anOptionalFieldBesideAnExtraOneIsOrdinaryOnceItHasComeInAnyPartition() throws Exception {
+    void aRecordWithANewNameWaitsAsALetterThatANewReaderReportsUntilADeployHasNamedItsField() throws Exception {
         broker.createTopic(topic, 2);
         deploy();
-        producer.send(new ProducerRecord<>(topic, 0, null, event(0, 0).value().replace("\"watch_ms\": 0,", "")))
-                .get();
         send(1, 1, 2);
-        awaitEvents(0, LongStream.of(0));
-        awaitEvents(1, LongStream.of(1, 2));
-        soon().until(() -> client.status().join().healthy());
-    }
-
-    @Test
-    void aRecordOfAnotherKindIsAppliedAndANewReaderSuspectsItUntilTheFieldComesAgain() throws Exception {
-        broker.createTopic(topic, 1);
-        deploy();
-        send(0, 1, 3);
-        producer.send(new ProducerRecord<>(topic, event(0, 3).value().replace("watch_ms", "reason")))
+        producer.send(new ProducerRecord<>(topic, 1, null, event(1, 3).value().replace("watch_ms", "watched")))
                 .get();
-        awaitEvents(0, LongStream.rangeClosed(0, 3));
+        send(1, 4, 4);
+        awaitEvents(1, LongStream.of(1, 2, 4));
+        awaitProblem("partition 1, offset 2: the record seems misnamed");
         stopReading();
+        send(1, 5, 5);
+        assertThatThrownBy(this::deploy).hasMessageContaining("--renamed events.NAME=FIELD");
+        client.admin()
+                .deploy(Deployment.ofParameters(List.of())
+                        .dropping(List.of(Duty.parse("renamed:events.watched=watch_ms"))));
         deploy();
-        awaitProblem("the records from offset 3 on lack the fields [watch_ms]");
-        send(0, 4, 4);
+        producer.send(new ProducerRecord<>(topic, 1, null, event(1, 6).value().replace("watch_ms", "watched")))
+                .get();
+        awaitEvents(1, LongStream.of(1, 2, 4, 5, 6));
+        awaitProblem("partition 1, offset 2: the record seems misnamed");
+
+        Run.on(cluster, "dead-letters", "resend");
         soon().until(() -> client.status().join().healthy());
+        assertThat(client.session().get("viewers", topic + "-1").row())
+                .isNotNull()
+                .matches(row -> row.getLong("views") == 6 && row.getLong("watch_ms") == 21);
     }
 
     @Test

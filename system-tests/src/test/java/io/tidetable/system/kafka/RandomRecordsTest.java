@@ -10,6 +10,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.batch.KafkaEntry;
 import io.tidetable.wire.frame.Rejected;
+import io.tidetable.wire.names.SourceNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -51,7 +52,8 @@ class RandomRecordsTest {
                 registry.url(),
                 "schema.registry.basic.auth.user.info",
                 StubRegistry.USER_INFO);
-        var parsed = RecordFormat.parse(new Catalog.Source("events", fields, true), 0, Set.of(), settings);
+        var parsed =
+                RecordFormat.parse(new Catalog.Source("events", fields, true), 0, Set.of(), SourceNames.NONE, settings);
         var decoder = new RecordDecoder(parsed, new FieldCensus(parsed));
         for (int i = 0; i < RECORDS; i++) {
             byte[] value = schema.nextValue();

@@ -23,6 +23,7 @@ import io.tidetable.wire.FieldType;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.batch.KafkaEntry;
 import io.tidetable.wire.frame.Rejected;
+import io.tidetable.wire.names.SourceNames;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -568,7 +569,8 @@ class RegistryFormatsTest {
         Map<String, String> settings = new HashMap<>(Map.of(
                 "schema.registry.url", registry.url(), "schema.registry.basic.auth.user.info", StubRegistry.USER_INFO));
         for (int i = 0; i < pairs.length; i += 2) settings.put(pairs[i], pairs[i + 1]);
-        var format = RecordFormat.parse(new Catalog.Source("events", fields, true), 0, Set.of(), settings);
+        var format =
+                RecordFormat.parse(new Catalog.Source("events", fields, true), 0, Set.of(), SourceNames.NONE, settings);
         census = new FieldCensus(format);
         decoder = new RecordDecoder(format, census);
     }

@@ -69,10 +69,8 @@ public record UnfedRecords(Tidetable follower, Feed feed, BackupStore folder) {
                                 .noneMatch(lapse -> page.records().stream()
                                         .anyMatch(record -> record.epoch() <= epoch && lapse.covers(record.epoch())));
                 if (!whole) break;
-                var repacker = new Repacker(
-                        feed,
-                        OutputFields.all(given, feed.output()),
-                        follower.source(feed.source()).fields());
+                var repacker =
+                        new Repacker(feed, OutputFields.all(given, feed.output()), follower.source(feed.source()));
                 for (OutputRecord record : page.records()) {
                     if (record.epoch() > epoch) break;
                     byte[] event = repacker.ofRecord(record.fields().packed());

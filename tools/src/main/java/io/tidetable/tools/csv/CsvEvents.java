@@ -267,7 +267,7 @@ public final class CsvEvents {
     }
 
     private void set(long line, int number, CsvCell cell, EventBatch into) {
-        Catalog.Field field = spool.source().fields().get(number);
+        Catalog.Field field = spool.source().readAs(number);
         if (cell.text().contains(UNDECODABLE))
             throw RefusedException.invalid("field '" + field.name() + "' is not UTF-8; name the file's --encoding");
         if (!cell.quoted() && cell.text().indexOf(0) >= 0)

@@ -92,7 +92,8 @@ public record CsvHeader(int line, char separator, List<String> names, int[] fiel
 
     List<Catalog.Field> missing(Schema source) {
         return IntStream.range(0, source.fields().size())
-                .filter(field -> columnsOf(field) == 0)
+                .filter(field ->
+                        source.successorOf(field) == field && !source.underAnyName(field, name -> columnsOf(name) > 0))
                 .mapToObj(source.fields()::get)
                 .toList();
     }
@@ -110,7 +111,7 @@ public record CsvHeader(int line, char separator, List<String> names, int[] fiel
         for (int field = 0; field < source.fields().size(); field++) {
             Catalog.Field wanted = source.fields().get(field);
             long columns = columnsOf(field);
-            if (columns > 1 || (columns == 0 && wanted.required()))
+            if (columns > 1 || (wanted.required() && !source.underAnyName(field, name -> columnsOf(name) > 0)))
                 throw Lines.atLine(
                         line,
                         RefusedException.invalid("the header has " + (columns == 0 ? "no column" : columns + " columns")

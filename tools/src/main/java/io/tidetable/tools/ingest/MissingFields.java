@@ -6,6 +6,7 @@ import io.tidetable.client.Schema;
 import io.tidetable.tools.input.Remarks;
 import io.tidetable.tools.input.UnfitInputException;
 import io.tidetable.tools.text.Printable;
+import io.tidetable.wire.names.SourceNames;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -44,17 +45,23 @@ public final class MissingFields {
     public void check(Schema schema, BitSet named, Set<String> dropped, Remarks remarks, String mend)
             throws IOException {
         onPurpose.forEach(schema::field);
+        SourceNames declared = schema.dropped().declared();
         List<String> missing = IntStream.range(0, schema.fields().size())
-                .filter(field -> !named.get(field))
+                .filter(field -> !schema.underAnyName(field, named::get))
                 .mapToObj(field -> schema.fields().get(field).name())
-                .filter(field -> !dropped.contains(field) && !onPurpose.contains(field))
+                .filter(field -> !dropped.contains(field)
+                        && !onPurpose.contains(field)
+                        && !declared.optional().contains(field))
                 .toList();
-        if (missing.isEmpty() || remarks.unknownNames().isEmpty()) return;
+        List<String> unknown = remarks.unknownNames().stream()
+                .filter(name -> !declared.ignores(name))
+                .toList();
+        if (missing.isEmpty() || unknown.isEmpty()) return;
         throw new UnfitInputException(
                 Printable.printable(("no record has the field %s, and the job does not know the input's %s. Nothing"
                                 + " was sent. If a field is misnamed, %s. If it is missing on purpose, and is to have"
                                 + " its default, use --missing %s")
-                        .formatted(quoted(missing), quoted(remarks.unknownNames()), mend, String.join(",", missing))),
+                        .formatted(quoted(missing), quoted(unknown), mend, String.join(",", missing))),
                 null);
     }
 

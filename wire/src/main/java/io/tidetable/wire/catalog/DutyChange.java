@@ -51,6 +51,15 @@ public record DutyChange(List<Duty> running, List<Duty> next, List<Duty> named) 
                 named);
     }
 
+    /** Also counts as dropped each source's field of which nobody has said what becomes of it. */
+    public DutyChange withFields(Catalog before, Catalog after) {
+        return new DutyChange(
+                Stream.concat(running.stream(), FieldAnswers.open(before, after).stream())
+                        .toList(),
+                next,
+                named);
+    }
+
     /** Whether the new job has duties, and none of the running job's. */
     public boolean isAnotherJob() {
         return !next.isEmpty() && Collections.disjoint(running, next);

@@ -3,10 +3,13 @@ package io.tidetable.wire.catalog;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.names.FormerName;
+import io.tidetable.wire.names.SourceNames;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Names the way in which a job has a source's Kafka records turned into events. A node leaves out of an event what the source
@@ -15,7 +18,7 @@ import java.util.TreeSet;
 public final class KafkaFormat {
     private KafkaFormat() {}
 
-    /** A hash of the source's fields, of which of them are dropped, and of its Kafka parameters. Never 0. */
+    /** A hash of the source's fields, of which of them are dropped or renamed, and of its Kafka parameters. Never 0. */
     public static long of(Catalog catalog, int sourceNumber, List<JobSpec.Parameter> parameters) {
         Catalog.Source source = catalog.sources().get(sourceNumber);
         Set<String> dropped = new TreeSet<>(DroppedFields.of(catalog, source.name()));
@@ -24,7 +27,11 @@ public final class KafkaFormat {
                 .map(JobSpec.Parameter::toString)
                 .sorted()
                 .toList();
-        byte[] text = (source.fields() + " " + own + String.join(",", dropped)).getBytes(StandardCharsets.UTF_8);
+        SourceNames names = DeclaredNames.stored(catalog, source.name());
+        String declared = names.former().stream().map(FormerName::toString).collect(Collectors.joining());
+        byte[] text = (source.fields() + " " + own + String.join(",", dropped) + declared
+                        + String.join(",", names.optional()))
+                .getBytes(StandardCharsets.UTF_8);
         return Partitioning.hash(text, 0, text.length) | 1;
     }
 }

@@ -1,43 +1,48 @@
 package io.tidetable.wire.catalog;
 
 import io.tidetable.wire.Catalog;
-import java.util.ArrayList;
+import io.tidetable.wire.batch.Packing;
+import io.tidetable.wire.names.FormerName;
+import io.tidetable.wire.names.SourceNames;
 import java.util.List;
-import java.util.Set;
 
-/**
- * A field of a source that the job has {@linkplain DroppedFields dropped}, and one that may have taken its place, by their numbers.
- * An event that names only the dropped one is refused, because the job would read a default in place of its value.
- */
+/** A {@link FormerName} and its successor, by their numbers among a source's fields. */
 public record Rename(int dropped, int successor) {
-    /**
-     * A successor is a field that a deploy has added after the dropped one, or has brought back. Any other field is one that events
-     * may always have left out.
-     */
-    public static List<Rename> allIn(Catalog catalog, Catalog.Source source) {
-        return allIn(catalog, source, DroppedFields.of(catalog, source.name()));
+    /** The pairs whose values go to the successor. */
+    public static List<Rename> renamed(SourceNames names, List<Catalog.Field> fields) {
+        return among(
+                fields,
+                names.former().stream()
+                        .filter(each -> each.fate() == FormerName.Fate.RENAMED)
+                        .toList());
     }
 
-    /** @param dropped the names of the source's fields that the job does not declare */
-    public static List<Rename> allIn(Catalog catalog, Catalog.Source source, Set<String> dropped) {
-        if (dropped.isEmpty() || Catalog.isBuiltIn(source.name())) return List.of();
-        List<String> names = source.fields().stream().map(Catalog.Field::name).toList();
-        List<String> everDropped = catalog.declarations().everDropped().getOrDefault(source.name(), List.of());
-        int firstAdded = catalog.firstWidth(source.name());
-        List<Rename> renames = new ArrayList<>();
-        for (int old = 0; old < names.size(); old++) {
-            if (!dropped.contains(names.get(old))) continue;
-            for (int next = 0; next < names.size(); next++) {
-                boolean follows = (next > old && next >= firstAdded) || everDropped.contains(names.get(next));
-                if (follows && !dropped.contains(names.get(next))) renames.add(new Rename(old, next));
-            }
-        }
-        return renames;
+    /** The pairs of which an event may not give the dropped field alone. */
+    public static List<Rename> replaced(SourceNames names, List<Catalog.Field> fields) {
+        return among(fields, names.replaced());
     }
 
-    public String problem(List<Catalog.Field> fields) {
-        return ("field '%s' is missing, and the job no longer reads '%s'. If that field was renamed, use the new name."
-                        + " If not, leave it out, or give '%1$s' as null")
-                .formatted(fields.get(successor).name(), fields.get(dropped).name());
+    /** A replaced name that no job has declared has no number, and no packed event has a value for it. */
+    private static List<Rename> among(List<Catalog.Field> fields, List<FormerName> pairs) {
+        if (pairs.isEmpty()) return List.of();
+        List<String> names = fields.stream().map(Catalog.Field::name).toList();
+        return pairs.stream()
+                .map(pair -> new Rename(names.indexOf(pair.name()), names.indexOf(pair.successor())))
+                .filter(pair -> pair.dropped >= 0 && pair.successor >= 0)
+                .distinct()
+                .toList();
+    }
+
+    public Packing.Pair packed() {
+        return new Packing.Pair(dropped, successor);
+    }
+
+    /** For an event that gives a replaced field alone. */
+    public String problem(String source, List<Catalog.Field> fields) {
+        return new FormerName(
+                        fields.get(dropped).name(),
+                        FormerName.Fate.REPLACED,
+                        fields.get(successor).name())
+                .problem(source);
     }
 }

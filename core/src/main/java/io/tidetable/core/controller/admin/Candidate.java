@@ -5,6 +5,7 @@ import io.tidetable.core.spi.input.NextVersion;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Duty;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.catalog.FieldAnswers;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -26,7 +27,14 @@ public record Candidate(NextVersion.Kind kind, JobSpec job, Optional<Supplier<Ca
         Supplier<Runnable> work = () -> {
             try {
                 Optional<Catalog> before = previous.map(Supplier::get);
-                Catalog catalog = context.ports().engine().describe(job, before.orElse(null));
+                Catalog catalog = context.ports()
+                        .engine()
+                        .describe(
+                                job,
+                                before.map(old -> FieldAnswers.noted(old, dropped))
+                                        .orElse(null));
+                Optional<String> misfit = FieldAnswers.misfit(catalog, dropped);
+                if (misfit.isPresent()) throw new IllegalArgumentException(misfit.get());
                 var next = new NextVersion(kind, job, catalog, before, dropped);
                 next.checkAgainst(context.ports().sources());
                 return () -> described.accept(next);

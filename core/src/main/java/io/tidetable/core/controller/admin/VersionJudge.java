@@ -123,6 +123,9 @@ final class VersionJudge {
                         next.dropped())
                 .withCopies(before, next.catalog());
         if (!SourcePlanner.pastOf(state).hadInput() && duties.isAnotherJob()) return Optional.empty();
+        // A restore or a table's drop runs a job again that has run, and takes no flags.
+        if (next.kind() == NextVersion.Kind.DEPLOY || next.kind() == NextVersion.Kind.ROLLBACK)
+            duties = duties.withFields(before, next.catalog());
         return duties.problem(next.kind() == NextVersion.Kind.ROLLBACK ? "roll back" : "deploy", this::hasBacklog);
     }
 

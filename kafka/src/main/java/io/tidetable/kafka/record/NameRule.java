@@ -1,0 +1,134 @@
+package io.tidetable.kafka.record;
+
+import io.tidetable.client.RefusedException;
+import io.tidetable.kafka.common.RecordShape;
+import io.tidetable.kafka.common.SourceSettings;
+import io.tidetable.kafka.upgrade.FieldHistory;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.names.FormerName;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/**
+ * Makes a dead letter of a record that lacks a field and has a name that the job does not know, because that is how a renamed field
+ * looks. A letter can be sent again, and a default that was applied cannot be taken back. So it does of a record that has a replaced
+ * name without its successor. One thread.
+ */
+public final class NameRule implements RecordDecoder.Watch {
+    /** Such a letter's cause has this after the record's place. */
+    public static final String MISNAMED = "the record seems misnamed: ";
+
+    private final SourceSettings settings;
+    private final List<String> fields;
+    private final BitSet read;
+    private final BitSet required = new BitSet();
+
+    /** The fields that the job reads from the value, but for those that may be missing. */
+    private final BitSet expected = new BitSet();
+
+    /** The unread names that a job or a deploy has declared. */
+    private final Set<String> known = new HashSet<>();
+
+    /** The objects that hold such a name. Their members are judged instead. */
+    private final Set<String> parents = new HashSet<>();
+
+    private FieldHistory history = FieldHistory.NONE;
+    private boolean refused;
+
+    public NameRule(SourceSettings settings) {
+        this.settings = settings;
+        fields = settings.source().fields().stream().map(Catalog.Field::name).toList();
+        read = new RecordShape(settings.format()).lacking();
+        read.stream().forEach(field -> {
+            required.set(field, settings.source().fields().get(field).required());
+            expected.set(field, !settings.missing().fields().contains(fields.get(field)));
+        });
+        for (FormerName former : settings.format().names().former()) {
+            if (former.fate() == FormerName.Fate.INFERRED) continue;
+            String name = former.name();
+            known.add(name);
+            for (int dot = name.indexOf('.'); dot >= 0; dot = name.indexOf('.', dot + 1))
+                parents.add(name.substring(0, dot));
+        }
+    }
+
+    /** For the records of the partition that has this history. */
+    public void excuse(FieldHistory released) {
+        history = released;
+    }
+
+    /** Whether it has refused a record since the last call. */
+    public boolean takeRefused() {
+        boolean had = refused;
+        refused = false;
+        return had;
+    }
+
+    @Override
+    public void see(ConsumerRecord<?, ?> record, RecordShape shape) {
+        if (shape.lacking().isEmpty() || shape.unread().isEmpty()) return;
+        for (FormerName pair : settings.missing().replaced())
+            if (shape.unread().contains(pair.name()) && shape.lacking().get(fields.indexOf(pair.successor())))
+                throw refusal(pair.problem(settings.source().name()));
+        BitSet misnamed = misnamed(shape);
+        if (!misnamed.isEmpty()) throw refusal("it " + problem(misnamed, unknown(shape)));
+    }
+
+    /** The fields that the record lacks, and may have under a name that the job does not know. */
+    public BitSet misnamed(RecordShape shape) {
+        BitSet misnamed = new BitSet();
+        BitSet lacking = shape.lacking();
+        // A record of another form altogether is refused for its key, as any malformed one is.
+        if (!lacking.intersects(expected) || (lacking.equals(read) && !required.isEmpty())) return misnamed;
+        List<String> unknown = unknown(shape);
+        for (int field = lacking.nextSetBit(0); field >= 0; field = lacking.nextSetBit(field + 1))
+            for (String name : unknown) if (expected.get(field) && !history.excuses(field, name)) misnamed.set(field);
+        return misnamed;
+    }
+
+    public List<String> unknown(RecordShape shape) {
+        return shape.unread().stream()
+                .filter(name -> !parents.contains(name) && !isKnown(name))
+                .toList();
+    }
+
+    /** An object's name stands for its members too. */
+    private boolean isKnown(String name) {
+        if (known.isEmpty()) return false;
+        for (int end = name.length(); end > 0; end = name.lastIndexOf('.', end - 1))
+            if (known.contains(name.substring(0, end))) return true;
+        return false;
+    }
+
+    /** What is wrong with a record and what to do, in words that follow its subject. */
+    public String problem(BitSet misnamed, Collection<String> unknown) {
+        List<String> mayLack = misnamed.stream()
+                .filter(field -> !required.get(field))
+                .mapToObj(fields::get)
+                .toList();
+        String source = settings.source().name();
+        String problem =
+                ("lacks the fields %s, and the job does not know its %s. If a field has another name, declare that by"
+                                + " formerly(), or deploy with --renamed %s.NAME=FIELD")
+                        .formatted(
+                                FieldCensus.some(
+                                        misnamed.stream().mapToObj(fields::get).toList()),
+                                FieldCensus.some(
+                                        unknown.stream().distinct().sorted().toList()),
+                                source);
+        if (mayLack.isEmpty()) return problem;
+        return problem
+                + ". If it may be absent, and is then to have its default, declare that by optional(), or deploy with --param "
+                + settings.format().parameter(SourceSettings.MISSING) + "="
+                + settings.missing().with(mayLack);
+    }
+
+    private RefusedException refusal(String problem) {
+        refused = true;
+        return RefusedException.invalid(MISNAMED + problem);
+    }
+}

@@ -1,0 +1,239 @@
+package io.tidetable.kafka.record;
+
+import static io.tidetable.wire.names.FormerName.Fate.RENAMED;
+import static io.tidetable.wire.names.FormerName.Fate.REPLACED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidetable.client.Row;
+import io.tidetable.kafka.common.SourceSettings;
+import io.tidetable.kafka.upgrade.FieldHistory;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.batch.KafkaEntry;
+import io.tidetable.wire.catalog.DeclaredNames;
+import io.tidetable.wire.catalog.DroppedFields;
+import io.tidetable.wire.names.FormerName;
+import io.tidetable.wire.names.SourceNames;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.Test;
+
+/** A record is written as the names that it has, each with the value 1. A source's fields have a minus if the job has dropped them. */
+class NameRuleTest {
+    private static final String APPLIED = "";
+
+    private Catalog catalog = declared("id price");
+    private List<String> settings = List.of();
+    private FieldHistory history = FieldHistory.NONE;
+
+    @Test
+    void noRecordIsAppliedWithTheDefaultOfARenamedFieldWhateverCameBeforeIt() {
+        var settings = settings();
+        var decoder = new RecordDecoder(settings.format(), new FieldCensus(settings.format()));
+        var rule = new NameRule(settings);
+        for (int turn = 0; turn < 3; turn++) {
+            for (String whole : List.of("id price amount", "id price", "id"))
+                assertThat(decoder.add(record(json(whole)), rule)).isTrue();
+            assertThat(rule.takeRefused()).isFalse();
+            for (String renamed : List.of(json("id amount"), json("id Price"), "[" + json("id amount") + "]"))
+                assertThat(decoder.add(record(renamed), rule)).isFalse();
+            assertThat(rule.takeRefused()).isTrue();
+        }
+    }
+
+    @Test
+    void optionalFieldsExtraFieldsAndNullsAreOrdinaryByThemselves() {
+        assertApplied("id", "id price extra");
+        assertThat(causeOf("{\"id\": 1, \"price\": null, \"other\": 0}")).isEqualTo(APPLIED);
+    }
+
+    @Test
+    void anotherKindOfRecordIsAppliedOnceTheOperatorDoesWhatItsLetterSays() {
+        catalog = declared("id price coupon");
+        settings = List.of("missing=coupon");
+        String cause = causeOf(json("id reason"));
+        assertThat(cause).contains(NameRule.MISNAMED, "[price]", "[reason]", "--renamed events.NAME=FIELD");
+        var advice = Pattern.compile("kafka.events.(missing=[a-z,]+)").matcher(cause);
+        assertThat(advice.find()).isTrue();
+        settings = List.of(advice.group(1));
+        assertApplied("id reason", "id price locale");
+        assertLetters("key price");
+    }
+
+    @Test
+    void theJobMayDeclareTheSame() {
+        catalog = DeclaredNames.noted(catalog, "events", new SourceNames(List.of(), List.of("price")));
+        assertApplied("id reason");
+        assertLetters("key price");
+    }
+
+    @Test
+    void anIgnoredNameLeavesTheFieldProtectedAgainstAnyOther() {
+        catalog = declared("id -agent price coupon", FormerName.ignored("agent"), FormerName.ignored("trace"));
+        assertApplied("id agent price", "id agent trace");
+        assertLetters("id agent amount");
+    }
+
+    @Test
+    void everyFormerNameGivesItsValueThroughAnyNumberOfRenames() {
+        catalog = declared(
+                "id -cents -amount total",
+                new FormerName("cents", RENAMED, "amount"),
+                new FormerName("amount", RENAMED, "total"));
+        assertThat(eventOf("id cents extra")).containsExactly(1L, 1L, 0L, 0L);
+        assertThat(eventOf("id amount extra")).containsExactly(1L, 0L, 1L, 0L);
+        assertLetters("id sum");
+        assertThat(causeOf("{\"id\": 1, \"cents\": \"many\"}")).contains("'total'");
+
+        settings = List.of("missing=amount,total");
+        assertThat(eventOf("id cents")).containsExactly(1L, 1L, 0L, 0L);
+        assertApplied("id sum");
+    }
+
+    @Test
+    void aParameterThatFillsAFieldFollowsItsRename() {
+        catalog = declared("id -at when", new FormerName("at", RENAMED, "when"));
+        settings = List.of("field.at=offset");
+        assertThat(eventOf("id at extra")).containsExactly(1L, 0L, 7L);
+    }
+
+    @Test
+    void aReplacedNameAloneIsALetterWhateverMissingSays() {
+        catalog = declared(
+                "id -cents -amount total",
+                new FormerName("cents", RENAMED, "amount"),
+                new FormerName("amount", REPLACED, "total"),
+                new FormerName("never_read", REPLACED, "total"));
+        for (String missing : List.of("id", "total", "amount,total", "total/cents,total")) {
+            settings = List.of("missing=" + missing);
+            assertLetters("id cents", "id amount", "id never_read");
+            assertApplied("id", "id cents total");
+        }
+    }
+
+    @Test
+    void aRenameLeavesAnUnrelatedOptionalFieldAlone() {
+        catalog = declared("id -cents amount coupon", new FormerName("cents", RENAMED, "amount"));
+        for (String missing : List.of("amount,cents,coupon", "id")) {
+            settings = List.of("missing=" + missing);
+            assertApplied("id cents amount", "id cents");
+        }
+    }
+
+    @Test
+    void whatAnEarlierReleaseInferredHoldsUnlessMissingDeniedIt() {
+        catalog = released("id agent -cents amount");
+        for (String missing : List.of("id", "cents,amount")) {
+            settings = List.of("missing=" + missing);
+            assertLetters("id cents");
+        }
+        for (String missing : List.of("amount", "cents,amount,amount/cents")) {
+            settings = List.of("missing=" + missing);
+            assertApplied("id agent cents");
+        }
+    }
+
+    @Test
+    void itsAdviceAboutASecondRenameLeavesTheFirstInForce() {
+        catalog = released("id agent -cents -amount total");
+        settings = List.of("missing=amount,total");
+        assertLetters("id agent cents", "id agent amount");
+    }
+
+    @Test
+    void aNewerNameThatItDroppedIsUnknown() {
+        catalog = released("id agent cents -amount");
+        assertLetters("id agent amount");
+    }
+
+    @Test
+    void whatItHadFoundOrdinaryInAPartitionStaysSoAndNothingElse() {
+        int reason = ("reason".hashCode() * 0x9E3779B1) >>> 12;
+        history = new FieldHistory(2, List.of(reason), 0, List.of(new FieldHistory.Absence(1, 3, 0, 0, 4, 0)));
+        assertApplied("id reason");
+        assertLetters("id amount", "id reason amount", "price reason");
+
+        var alarming = new FieldHistory.Absence(1, 3, 0, 1000, 4, 0);
+        history = new FieldHistory(2, List.of(reason), 0, List.of(alarming));
+        assertLetters("id reason");
+    }
+
+    @Test
+    void missingMustNameFields() {
+        for (String entry : List.of("cost", "price/", "/id", "price/i", "price/id/id")) {
+            settings = List.of("missing=" + entry);
+            assertThatThrownBy(this::settings).hasMessageContaining("no field of the source");
+        }
+    }
+
+    private void assertApplied(String... records) {
+        for (String names : records) assertThat(causeOf(json(names))).as(names).isEqualTo(APPLIED);
+    }
+
+    private void assertLetters(String... records) {
+        for (String names : records) assertThat(causeOf(json(names))).as(names).contains(NameRule.MISNAMED);
+    }
+
+    private String causeOf(String json) {
+        var decoder = decoder();
+        var rule = new NameRule(settings());
+        rule.excuse(history);
+        return decoder.add(record(json), rule)
+                ? APPLIED
+                : new String(decoder.batch().toBytes(), UTF_8);
+    }
+
+    private List<Object> eventOf(String names) {
+        var decoder = decoder();
+        assertThat(decoder.add(record(json(names)), new NameRule(settings()))).isTrue();
+        byte[] entry = decoder.batch().toBytes();
+        return new Row(decoder.batch().source(), Arrays.copyOfRange(entry, 1 + KafkaEntry.HEADER_BYTES, entry.length))
+                .values();
+    }
+
+    private RecordDecoder decoder() {
+        return new RecordDecoder(settings().format(), new FieldCensus(settings().format()));
+    }
+
+    private SourceSettings settings() {
+        List<String> all = new ArrayList<>(List.of("topic=orders", "bootstrap.servers=127.0.0.1:1"));
+        all.addAll(settings);
+        var parameters = all.stream()
+                .map(each -> each.split("=", 2))
+                .map(words -> new JobSpec.Parameter("kafka.events." + words[0], words[1]))
+                .toList();
+        return SourceSettings.parseAll(parameters, catalog).getFirst();
+    }
+
+    private static String json(String names) {
+        return Stream.of(names.split(" ")).map(name -> '"' + name + "\": 1").collect(Collectors.joining(",", "{", "}"));
+    }
+
+    private static ConsumerRecord<ByteBuffer, ByteBuffer> record(String json) {
+        return new ConsumerRecord<>("orders", 0, 7, null, ByteBuffer.wrap(json.getBytes(UTF_8)));
+    }
+
+    private static Catalog declared(String fields, FormerName... former) {
+        return DeclaredNames.noted(released(fields), "events", SourceNames.NONE.with(List.of(former)));
+    }
+
+    /** As release 0.8.0 left it. The source began with up to three fields. */
+    private static Catalog released(String fields) {
+        List<Catalog.Field> all = Stream.of(fields.replace("-", "").split(" "))
+                .map(name -> new Catalog.Field(name, FieldType.INTEGER, 0, List.of(), Long.MIN_VALUE, false))
+                .toList();
+        var whole = new Catalog(2, List.of(), List.of(new Catalog.Source("events", all, true)));
+        return DroppedFields.noted(whole, "events", Set.of(fields.split(" ")))
+                .declaring(draft -> draft.firstWidths.put("events", Math.min(3, all.size())));
+    }
+}

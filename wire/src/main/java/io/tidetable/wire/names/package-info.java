@@ -1,0 +1,2 @@
+/** What jobs and deploys declare of the names in a source's events. */
+package io.tidetable.wire.names;
