@@ -1,11 +1,11 @@
 # Replacement taken for grown
 
-Found by a model testing the running system. It is open.
+Found by a model testing the running system.
 
-**Shows:** A file is replaced by a new one that begins with all of its bytes. `ingest` takes it for the same file, and skips its first events.
+**Shows:** A file was replaced by a new one that began with all of its bytes. `ingest --apply-whole` took it for the same file, and skipped its first events.
 
-**Cause (read):** path and bytes are the same as those of a file that has grown.
+**Cause:** path and bytes are the same as those of a file that has grown, and the flag was ignored on such a file.
 
-**Why it stays:** the file's inode or birth time would tell this case apart, but `rsync`, `mv` and most downloads also replace a grown file by a new one with the same start. The two cases leave the same state, so any rule gets one of them wrong, and the manual promises that a grown file goes on.
+**Fix:** the flag is refused on a grown file that needs no flag, and the refusal names `--stream`. Without the flag, [no program can tell the two apart](../when-two-files-are-the-same.md).
 
-**Test:** `bugs/files-replacement-taken-for-grown`, which is expected to fail.
+**Test:** `EditedFilesTest.aFileWithTheSamePathAndFirstBytesIsTheSameFileHoweverItCameThere`.

@@ -1,5 +1,7 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.batch.StreamNotes;
+import io.tidetable.tools.ingest.UnfinishedInputs;
 import io.tidetable.cli.command.OneJobCommand;
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.Futures;
@@ -29,13 +31,11 @@ import io.tidetable.tools.text.JsonObjects;
 import io.tidetable.tools.text.Printable;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Refusal;
-import io.tidetable.wire.Reply;
 import io.tidetable.wire.catalog.DroppedFields;
 import io.tidetable.wire.jobs.NamedJob;
 import io.tidetable.wire.kind.SourceKind;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,7 +63,7 @@ public final class IngestCommand extends OneJobCommand {
 
     @Option(
             names = "--finished",
-            description = "With --stream: the input is complete, so its last line is sent even without a line end.")
+            description = "The input is complete, so a last line without a line end is never held back.")
     private boolean finished;
 
     @Option(
@@ -80,7 +80,7 @@ public final class IngestCommand extends OneJobCommand {
     @Option(
             names = "--apply-whole",
             description =
-                    "All events of the file are new, although it begins or ends as an earlier file did, or holds a part of one.")
+                    "All events of the input are new, although it begins or ends as an earlier one did, or holds a part of one.")
     private boolean applyWhole;
 
     @Option(
@@ -102,7 +102,7 @@ public final class IngestCommand extends OneJobCommand {
     @Override
     public void run(Tidetable client) throws IOException {
         String stream =
-                streamName == null && file.equals(Input.STANDARD) ? ProducerOptions.newStreamName("stdin") : streamName;
+                isUnnamedInput() ? ProducerOptions.newStreamName(UnfinishedInputs.STREAM_KIND) : streamName;
         if (sameAs != null && (stream != null || applyWhole))
             throw new IllegalArgumentException("--same-as is for a file, without --stream and without --apply-whole");
         String source =
@@ -111,9 +111,11 @@ public final class IngestCommand extends OneJobCommand {
             throw new IllegalArgumentException("job '%s' does not read the source '%s'"
                     .formatted(client.jobId().name(), source));
         NamedStream named = stream == null ? null : NamedStream.read(client, source, stream);
-        try (Rereadable copy =
-                Rereadable.of(file, named == null || named.position().nextOffset() > 0)) {
-            var input = new EventInput(format, file, copy.file(), Extent.whole(streamName != null && !finished));
+        if (named != null && named.note().isEmpty() && format.remarks(this::remark).skipsBadLines())
+            throw new IllegalArgumentException("--skip-bad-lines needs a shorter --stream name, of up to "
+                    + StreamNotes.SUBJECT_BYTES + " bytes, to record what it skips. Or take the bad lines out");
+        try (Rereadable copy = Rereadable.of(file, named == null || named.hasPast())) {
+            var input = new EventInput(format, file, copy.file(), Extent.whole(lastLine(copy)));
             for (int readings = 1; ; readings++) {
                 try {
                     ingest(client, missing.excusedIn(client.source(source)), input, named);
@@ -130,6 +132,16 @@ public final class IngestCommand extends OneJobCommand {
         }
     }
 
+    private boolean isUnnamedInput() {
+        return streamName == null && file.equals(Input.STANDARD);
+    }
+
+    private Extent.LastLine lastLine(Rereadable input) {
+        if (streamName != null && !finished) return Extent.LastLine.HALF_WRITTEN;
+        boolean isFile = input.canBeReadAgain() && !input.isCopy();
+        return isFile && !finished ? Extent.LastLine.WHOLE_UNLESS_WRITTEN : Extent.LastLine.WHOLE;
+    }
+
     /** @param named the stream, unless it is to be found by the file's path and bytes */
     private void ingest(Tidetable client, Schema source, EventInput input, @Nullable NamedStream named)
             throws IOException {
@@ -141,12 +153,13 @@ public final class IngestCommand extends OneJobCommand {
             streams = new FileStreams(client, source, input, sameAs);
             found = streams.find(sameAs, applyWhole, trust);
         }
-        if (!assumeSame) SkippedLines.refuseUnrecorded(input, source, found.start(), named != null);
-        SkippedLines skipped = SkippedLines.of(input, source, found.start());
+        Start known = applyWhole && !found.start().hasEvents() ? found.start().fromFirstLine() : found.start();
+        if (!assumeSame) SkippedLines.refuseUnrecorded(input, source, known);
+        SkippedLines skipped = SkippedLines.of(input, source, known);
         // Whoever goes on without a comparison has been told that edits above that place are not applied.
         boolean settles =
-                skipped.readable() != 0 && (assumeSame || found.start().uncompared() > 0);
-        Start start = settles ? skipped.settled() : found.start();
+                skipped.readable() != 0 && (assumeSame || known.uncompared() > 0);
+        Start start = settles ? skipped.settled() : known;
         Remarks remarks = format.remarks(this::remark).after(start.takenLines());
         try (Spool spool = new Spool(source)) {
             NewEvents events = NewEvents.read(input, start, spool, remarks);
@@ -159,24 +172,37 @@ public final class IngestCommand extends OneJobCommand {
                         DroppedFields.of(client.map().catalog(), source.name()),
                         remarks,
                         "mend its name, or use --column FIELD=NAME");
-            if (anyNew && streams != null && !applyWhole) streams.refuseHeldFile(events);
+            if (anyNew && streams != null) streams.checkNewLines(events, applyWhole);
             if (!found.remark().isEmpty()) remark(found.remark());
-            boolean adopts =
-                    start.offset() > 0 && !start.isPastAll() && (found.adopted() || settles || remarks.skipped() > 0);
-            if (streams != null && (anyNew || adopts)) streams.record(start, events.firstEvent());
-            var sender = new EventSender(client, events, acceptLate, acceptLeap);
-            Optional<Reply.StreamOffset> note = Optional.ofNullable(named).flatMap(NamedStream::note);
-            hasSent |= anyNew;
-            if (anyNew) sender.send();
-            else if (adopts && named == null) sender.sendStateAlone();
-            else if (adopts && note.isPresent()) sender.sendStateTo(note.get());
-            else if (remarks.skipped() > 0)
-                remark(
-                        "no event was sent with the skipped lines, so a later run reads them again: do not also send them"
-                                + " from another file");
+            boolean changesState = !start.isPastAll() && (found.adopted() || settles || remarks.skipped() > 0);
+            if (streams != null && (anyNew || changesState)) {
+                if (anyNew || start.hasEvents()) streams.record(start, events.firstEvent());
+                else events = events.from(streams.recordWithoutEvents(start));
+            }
+            send(client, events);
+            if (!anyNew && changesState) sendState(client, events, named);
             if (skipped.readable() > 0 && !settles) throw skipped.failure(spool.records());
-            summarize(start, spool.records(), remarks);
+            summarize(events.start(), spool.records(), remarks);
         }
+    }
+
+    /** One batch is committed whole or not at all, so only a larger input is listed as unfinished. */
+    private void send(Tidetable client, NewEvents events) throws IOException {
+        String stream = events.start().stream();
+        var unfinished = new UnfinishedInputs(client, events.spool().source(), events.firstEvent());
+        boolean lists = isUnnamedInput() && events.batchEnds().size() > 1;
+        if (lists) unfinished.begin(stream, applyWhole);
+        hasSent |= !events.batchEnds().isEmpty();
+        new EventSender(client, events, acceptLate, acceptLeap).send();
+        if (lists || (streamName != null && stream.startsWith(UnfinishedInputs.STREAM_KIND + "-")))
+            unfinished.end(stream);
+    }
+
+    /** For an input without new events. Standard input without a name never comes again. */
+    private void sendState(Tidetable client, NewEvents events, @Nullable NamedStream named) throws Overtaken {
+        var sender = new EventSender(client, events, acceptLate, acceptLeap);
+        if (named == null) sender.sendStateAlone();
+        else if (!isUnnamedInput() && named.note().isPresent()) sender.sendStateTo(named.note().get());
     }
 
     private IOException cutShort(Exception cause, @Nullable String stream) {

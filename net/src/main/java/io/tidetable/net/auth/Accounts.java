@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 /** Who may call a node, on any of its ports. Safe to share between threads. */
 public final class Accounts {
     /** The streams in which {@code ingest} lists a source's files, for all accounts. */
-    private static final Pattern FILE_INDEX = Pattern.compile("file-(first|firsts|path)-");
+    private static final Pattern FILE_INDEX = Pattern.compile("(file-(first|firsts|path)|stdin-unfinished)-");
 
     private static final byte[] NO_HASH = new byte[32];
 

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Tidetable;
@@ -177,13 +176,26 @@ class EditedFilesTest extends LedgerCluster {
         assertThat(sum("parted")).isEqualTo(20_100);
     }
 
-    /** New events that happen to equal those would have just the same bytes. */
+    /** A part or a reordered copy of the first file would have just the same bytes as these later batches. */
     @Test
-    void expectedToFailSoIsAPartOfAFewLines() throws IOException {
+    void anotherFileIsNewInputAlthoughItsLinesHaveComeBefore() throws IOException {
         run("ingest", file(csv("few", 1, 20))).json();
-        run("ingest", file(csv("few", 5, 7)));
-        long sum = sum("few");
-        assertThatThrownBy(() -> assertThat(sum).isEqualTo(210)).isInstanceOf(AssertionError.class);
+        assertThat(applied(file(csv("few", 5, 7)))).isEqualTo(3);
+        String reversed = String.join("\n", rows("few", 1, 20).lines().toList().reversed());
+        assertThat(applied(file(HEADER + reversed + "\n"))).isEqualTo(20);
+        assertThat(sum("few")).isEqualTo(210 + 18 + 210);
+    }
+
+    @Test
+    void aFileWithTheSamePathAndFirstBytesIsTheSameFileHoweverItCameThere() throws IOException {
+        Path batch = file(csv("replaced", 1, 1));
+        run("ingest", batch).json();
+        Files.delete(batch);
+        Files.writeString(batch, csv("replaced", 1, 2));
+        assertThat(run("ingest", batch, "--apply-whole").error()).contains("skip its first 1 events", "--stream");
+        assertThat(sum("replaced")).isOne();
+        assertThat(applied(batch)).isOne();
+        assertThat(applied(batch, "--stream", "replaced")).isEqualTo(2);
     }
 
     @Test
@@ -208,15 +220,77 @@ class EditedFilesTest extends LedgerCluster {
         assertThat(sum("alone")).isEqualTo(10);
     }
 
-    /** A first try with the wrong options leaves just the same state, and its lines must then be sent. */
+    @ParameterizedTest
+    @ValueSource(strings = {"--stream=never", "--source=payments"})
+    void soDoesAStreamThatHasNoEventYet(String how) throws IOException {
+        String user = "never" + how;
+        Path log = file((HEADER + user + ",100,caf\u00e9\n").getBytes(ISO_8859_1));
+        for (int run = 0; run < 2; run++) assertThat(applied(log, how, "--skip-bad-lines")).isZero();
+        assertThat(applied(file(HEADER + user + ",100,caf\u00e9\n"))).isOne();
+        assertThat(run("ingest", log, how, "--encoding", "latin1").error()).contains("skipped 1 bad lines");
+        assertThat(applied(log, how, "--encoding", "latin1", "--assume-same")).isZero();
+        for (int amount = 1; amount <= 2; amount++)
+            assertThat(applied(Files.writeString(log, rows(user, amount, amount), APPEND), how, "--encoding", "latin1"))
+                    .isOne();
+        assertThat(sum(user)).isEqualTo(103);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--stream=retried", "--source=payments"})
+    void aFileThatWasWhollySkippedIsAppliedOnceIfTheUserSaysSo(String how) throws IOException {
+        String user = "retried" + how;
+        String text = HEADER + user + ",100,caf\u00e9\n";
+        Path log = file(text.getBytes(ISO_8859_1));
+        assertThat(applied(log, how, "--skip-bad-lines")).isZero();
+        assertThat(run("ingest", Files.writeString(log, text), how).error()).contains("skipped 1 bad lines there");
+        Files.write(log, text.getBytes(ISO_8859_1));
+        assertThat(run("ingest", log, how, "--encoding", "latin1").error()).contains("--apply-whole");
+        for (int events : List.of(1, 0))
+            assertThat(applied(log, how, "--encoding", "latin1", "--apply-whole")).isEqualTo(events);
+        assertThat(sum(user)).isEqualTo(100);
+    }
+
     @Test
-    void expectedToFailSoDoesOneThatHasNoEventYet() throws IOException {
-        Path log = file((HEADER + "never,100,caf\u00e9\n").getBytes(ISO_8859_1));
-        run("ingest", log, "--stream", "never", "--skip-bad-lines").json();
-        run("ingest", file(csv("never", 100, 100))).json();
-        run("ingest", log, "--stream", "never", "--encoding", "latin1");
-        long sum = sum("never");
-        assertThatThrownBy(() -> assertThat(sum).isEqualTo(100)).isInstanceOf(AssertionError.class);
+    void aNamedStreamsSkippedLastLinesOutlastAnEdit() throws IOException {
+        String text = csv("noted", 1, 1) + "noted,?,\nnoted,100,caf\u00e9\n";
+        Path log = file(text.getBytes(ISO_8859_1));
+        assertThat(applied(log, "--stream", "noted", "--skip-bad-lines")).isOne();
+        Files.writeString(log, text.replace("?", "10"));
+        assertThat(run("ingest", log, "--stream", "noted").error()).contains("skipped 2 bad lines there");
+        assertThat(sum("noted")).isOne();
+        assertThat(applied(log, "--stream", "noted", "--assume-same")).isEqualTo(2);
+    }
+
+    @Test
+    void linesAreNotSkippedWhereThatCannotBeRecorded() throws IOException {
+        Path log = file(csv("long", 1, 1));
+        assertThat(run("ingest", log, "--stream", "n".repeat(243), "--skip-bad-lines").err())
+                .contains("up to 242 bytes");
+        assertThat(applied(log, "--stream", "n".repeat(242), "--skip-bad-lines")).isOne();
+    }
+
+    @Test
+    void anUnendedRowWaitsWhileTheFileIsOpenForWriting() throws IOException {
+        Path log = file("user,amount_cents\nopen,1\n");
+        try (var writer = Files.newOutputStream(log, APPEND)) {
+            writer.write("open,12".getBytes(UTF_8));
+            assertThat(run("ingest", log).json().get("held_back_from_line").asInt()).isEqualTo(3);
+            assertThat(sum("open")).isOne();
+            writer.write("34".getBytes(UTF_8));
+            assertThat(List.of(applied(log), applied(log, "--finished"), applied(log))).containsExactly(0, 1, 0);
+            writer.write("\nopen,2".getBytes(UTF_8));
+        }
+        assertThat(applied(log)).isOne();
+        assertThat(sum("open")).isEqualTo(1237);
+    }
+
+    @Test
+    void orWhileItChanges() throws IOException {
+        Path log = file("user,amount_cents,note\nchanging,1,\nchanging,2,x");
+        var running = inThread(log);
+        while (!running.isDone()) append(log, " ");
+        assertThat(running.join().json().get("applied").asInt()).isOne();
+        assertThat(sum("changing")).isOne();
     }
 
     @Test

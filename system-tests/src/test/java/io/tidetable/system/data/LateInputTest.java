@@ -1,5 +1,9 @@
 package io.tidetable.system.data;
 
+import java.util.stream.Stream;
+import java.nio.charset.StandardCharsets;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -120,6 +124,31 @@ class LateInputTest {
                         .get("applied")
                         .asLong())
                 .isEqualTo(3);
+        aSecondTryOnStandardInputGoesOnOnlyAsTold();
+    }
+
+    /** The leap refuses only the last of several batches. */
+    private static void aSecondTryOnStandardInputGoesOnOnlyAsTold() {
+        String input = lines(LongStream.range(5 * DAY + 1, 5 * DAY + 60_000).toArray()) + lines(9 * DAY);
+        assertThat(pipe(input).error()).contains("end in a leap");
+        String refusal = pipe(input, "--accept-leap", "--accept-late").error();
+        assertThat(refusal).contains("has not finished", "Nothing was applied");
+        String stream = refusal.replaceAll("(?s).*--stream (\\S+).*", "$1");
+        var rest = pipe(input, "--accept-leap", "--finished", "--stream", stream).json();
+        assertThat(rest.get("already_committed").asInt()).isPositive();
+        assertThat(rest.get("events").asInt()).isEqualTo(60_000);
+        assertThat(pipe(input).error()).as("a new input").contains("are late");
+        assertThat(pipe(input, "--apply-whole").error()).contains("are late");
+    }
+
+    private static Run pipe(String input, String... flags) {
+        InputStream usual = System.in;
+        System.setIn(new ByteArrayInputStream(input.getBytes(StandardCharsets.UTF_8)));
+        try {
+            return Run.on(cluster, Stream.concat(Stream.of("ingest", "-", "--source=files"), Stream.of(flags)).toArray());
+        } finally {
+            System.setIn(usual);
+        }
     }
 
     /** It allows a quarter of the epochs for which the clock waits for a silent stream, so one that has finished must not hold it. */

@@ -71,7 +71,7 @@ public final class CsvEvents {
                 .newDecoder()
                 .onMalformedInput(CodingErrorAction.REPLACE)
                 .replaceWith(UNDECODABLE);
-        new CsvRows(new InputStreamReader(input.text(), decoder), input.growing(), header, options, remarks)
+        new CsvRows(new InputStreamReader(input.text(), decoder), input::mayGrow, header, options, remarks)
                 .forEach((line, cells) -> {
                     take(line, cells);
                     return !listener.hasEnough();
@@ -223,12 +223,13 @@ public final class CsvEvents {
         try {
             pack(line, cells, batch);
             listener.event(line, LineHashes.ofCsv(cells), remarks.skipped());
-            remarkOnTotal(line, cells);
         } catch (RefusedException e) {
             batch.discardEvent();
             listener.passedOver(line, LineHashes.ofCsv(cells));
             remarks.badLine(line, e);
+            return;
         }
+        if (remarks.judges() && !options.totalsAreEvents()) refuseTotal(line, cells);
         if (batch.sizeBytes() >= Spool.BATCH_BYTES) endBatch();
     }
 
@@ -247,17 +248,19 @@ public final class CsvEvents {
         into.endEvent();
     }
 
-    /** A spreadsheet labels such a row in its first column or its key's. That may also be a real key, so the row is kept. */
-    private void remarkOnTotal(long line, List<CsvCell> cells) {
+    /** A spreadsheet labels such a row in its first column or its key's. That may also be a real key, so the row is
+     * no bad line, which could be skipped. */
+    private void refuseTotal(long line, List<CsvCell> cells) {
         for (int column = 0; column < header.fields().length; column++) {
             int field = header.fields()[column];
             boolean label = column == 0
                     || (field >= 0 && spool.source().fields().get(field).required());
             String cell = cells.get(column).text();
             if (label && isTotal(cell.strip()))
-                remarks.sayOnce(
-                        "total " + cell,
-                        "line " + line + " has '" + cell + "', as a row of totals does. It is taken as an event.");
+                throw Lines.atLine(
+                        line,
+                        RefusedException.invalid("it has '" + cell + "', as a row of totals does; take the row out, or"
+                                + " if it is an event, use --totals-are-events"));
         }
     }
 

@@ -13,8 +13,13 @@ import org.jspecify.annotations.Nullable;
  * row, so a new one must be given the lines that the old one had read ahead.
  */
 final class CsvLines extends Reader {
+    /** Is asked at the end of the text, if the last row has not ended. */
+    interface Growth {
+        boolean mayFollow() throws IOException;
+    }
+
     private final Reader in;
-    private final boolean growing;
+    private final Growth growing;
     private final boolean backslashes;
     private final char[] buffer = new char[1 << 16];
     private final ArrayDeque<String> handedOut = new ArrayDeque<>();
@@ -27,7 +32,7 @@ final class CsvLines extends Reader {
     private boolean heldBack;
 
     /** @param growing whether a last line without its end is to be held back */
-    CsvLines(Reader in, boolean growing, Quotes quotes) {
+    CsvLines(Reader in, Growth growing, Quotes quotes) {
         this.in = in;
         this.growing = growing;
         backslashes = quotes == Quotes.BACKSLASH;
@@ -91,12 +96,14 @@ final class CsvLines extends Reader {
             return buffer[at - 1] == '\r' && fill() && buffer[at] == '\n' ? line + buffer[at++] : line;
         }
         if (line.isEmpty()) return null;
-        heldBack = growing;
-        return growing ? null : line + "\r\n";
+        heldBack = growing.mayFollow();
+        return heldBack ? null : line + "\r\n";
     }
 
     private boolean fill() throws IOException {
         if (at < end) return true;
+        // What a writer adds now is the rest of that line, and no line of its own.
+        if (heldBack) return false;
         at = 0;
         end = Math.max(in.read(buffer), 0);
         return end > 0;

@@ -19,6 +19,15 @@ public final class CsvOptions {
     @Option(names = "--decimal-comma", description = "Real numbers in CSV are written as 12,5.")
     private boolean decimalComma;
 
+    @Option(
+            names = "--totals-are-events",
+            description = "A CSV row that is labelled Total or Sum is an event. By default it stops the whole file.")
+    private boolean totalsAreEvents;
+
+    boolean totalsAreEvents() {
+        return totalsAreEvents;
+    }
+
     boolean decimalComma() {
         return decimalComma;
     }

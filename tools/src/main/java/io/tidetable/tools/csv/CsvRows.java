@@ -24,11 +24,11 @@ final class CsvRows {
     private final CsvHeader header;
     private final CsvOptions options;
     private final Remarks remarks;
-    private final boolean growing;
+    private final CsvLines.Growth growing;
     private final CsvLines lines;
     private long nextLine = 1;
 
-    CsvRows(Reader text, boolean growing, CsvHeader header, CsvOptions options, Remarks remarks) {
+    CsvRows(Reader text, CsvLines.Growth growing, CsvHeader header, CsvOptions options, Remarks remarks) {
         this.header = header;
         this.options = options;
         this.remarks = remarks;
@@ -74,7 +74,7 @@ final class CsvRows {
                 lines.rewind(text);
                 return false;
             }
-            if (open && growing && !areRows(text)) {
+            if (open && !areRows(text) && growing.mayFollow()) {
                 remarks.heldBack(nextLine);
                 return true;
             }

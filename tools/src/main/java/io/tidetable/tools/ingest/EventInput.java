@@ -44,8 +44,10 @@ public record EventInput(EventFile format, String name, String file, Extent exte
 
     /** Hashes each record, and the file's starts of those lengths. It checks and packs nothing. */
     Fingerprint scan(Schema source, NavigableSet<Long> lengths, LineListener listener) throws IOException {
+        // An earlier run may have taken a last line that this one would hold back.
+        EventInput whole = upTo(new Extent(extent.bytes(), Extent.LastLine.WHOLE));
         try (Spool none = new Spool(source)) {
-            return format.read(this, lengths, none, Remarks.silent(Long.MAX_VALUE), listener)
+            return format.read(whole, lengths, none, Remarks.silent(Long.MAX_VALUE), listener)
                     .fingerprint();
         }
     }

@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>Any other file gets a new stream.
  * </ol>
  *
- * Without {@code --apply-whole}, a file is also refused if its new lines hold {@link HeldFiles lines that were taken}.
+ * Without {@code --apply-whole}, a file is also refused if its new lines hold {@link HeldFiles lines that were taken}. With that flag,
+ * a grown file is refused unless they do.
  */
 public final class FileStreams {
     /**
@@ -82,9 +83,9 @@ public final class FileStreams {
     }
 
     public Found find(@Nullable String sameAs, boolean applyWhole, Resumption.Trust trust) throws IOException {
-        if (opening.hashes().isEmpty()) return new Found(Start.ofNew(ownPrefix() + 0), false, "");
         for (Survey survey : surveys)
             if (hasPath(survey) && survey.isSameFile()) return new Found(survey.start(), false, "");
+        if (opening.hashes().isEmpty()) return new Found(Start.ofNew(ownPrefix() + 0), false, "");
         if (sameAs != null) return sameAs(sameAs, trust);
         // Another run has found that this file is new, and has committed nothing so far.
         for (String stream : withFirstEvent())
@@ -108,6 +109,9 @@ public final class FileStreams {
                                     + " that stream. To apply all of it, give --stream a new name");
         }
         if (!applyWhole) refuseIfKnown(released);
+        for (Survey survey : surveys)
+            if (hasPath(survey) && !survey.state.hasEvents() && !applyWhole && trust != Resumption.Trust.ASSUMED)
+                SkippedLines.refuseIfEdited(survey.state, LinePlace.START);
         boolean pathIsKnown = surveys.stream().anyMatch(this::hadPath);
         return new Found(
                 Start.ofNew(ownPrefix() + byFirstEvent.getLast().changes()),
@@ -115,15 +119,22 @@ public final class FileStreams {
                 pathIsKnown ? "another file had this path before, so all events of this one are new" : "");
     }
 
-    /** Refuses new lines that hold an earlier file, or a part of one. */
-    public void refuseHeldFile(NewEvents events) throws IOException {
+    /** Refuses new lines that hold an earlier file or a part of one, unless the user says that they are new. */
+    public void checkNewLines(NewEvents events, boolean applyWhole) throws IOException {
         // A run that was cut short has checked just these bytes, or was told to apply them.
         for (Survey survey : surveys)
             if (survey.stream.equals(events.start().stream())
+                    && survey.state.hasEvents()
                     && survey.state.sha256().equals(events.print().whole())) return;
+        if (applyWhole && !events.start().hasEvents()) return;
         firstEvents.addThoseOfEarlierRelease();
         HeldFiles.Held held = new HeldFiles(client, events).find(firstEvents).orElse(null);
-        if (held == null) return;
+        if (applyWhole && held == null)
+            throw new IOException("this file begins with the whole of the last file at its path, so it counts as that"
+                    + " file, grown, and --apply-whole would skip its first " + events.start().after().events()
+                    + " events. Nothing was applied. If it has grown, leave the flag out. If it is another file, and"
+                    + " all its events are new, give --stream a new name.");
+        if (applyWhole || held == null) return;
         String moved = events.start().offset() > 0
                 ? ""
                 : " If this is that file, moved or edited, send only what follows its events with --same-as "
@@ -150,6 +161,18 @@ public final class FileStreams {
         byPath.add(stream);
     }
 
+    /**
+     * Lists a stream for a file that has only skipped lines, and returns the start in that stream. Such a file has no first event.
+     * Its lines may be sent again from any other path.
+     */
+    public Start recordWithoutEvents(Start start) {
+        Start own = start.offset() > 0
+                ? start
+                : Start.ofNew("%s%016x-skipped-%d".formatted(FileIndex.PREFIX, path.hash(), byPath.changes()));
+        byPath.add(own.stream());
+        return own;
+    }
+
     private Found sameAs(String stream, Resumption.Trust trust) throws IOException {
         long offset = offsetOf(stream);
         if (offset == 0 && withFirstEvent().contains(stream)) return new Found(Start.ofNew(stream), false, "");
@@ -165,12 +188,7 @@ public final class FileStreams {
         boolean sameFirstEvent = survey.hasSameBytes() || opening.hashes().contains(survey.state.firstEvent());
         boolean vouched = trust == Resumption.Trust.ASSUMED;
         LinePlace place = survey.endOfTakenEvents(sameFirstEvent, vouched);
-        if (survey.state.skips().below() > 0 && !vouched)
-            throw new IOException(
-                    "cannot tell whether the lines after line " + place.line() + " are new, since an earlier run"
-                            + " skipped " + survey.state.skips().below()
-                            + " bad lines there. Nothing was applied. Take out those"
-                            + " that you have sent from another file, and add --assume-same to send all that follows that line.");
+        if (!vouched) SkippedLines.refuseIfEdited(survey.state, place);
         return new Found(
                 Start.inCopy(stream, survey.state, opening.firstEvent(), place),
                 true,

@@ -22,10 +22,14 @@ public record NamedStream(Reply.StreamOffset position, Optional<Reply.StreamOffs
         return new NamedStream(Futures.await(client.stream(source, name)), note.map(Futures::await));
     }
 
+    /** Whether the input is compared with something before it is checked, and so is read twice. */
+    public boolean hasPast() {
+        return position.nextOffset() > 0 || note.filter(each -> each.nextOffset() > 0).isPresent();
+    }
+
     public Start start(Tidetable client, Schema source, EventInput input, Resumption.Trust trust) throws IOException {
         String name = position.stream();
         long offset = position.nextOffset();
-        if (offset == 0) return Start.ofNew(name);
         List<Survey> surveys = Stream.concat(note.stream(), Stream.of(position))
                 .map(holder -> new Reply.StreamOffset(position.source(), name, offset, holder.state()))
                 .flatMap(remembered -> FileState.of(remembered).stream())
@@ -33,6 +37,9 @@ public record NamedStream(Reply.StreamOffset position, Optional<Reply.StreamOffs
                 .toList();
         Survey.take(surveys, input, source);
         for (Survey survey : surveys) if (survey.isSameFile()) return survey.start();
-        return new Resumption(client, source, input, name, offset).find(trust);
+        Start start = offset == 0 ? Start.ofNew(name) : new Resumption(client, source, input, name, offset).find(trust);
+        if (trust != Resumption.Trust.ASSUMED && !start.isPastAll() && !surveys.isEmpty())
+            SkippedLines.refuseIfEdited(surveys.getFirst().state, start.after());
+        return start;
     }
 }

@@ -68,6 +68,12 @@ public record NewEvents(
                 .reduce((long) Passages.RECORDS, Math::min);
     }
 
+    /** The same lines, for another stream that has none of them. */
+    public NewEvents from(Start other) {
+        return new NewEvents(
+                input, other, spool, firstEvent, batchEnds, print, fields, remarks, records, takenByLine, passages);
+    }
+
     /** The stream's offset once it has taken that event. */
     long offsetAfter(LinePlace event) {
         return start.offset() + event.events() - start.after().events();

@@ -1,5 +1,7 @@
 package io.tidetable.tools.ingest;
 
+import io.tidetable.tools.ingest.stream.LinePlace;
+import io.tidetable.tools.ingest.stream.FileState;
 import io.tidetable.client.Schema;
 import io.tidetable.tools.input.Extent;
 import io.tidetable.tools.input.LineListener;
@@ -40,11 +42,9 @@ public record SkippedLines(Start start, long readable) {
     /**
      * Release 0.7.0 did not record the lines that it skipped below the last event. Events in the lines that it read there were
      * either skipped or are still to be sent. A run can only have been cut short at the end of a batch.
-     *
-     * @param named whether the user has named the stream, in which case that release held back an unfinished last line
+     * It stored the same for an unended row that it held back as for one that it skipped.
      */
-    public static void refuseUnrecorded(EventInput input, Schema source, Start start, boolean named)
-            throws IOException {
+    public static void refuseUnrecorded(EventInput input, Schema source, Start start) throws IOException {
         if (start.unrecordedBytes() == 0) return;
         var reading = new LineListener() {
             long lastEvent;
@@ -66,7 +66,7 @@ public record SkippedLines(Start start, long readable) {
             }
         };
         try (Spool spool = new Spool(source)) {
-            input.upTo(new Extent(start.unrecordedBytes(), named)).tryOut(spool, 0, reading);
+            input.upTo(new Extent(start.unrecordedBytes(), Extent.LastLine.WHOLE)).tryOut(spool, 0, reading);
         }
         if (reading.lastEvent > start.takenLines() && !reading.cutShort)
             throw new IOException(
@@ -76,14 +76,30 @@ public record SkippedLines(Start start, long readable) {
                             + " applied. Take out those that you have sent from another file, or add --assume-same to send them all.");
     }
 
+    /**
+     * For an input that does not begin with the bytes that its stream remembers. Only those bytes tell new lines from skipped ones.
+     *
+     * @param last the input's line that has the stream's last event
+     */
+    static void refuseIfEdited(FileState state, LinePlace last) throws IOException {
+        if (state.skips().below() == 0 && !state.mayHideSkips()) return;
+        String why = state.mayHideSkips()
+                ? "an earlier release did not record whether it skipped bad lines there"
+                : "an earlier run skipped " + state.skips().below() + " bad lines there";
+        throw new IOException("cannot tell whether the lines after line " + last.line() + " are new, since " + why
+                + ". Nothing was applied. Take out those that you have sent from another file, and add --assume-same"
+                + " to send all that follows that line.");
+    }
+
     /** The start from which the stream will remember that the user knows of them. */
     public Start settled() {
         return start.with(start.skips().settling(start.skips().settled() + readable));
     }
 
     public IllegalStateException failure(long applied) {
+        String whole = start.hasEvents() || applied > 0 ? "" : " Or, if none has been sent, add --apply-whole.";
         return new IllegalStateException("committed " + applied + " new events, but an earlier run skipped " + readable
                 + " bad lines that can be read now. No later run takes those, since they may have been sent already."
-                + " Unless they have, send them from a file of their own. Then run this with --assume-same.");
+                + " Unless they have, send them from a file of their own. Then run this with --assume-same." + whole);
     }
 }

@@ -46,7 +46,7 @@ public record Start(
                 0,
                 state.skips(),
                 state.passages(),
-                state.taken().areKnown() ? 0 : state.bytes());
+                state.mayHideSkips() ? state.bytes() : 0);
     }
 
     /** For an edited copy of the stream's file, which has the last event in that place. */
@@ -58,6 +58,16 @@ public record Start(
 
     Start with(Skips other) {
         return new Start(stream, offset, after, firstEvent, fields, uncompared, other, passages, unrecordedBytes);
+    }
+
+    /** Whether the stream has events of this input, and not only a record of its skipped lines. */
+    public boolean hasEvents() {
+        return after.events() > 0;
+    }
+
+    /** For an input all of whose lines were skipped, and are now to be read again. */
+    public Start fromFirstLine() {
+        return with(Skips.NONE);
     }
 
     /** How many of the input's first lines earlier runs have sent or left out. */

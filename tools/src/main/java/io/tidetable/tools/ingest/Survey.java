@@ -31,6 +31,7 @@ public final class Survey {
     public Survey(String stream, FileState state) {
         this.stream = stream;
         this.state = state;
+        if (!state.hasEvents()) inLastLine = LinePlace.START;
     }
 
     /** Fills in all of them by one reading of the input. */

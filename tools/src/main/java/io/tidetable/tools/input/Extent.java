@@ -4,12 +4,19 @@ package io.tidetable.tools.input;
  * Where an input ends.
  *
  * @param bytes how many of its unzipped bytes are read at most
- * @param growing whether the last line in those bytes may still be being written
  */
-public record Extent(long bytes, boolean growing) {
-    public static final Extent FINISHED = whole(false);
+public record Extent(long bytes, LastLine lastLine) {
+    public static final Extent FINISHED = whole(LastLine.WHOLE);
 
-    public static Extent whole(boolean growing) {
-        return new Extent(Long.MAX_VALUE, growing);
+    /** What a last line without a line end is taken for. */
+    public enum LastLine {
+        WHOLE,
+        /** It is half written if the file has {@link Writers}. */
+        WHOLE_UNLESS_WRITTEN,
+        HALF_WRITTEN
+    }
+
+    public static Extent whole(LastLine lastLine) {
+        return new Extent(Long.MAX_VALUE, lastLine);
     }
 }

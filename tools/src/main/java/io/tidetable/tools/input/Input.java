@@ -28,7 +28,8 @@ public final class Input implements AutoCloseable {
 
     private static final int BUFFER_BYTES = 1 << 16;
 
-    private final boolean growing;
+    private final Extent.LastLine lastLine;
+    private final @Nullable Writers writers;
     private final Progress progress;
     private final Fingerprint.Taker content;
     private final BufferedInputStream text;
@@ -38,9 +39,10 @@ public final class Input implements AutoCloseable {
      * @param hashed the lengths of the starts that {@link #fingerprint} is to have, or null if no fingerprint is wanted
      */
     Input(String file, Charset encoding, @Nullable NavigableSet<Long> hashed, Extent extent) throws IOException {
-        growing = extent.growing();
+        lastLine = extent.lastLine();
         Path path = Path.of(file);
         if (Files.isDirectory(path)) throw new IOException(file + " is a folder, not a file");
+        writers = lastLine == Extent.LastLine.WHOLE_UNLESS_WRITTEN ? Writers.of(path) : null;
         InputStream raw = file.equals(STANDARD) ? System.in : Files.newInputStream(path);
         progress = Progress.ofBytes("Checking", Files.isRegularFile(path) ? Files.size(path) : Progress.UNKNOWN);
         InputStream unzipped = BoundedInputStream.builder()
@@ -61,8 +63,9 @@ public final class Input implements AutoCloseable {
         return text;
     }
 
-    public boolean growing() {
-        return growing;
+    /** Whether more may follow the last line. Ask only when all has been read, and that line is not plainly whole: it may take seconds. */
+    public boolean mayGrow() throws IOException {
+        return writers == null ? lastLine == Extent.LastLine.HALF_WRITTEN : writers.areAtWork();
     }
 
     /** The first bytes, which stay unread. */

@@ -31,7 +31,7 @@ public final class JsonLinesReader {
     /** Some lines of a chunk, and the events that they gave. */
     private record Part(List<Line> lines, EventBatch batch) {}
 
-    /** @param unended whether its last line may still be being written */
+    /** @param unended whether it ends the input, and lacks its last line end */
     private record Packed(int lines, List<Part> parts, boolean unended) {}
 
     private static final int CHUNK_BYTES = 1 << 20;
@@ -67,7 +67,7 @@ public final class JsonLinesReader {
                 int filled = rest.length + input.text().readNBytes(chunk, rest.length, CHUNK_BYTES);
                 more = filled == chunk.length;
                 int end = more ? afterLastLine(chunk) : filled;
-                boolean unended = !more && input.growing() && end > 0 && chunk[end - 1] != '\n';
+                boolean unended = !more && end > 0 && chunk[end - 1] != '\n';
 
                 long taken = linesToPass;
                 underWay.add(CompletableFuture.supplyAsync(() -> pack(chunk, end, taken, unended), pool));
@@ -76,7 +76,7 @@ public final class JsonLinesReader {
                 rest = Arrays.copyOfRange(chunk, end, filled);
                 boolean tooLong = rest.length > Input.LINE_BYTES;
                 while (underWay.size() > (more && !tooLong ? chunksAhead : 0))
-                    store(Futures.await(underWay.removeFirst()));
+                    store(Futures.await(underWay.removeFirst()), input);
                 chunksAhead = Math.min(2 * chunksAhead + 1, 2 * THREADS);
                 if (tooLong) {
                     skipLongLine(input.text());
@@ -130,7 +130,7 @@ public final class JsonLinesReader {
     }
 
     /** A last line that is a whole object needs no line feed, since nothing could be added to it. */
-    private void store(Packed packed) throws IOException {
+    private void store(Packed packed, Input input) throws IOException {
         for (Part part : packed.parts) {
             for (Line line : part.lines) {
                 long number = nextLine + line.number;
@@ -138,7 +138,7 @@ public final class JsonLinesReader {
                     listener.event(number, line.hash, remarks.skipped());
                 else listener.passedOver(number, line.hash);
                 if (line.cause == null) continue;
-                if (packed.unended && line.number == packed.lines - 1) remarks.heldBack(number);
+                if (packed.unended && line.number == packed.lines - 1 && input.mayGrow()) remarks.heldBack(number);
                 else remarks.badLine(number, line.cause);
             }
             spool.add(part.batch);

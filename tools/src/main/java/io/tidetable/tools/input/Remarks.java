@@ -49,6 +49,11 @@ public final class Remarks {
         return !silent && takenLines == 0;
     }
 
+    /** Whether this reading is the one that checks the input's new lines. */
+    public boolean judges() {
+        return !silent;
+    }
+
     public long takenLines() {
         return takenLines;
     }

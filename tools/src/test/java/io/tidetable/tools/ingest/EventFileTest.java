@@ -280,9 +280,11 @@ class EventFileTest {
     }
 
     @Test
-    void aRowOfTotalsGetsARemark() throws IOException {
-        assertThat(read("cents,user,note\n10,a,total\n10,Total,\n")).hasSize(2);
-        assertThat(said).singleElement().asString().startsWith("line 3 has 'Total'");
+    void aRowOfTotalsIsNeitherCountedNorSkippedUnlessItIsSaidToBeAnEvent() throws IOException {
+        String text = "cents,user,note\n10,a,total\n10,Total,\n";
+        assertThatThrownBy(() -> read(text)).hasMessageContainingAll("line 3", "'Total'", "--totals-are-events");
+        assertThatThrownBy(() -> read(text, "--skip-bad-lines")).hasMessageContaining("'Total'");
+        assertThat(read(text, "--totals-are-events")).hasSize(2);
     }
 
     @Test
@@ -304,7 +306,7 @@ class EventFileTest {
         List<String> events = new ArrayList<>();
         try (Spool spool = new Spool(source)) {
             String path = Files.write(folder.resolve("input"), content).toString();
-            new EventInput(file, "input", path, Extent.whole(growing))
+            new EventInput(file, "input", path, Extent.whole(growing ? Extent.LastLine.HALF_WRITTEN : Extent.LastLine.WHOLE))
                     .read(spool, file.remarks(said::add), LineListener.NONE);
             spool.forEach(
                     spool.records(),

@@ -33,7 +33,6 @@ class SkippedLinesTest {
     Path folder;
 
     private Charset encoding = StandardCharsets.UTF_8;
-    private boolean named;
 
     @Test
     void aSkippedLineThatCanBeReadNowIsRefused() {
@@ -72,15 +71,22 @@ class SkippedLinesTest {
     }
 
     @Test
-    void aRowThatWasHeldBackWasNotSkipped() {
-        named = true;
+    void anUnendedRowMayHaveBeenSkippedUnlessItWasNoWholeRow() {
         for (String added : List.of("", "\n", "c\nc,d\n"))
-            assertThatNoException().isThrownBy(() -> goOn("note,city\na,b\nb,c", 2, added));
+            assertThatIOException().isThrownBy(() -> goOn("note,city\na,b\nb,c", 2, added));
         assertThatNoException().isThrownBy(() -> goOn("note,city\na,b\nb,\"c\nd\n", 2, "e\"\n"));
         assertThatIOException().isThrownBy(() -> goOn("note,city\na,b\nb,c\nc,d", 2, "\n"));
     }
 
-    private void goOn(String read, int sentLines, String added) throws IOException {
+    @Test
+    void afterAnEditAnyLineBelowTheLastEventMayHaveBeenSkipped() throws IOException {
+        Survey survey = goOn(EVENT, 1, "");
+        assertThatIOException()
+                .isThrownBy(() -> SkippedLines.refuseIfEdited(survey.state, survey.state.last()))
+                .withMessageContaining("--assume-same");
+    }
+
+    private Survey goOn(String read, int sentLines, String added) throws IOException {
         Path file = Files.writeString(folder.resolve("log"), read, encoding);
         var input = new EventInput(new EventFile(), "log", file.toString(), Extent.FINISHED);
         var last = new LineListener() {
@@ -107,6 +113,7 @@ class SkippedLinesTest {
                         List.of()));
         Files.writeString(file, read + added, encoding);
         Survey.take(List.of(survey), input, NOTES);
-        SkippedLines.refuseUnrecorded(input, NOTES, survey.start(), named);
+        SkippedLines.refuseUnrecorded(input, NOTES, survey.start());
+        return survey;
     }
 }

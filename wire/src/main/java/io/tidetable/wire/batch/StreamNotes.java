@@ -11,6 +11,9 @@ import java.util.Optional;
 public final class StreamNotes {
     private static final String SUFFIX = "#skipped-lines";
 
+    /** The longest name of a stream that has a note. */
+    public static final int SUBJECT_BYTES = Limits.STREAM_NAME_BYTES - SUFFIX.length();
+
     private StreamNotes() {}
 
     /** The name of that stream's note. It is empty if the stream's own name leaves no room. */

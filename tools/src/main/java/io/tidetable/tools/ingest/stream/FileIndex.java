@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * The streams of the latest files that had one path, or one first event. The list is the state of a stream without events.
+ * The streams of the latest files that had one path or one first event, or those of unfinished runs on standard input. The list is the state of a stream without events.
  * That stream's offset counts the changes, so of two runs that change the list at once, only one succeeds.
  *
  * @param streams newest first
@@ -25,6 +25,7 @@ public record FileIndex(Tidetable client, Schema source, String name, long chang
     public static final String PREFIX = "file-";
 
     private static final String BY_FIRST_EVENT = PREFIX + "first-";
+    private static final String UNFINISHED = "stdin-unfinished-";
     private static final int MAX_STREAMS = 8;
     private static final StoredCodec<State> CODEC = StoredCodec.of(State.class);
 
@@ -36,6 +37,11 @@ public record FileIndex(Tidetable client, Schema source, String name, long chang
 
     public static CompletableFuture<FileIndex> ofFirstEvent(Tidetable client, Schema source, long hash) {
         return read(client, source, BY_FIRST_EVENT + HexFormat.of().toHexDigits(hash));
+    }
+
+    /** Several first events share such a list, so that a source has few of them. */
+    public static CompletableFuture<FileIndex> ofUnfinishedInputs(Tidetable client, Schema source, long firstEvent) {
+        return read(client, source, UNFINISHED + HexFormat.of().toHexDigits((byte) firstEvent));
     }
 
     /** Empty unless the stream is the index of a first event. */
@@ -56,8 +62,12 @@ public record FileIndex(Tidetable client, Schema source, String name, long chang
     }
 
     private FileIndex tryToPutFirst(String stream) {
+        return tryToSet(with(stream));
+    }
+
+    private FileIndex tryToSet(StreamState state) {
         try {
-            var after = Futures.await(client.send(name, changes, changes + 1, new EventBatch(source), with(stream)));
+            var after = Futures.await(client.send(name, changes, changes + 1, new EventBatch(source), state));
             return new FileIndex(client, source, name, after.nextOffset(), decode(after.state()));
         } catch (ConflictException | OverlapException overtaken) {
             return Futures.await(read(client, source, name));
@@ -68,6 +78,16 @@ public record FileIndex(Tidetable client, Schema source, String name, long chang
     public void add(String stream) {
         FileIndex index = this;
         while (!index.isNewest(stream)) index = index.tryToPutFirst(stream);
+    }
+
+    /** Returns the list without that stream, whatever other runs add meanwhile. */
+    public FileIndex remove(String stream) {
+        FileIndex index = this;
+        while (index.streams.contains(stream)) {
+            List<String> others = index.streams.stream().filter(each -> !each.equals(stream)).toList();
+            index = index.tryToSet(new StreamState(CODEC.encode(new State(others))));
+        }
+        return index;
     }
 
     public boolean isNewest(String stream) {

@@ -47,6 +47,16 @@ public record FileState(
         }
     }
 
+    /** False if every line so far was skipped. */
+    public boolean hasEvents() {
+        return last.events() > 0;
+    }
+
+    /** Whether the lines below the last event may have been skipped without a record, as 0.7.0 did. */
+    public boolean mayHideSkips() {
+        return hasEvents() && !taken.areKnown();
+    }
+
     /** Leaves out the last passages if a long path has taken their room. */
     public StreamState encode() {
         byte[] state = CODEC.encode(this);

@@ -1,0 +1,46 @@
+# When two files are the same
+
+Up to 0.8.0 the known issues had three rows about `ingest` and files. One was a bug, and is [fixed](bugs/files-skipped-last-lines-applied-twice.md). The other two, and reordered copies, have no right answer that a program could find. This page shows why, and what we refuse instead.
+
+## The definition
+
+Two files are the same if they have the same absolute path, and the later one begins with all the bytes that were read of the earlier one. Every other file is new input. [The manual](../docs/data.md#moved-edited-and-rotated-files) states this once.
+
+`ingest` sees a command line, a file with its metadata, and the cluster. If two histories agree in all three and need different rows, every program gives wrong rows for one of them, or refuses both.
+
+## A replacement that begins with the old bytes
+
+`batch.jsonl` holds the line `ann`, and has been ingested. Now it holds `ann` and `joe`.
+
+| history | right count of `ann` |
+| --- | --- |
+| A log has grown, and `cp` has put its newest state there. | 1 |
+| The next batch happens to begin with `ann`, and `cp` has put it there. | 2 |
+
+`cp` over a file keeps its inode and birth time, so both leave the same bytes and metadata. A new inode proves nothing either: `rsync` and most downloads deliver a grown file as a new one.
+
+Refusing both is not open to us. The command's contract says that a grown file goes on without a flag.
+
+One input does tell them apart: `--apply-whole`, by which the user says that all events are new. 0.8.0 skipped the first events even then. Now that run is refused, and names `--stream`. Applying the whole file was rejected, because a script that repeats the flag on a growing log would count every event again on each run.
+The flag is still taken if the file's bytes are unchanged, so that a retry is safe. That run applies nothing twice, and says so.
+
+## A part, or a reordered copy, under another path
+
+`monday.csv` holds the lines `ann`, `bob` and `cat`, and has been ingested. `other.csv` holds `cat`, `bob` and `ann`, or only `bob`.
+
+| history | right count of `bob` |
+| --- | --- |
+| Somebody has sorted or cut Monday's file. | 1 |
+| The same people came on Tuesday in another order, or only `bob` came. | 2 |
+
+A shell writes either file with the same calls. Events need no id and no time, so nothing in a line says which it is. The second history is ordinary: votes, attendance lists and plays without a time all repeat.
+
+Refusing both means refusing each file that shares a line with any earlier file, since a part may be a single line. That needs a record of every line for ever, and would put a flag on nearly every file of such a source. A user who gives the flag on every run is protected by nothing.
+
+So a new file is a new batch, as a new `POST` is. Exactly-once holds for running the same file again.
+
+## What stays
+
+The search for held files and long passages stays as it is, and gets nothing new. Without it, `tail` and `split` of an ingested file, which are refused today, would count twice in silence. It is a guard against mistakes, and no part of the definition. Each time that we widened it, it began to refuse some rightful files, and still missed the next kind of copy.
+
+**Tests:** `EditedFilesTest.anotherFileIsNewInputAlthoughItsLinesHaveComeBefore` and `aFileWithTheSamePathAndFirstBytesIsTheSameFileHoweverItCameThere`.
