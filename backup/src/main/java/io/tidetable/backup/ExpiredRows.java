@@ -48,7 +48,8 @@ public record ExpiredRows(Schema table, Map<String, Long> timers, long timeMilli
         return timersPaused ? rows : new ExpiredRows(rows.table, Map.of(), batchMillis);
     }
 
-    static ExpiredRows at(Catalog catalog, String name, long batchMillis) {
+    /** The rows that are gone at that time, while timers that have not fired keep theirs. */
+    public static ExpiredRows at(Catalog catalog, String name, long batchMillis) {
         int number = catalog.tableIndex(name);
         var table = new Schema(name, number, catalog.tables().get(number).fields());
         Map<String, Long> dates = TimerDates.of(catalog);

@@ -62,6 +62,23 @@ class ImportedChangesTest {
         }
     }
 
+    @Test
+    void aRowThatKeepsItsDeadlineCanBeAChange() {
+        try (Rig rig = new Rig(ImportedChangesTest::summing, 4, 2)) {
+            rig.send(
+                            "import:members",
+                            BatchKind.DATED_ROWS,
+                            Packing.pack("ann", Deadlines.asChange(Deadlines.NEVER), 7L),
+                            Packing.pack("bob", Deadlines.asChange(Deadlines.RENEWED), 1L))
+                    .commit();
+            assertThat(rig.read("totals", "bob")).containsExactly(1L, 1L);
+            rig.recoverAll();
+            for (int epoch = 0; epoch < 7; epoch++) rig.commit();
+            assertThat(rig.read("totals", "ann")).containsExactly(7L, 1L);
+            assertThat(rig.read("totals", "bob")).containsExactly(0L, 1L);
+        }
+    }
+
     /** With {@code --restart-lifetimes}, a restore sends its rows as an import does. */
     @Test
     void aRestoreMakesNoChange() {

@@ -1,5 +1,9 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.catalog.Deadlines;
+import io.tidetable.tools.export.ImportedDeadlines;
+import io.tidetable.tools.export.DerivedImports;
+import io.tidetable.client.Schema;
 import io.tidetable.cli.command.OneTableCommand;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
@@ -36,6 +40,17 @@ public final class ImportCommand extends OneTableCommand {
                     + " are imported too.")
     private boolean noChanges;
 
+    @Option(
+            names = "--changes",
+            description = "Give the rows to the job as changes, although a table that it derives from this one has been"
+                    + " imported too.")
+    private boolean changes;
+
+    @Option(
+            names = "--restart-lifetimes",
+            description = "Give each row the table's whole TTL. By default a row with expires_ms expires then.")
+    private boolean restartLifetimes;
+
     @Mixin
     private InputOptions options = new InputOptions();
 
@@ -44,31 +59,50 @@ public final class ImportCommand extends OneTableCommand {
 
     @Override
     public void run(Tidetable client) throws IOException {
+        if (changes && noChanges) throw new IllegalArgumentException("give either --changes or --no-changes");
         Remarks remarks = options.remarks(this::remark);
         ExportJson lines = new ExportJson(client.table(table), options.json(remarks));
-        try (Spool spool = new Spool(client.source(Catalog.IMPORT_PREFIX + table))) {
+        Catalog catalog = client.map().catalog();
+        var derived = new DerivedImports(client, catalog);
+        if (!changes && !noChanges) derived.requireNoneFrom(table);
+        try (Spool spool = newSpool(client.source(Catalog.IMPORT_PREFIX + table), catalog)) {
             JsonLinesReader.LineFormat format = PackedRecords.areIn(table)
-                    ? new ImportedRecords(table, client.map().catalog(), lines::add, remarks)
+                    ? new ImportedRecords(table, catalog, lines::add, remarks)
                     : lines::add;
             options.read(file, input -> new JsonLinesReader(format, spool, remarks).read(input));
             if (spool.records() > 0)
                 missing.check(spool.source(), spool.namedFields(), Set.of(), remarks, "rename it in the file");
-            if (lines.skippedDeadlines())
-                remark(
-                        "an import does not keep expires_ms. Each row gets the table's whole TTL, also one that has expired since the backup");
-            if (lines.expired() > 0)
-                remark("leaving out " + lines.expired() + " rows that had expired before the backup was taken");
+            if (lines.skippedDeadlines() && !restartLifetimes)
+                throw new IOException("the rows have expires_ms, but table '" + table + "' has no TTL. Nothing was sent."
+                        + " To keep them for good, also those that have expired since, add --restart-lifetimes");
+            var deadlines = new ImportedDeadlines(catalog, table, System.currentTimeMillis(), !noChanges);
+            spool.dateBy(deadlines);
             if (noChanges) spool.makeNoChanges();
+            if (spool.records() > 0) derived.note(table);
             // Fresh streams, since importing a file again must put its rows back.
             spool.sendRows(client, ProducerOptions.newStreamName("import"), true);
+            if (lines.expired() > 0)
+                remark("left out " + lines.expired() + " rows that had expired before the backup was taken");
+            if (deadlines.leftOut() > 0)
+                remark("left out " + deadlines.leftOut() + " rows that have expired. --restart-lifetimes brings back"
+                        + " those that were live at the backup");
+            long rows = spool.records() - deadlines.leftOut();
             report(
-                    "imported " + spool.records() + " rows into " + table
+                    "imported " + rows + " rows into " + table
                             + (remarks.skipped() == 0 ? "" : "; skipped " + remarks.skipped() + " bad lines"),
                     JsonObjects.object()
                             .put("table", table)
-                            .put("rows", spool.records())
+                            .put("rows", rows)
+                            .put("expired_rows", lines.expired() + deadlines.leftOut())
                             .put("skipped_lines", remarks.skipped()));
         }
+    }
+
+    private Spool newSpool(Schema source, Catalog catalog) throws IOException {
+        if (restartLifetimes || ImportedDeadlines.ttlMillis(catalog, table) == 0) return new Spool(source);
+        var spool = new Spool(new Schema(source.name(), source.number(), Deadlines.insert(source.fields(), 1)));
+        spool.noteNamed(1);
+        return spool;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidetable.engine.exec;
 
+import io.tidetable.wire.catalog.Deadlines;
 import io.tidetable.api.Changes;
 import io.tidetable.core.spi.engine.EncodedUpdates;
 import io.tidetable.core.spi.engine.EpochRun;
@@ -444,7 +445,7 @@ final class FoldExecutor {
     }
 
     /**
-     * An import is a change, as an update is. A restore is none, and nor is a row in the form of a backup, since the tables
+     * An import is a change, as an update is. A restore is none, and nor is a row that says so by its {@link Deadlines deadline}, since the tables
      * that derive from it are loaded too. The row that either replaces may have expired, and that is still to be reported.
      */
     private void importRow(TaskState task, Plan.Stage stage, Slots record, long probe) {
@@ -457,7 +458,7 @@ final class FoldExecutor {
         else row.restore(record);
         if (feed != null) {
             if (beingRestored) feed.noteExpiry();
-            else if (imported) feed.written(row, Changes.Cause.UPDATE);
+            else if (imported || Deadlines.isChange(record.number(record.shape().slot(1)))) feed.written(row, Changes.Cause.UPDATE);
             else feed.loaded(row);
         }
         row.commit();

@@ -132,7 +132,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     /** As {@link #replace}, for a key, the deadline that the row had in its backup, and its fields. */
     public void restore(Slots record) {
         long usual = deadline();
-        long kept = record.number(record.shape().slot(1));
+        long kept = Deadlines.of(record.number(record.shape().slot(1)));
         if (kept != Deadlines.RENEWED) expireAt(kept == Deadlines.NEVER ? Long.MAX_VALUE : kept);
         replace(record, 2);
         expireAt(usual);

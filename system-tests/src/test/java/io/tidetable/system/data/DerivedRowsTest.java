@@ -1,5 +1,12 @@
 package io.tidetable.system.data;
 
+import io.tidetable.system.support.Backups;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.JsonNode;
+import java.util.zip.GZIPInputStream;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.api.Job;
@@ -26,6 +33,7 @@ class DerivedRowsTest {
         public void define(JobBuilder job) {
             var members = job.table("members");
             members.integer("visits");
+            job.table("passes").expireAfter(Duration.ofHours(1)).integer("level");
             var notices = job.table("notices");
             var times = notices.integer("times");
             var changes = members.changes();
@@ -72,6 +80,34 @@ class DerivedRowsTest {
         assertThat(Fixtures.export(cluster, folder, "notices"))
                 .singleElement()
                 .hasToString("{\"key\":\"ann\",\"row\":{\"times\":1}}");
+
+        Run.on(cluster, "import", "notices", file("{\"key\": \"cat\", \"row\": {\"times\": 1}}")).json();
+        Path cat = file("{\"key\": \"cat\", \"row\": {\"visits\": 1}}");
+        assertThat(Run.on(cluster, "import", "members", cat).error()).contains("'notices'", "--no-changes", "--changes");
+        Run.on(cluster, "import", "members", cat, "--no-changes").json();
+        Run.on(cluster, "import", "members", file("{\"key\": \"dan\", \"row\": {}}"), "--changes").json();
+        assertThat(Fixtures.export(cluster, folder, "notices"))
+                .extracting(line -> line.at("/row/times").asInt())
+                .containsExactly(1, 1, 1);
+    }
+
+    @Test
+    void anImportedRowExpiresWhenItsLineSays() throws IOException {
+        long now = System.currentTimeMillis();
+        String line = "{\"key\": \"%s\", \"expires_ms\": %d, \"row\": {}}\n";
+        Path rows = file(line.formatted("gone", now - 1) + line.formatted("live", now + 600_000)
+                + line.formatted("far", Long.MAX_VALUE - 1) + "{\"key\": \"plain\", \"row\": {}}");
+        assertThat(Run.on(cluster, "import", "passes", rows).err()).contains("left out 1 rows");
+        Path backup = folder.resolve("backup");
+        Run.on(cluster, "backup", backup).json();
+        Map<String, Long> minutesLeft = new TreeMap<>();
+        for (JsonNode row : extracted(backup, "passes"))
+            minutesLeft.put(row.get("key").asString(), (row.get("expires_ms").asLong() - now + 300_000) / 600_000 * 10);
+        assertThat(minutesLeft).isEqualTo(Map.of("live", 10L, "far", 60L, "plain", 60L));
+
+        assertThat(Run.on(cluster, "import", "counts", rows).error()).contains("has no TTL", "--restart-lifetimes");
+        Run.on(cluster, "import", "passes", rows, "--restart-lifetimes").json();
+        assertThat(Fixtures.export(cluster, folder, "passes")).hasSize(4);
     }
 
     @Test
@@ -98,6 +134,12 @@ class DerivedRowsTest {
 
         assertThat(Run.on(cluster, "job", "deploy", other, "--drop-param", "*").error())
                 .contains("--drop writers:counts --drop writers:notices --drop changes:members");
+    }
+
+    private static List<JsonNode> extracted(Path backup, String table) throws IOException {
+        try (var lines = new GZIPInputStream(Files.newInputStream(Backups.extracted(backup, table)))) {
+            return JsonMapper.shared().readerFor(JsonNode.class).<JsonNode>readValues(lines).readAll();
+        }
     }
 
     private static Path file(String line) throws IOException {

@@ -76,7 +76,7 @@ class RestartLifetimesTest {
                 assertThat(rows(client, "mutes")).as("once the timer has fired").isEqualTo(3);
 
                 Path copy = Backups.extracted(backup, "mutes");
-                Run imported = Run.on(second, "import", "mutes", copy);
+                Run imported = Run.on(second, "import", "mutes", copy, "--restart-lifetimes");
                 assertThat(imported.json().get("rows").asInt()).isEqualTo(2);
                 assertThat(imported.err()).contains("had expired");
                 assertThat(rows(client, "mutes")).as("after an import").isEqualTo(3);

@@ -1,5 +1,6 @@
 package io.tidetable.tools.input;
 
+import java.util.OptionalLong;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.ProducerOptions;
@@ -51,6 +52,11 @@ public final class Spool implements AutoCloseable {
         boolean keeps(long deadline, byte[] bytes, int from, int to);
     }
 
+    /** Gives the value of a row's {@link Deadlines#FIELD}, or none if the row is left out. Its packed fields lie between those positions. */
+    public interface Dating {
+        OptionalLong of(long deadline, byte[] bytes, int from, int to);
+    }
+
     private final Schema source;
     private final FileChannel file;
     private final DataOutputStream out;
@@ -58,6 +64,8 @@ public final class Spool implements AutoCloseable {
     private long records;
     private boolean makesChanges = true;
     private DeadlineRule rule = (_, _, _, _) -> true;
+    private Dating dating =
+            (deadline, bytes, from, to) -> OptionalLong.of(keeps(deadline, bytes, from, to) ? deadline : Deadlines.RENEWED);
 
     public Spool(Schema source) throws IOException {
         this.source = source;
@@ -91,6 +99,11 @@ public final class Spool implements AutoCloseable {
     /** For rows that have their deadlines: the others get a new lifetime. */
     public void keepDeadlines(DeadlineRule only) {
         rule = only;
+    }
+
+    /** For rows that have their deadlines, in place of {@link #keepDeadlines}. */
+    public void dateBy(Dating other) {
+        dating = other;
     }
 
     /** For the rows of an import: the job is not to be told of them as changes. */
@@ -210,10 +223,12 @@ public final class Spool implements AutoCloseable {
         in.skip(in.length());
         int keyEnd = in.position();
         long deadline = in.hasMore() ? Packed.unzigzag(in.varint()) : Deadlines.NEVER;
-        if (keeps(deadline, bytes, in.position(), from + length)) {
+        OptionalLong value = dating.of(deadline, bytes, in.position(), from + length);
+        if (value.isEmpty()) return;
+        if (value.getAsLong() == deadline) {
             writer.add(bytes, from, length);
         } else {
-            byte[] record = Deadlines.renewed(bytes, from, keyEnd, in.position(), from + length);
+            byte[] record = Deadlines.dated(bytes, from, keyEnd, value.getAsLong(), in.position(), from + length);
             writer.add(record, 0, record.length);
         }
     }

@@ -11,7 +11,7 @@ import java.util.List;
 
 /**
  * How a row goes into a backup and back with the time at which it expires. That is one more field, before the row's own.
- * A row that is loaded in this form is no change of its table.
+ * A row that is loaded in this form is no change of its table, unless its deadline is written {@link #asChange}.
  *
  * <pre>
  * an entry of {@link BatchKind#DATED_ROWS}:  key | deadline | the row's fields
@@ -27,7 +27,24 @@ public final class Deadlines {
     /** The row gets its table's whole lifetime, as after any other write. */
     public static final long RENEWED = -1;
 
+    private static final long CHANGE_BASE = -3;
+    private static final int MAX_FIELD_BYTES = 10;
+
     private Deadlines() {}
+
+    /** The field's value for a row with that deadline which is a change of its table. It lies below {@link #RENEWED}. */
+    public static long asChange(long deadline) {
+        return CHANGE_BASE - deadline;
+    }
+
+    public static boolean isChange(long value) {
+        return value < RENEWED;
+    }
+
+    /** The deadline that a value of the field stands for. */
+    public static long of(long value) {
+        return isChange(value) ? CHANGE_BASE - value : value;
+    }
 
     /** These fields, with {@link #FIELD} at that position. */
     public static List<Catalog.Field> insert(List<Catalog.Field> fields, int position) {
@@ -45,9 +62,16 @@ public final class Deadlines {
 
     /** The same, of the key and the fields that lie between those positions. */
     public static byte[] renewed(byte[] bytes, int keyFrom, int keyTo, int fieldsFrom, int fieldsTo) {
-        return ByteBuffer.allocate(keyTo - keyFrom + 1 + fieldsTo - fieldsFrom)
+        return dated(bytes, keyFrom, keyTo, RENEWED, fieldsFrom, fieldsTo);
+    }
+
+    /** The same, with that value in the field. */
+    public static byte[] dated(byte[] bytes, int keyFrom, int keyTo, long value, int fieldsFrom, int fieldsTo) {
+        byte[] field = new byte[MAX_FIELD_BYTES];
+        int length = Packed.putVarint(field, 0, Packed.zigzag(value));
+        return ByteBuffer.allocate(keyTo - keyFrom + length + fieldsTo - fieldsFrom)
                 .put(bytes, keyFrom, keyTo - keyFrom)
-                .put((byte) Packed.zigzag(RENEWED))
+                .put(field, 0, length)
                 .put(bytes, fieldsFrom, fieldsTo - fieldsFrom)
                 .array();
     }

@@ -1,0 +1,42 @@
+package io.tidetable.tools.export;
+
+import io.tidetable.backup.ExpiredRows;
+import io.tidetable.tools.input.Spool;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.catalog.Deadlines;
+import java.util.OptionalLong;
+
+/** An imported row expires when its line says, and at the latest after its table's TTL. A row that has expired is left out. */
+public final class ImportedDeadlines implements Spool.Dating {
+    private final ExpiredRows expired;
+    private final long nowMillis;
+    private final long ttlMillis;
+    private final boolean makesChanges;
+    private long leftOut;
+
+    public ImportedDeadlines(Catalog catalog, String table, long nowMillis, boolean makesChanges) {
+        expired = ExpiredRows.at(catalog, table, nowMillis);
+        this.nowMillis = nowMillis;
+        ttlMillis = ttlMillis(catalog, table);
+        this.makesChanges = makesChanges;
+    }
+
+    /** 0 if the table's rows do not expire. */
+    public static long ttlMillis(Catalog catalog, String table) {
+        return catalog.tables().get(catalog.tableIndex(table)).expiryMillis();
+    }
+
+    @Override
+    public OptionalLong of(long deadline, byte[] bytes, int from, int to) {
+        if (deadline < 0 || expired.hasPassed(deadline, bytes, from, to)) {
+            leftOut++;
+            return OptionalLong.empty();
+        }
+        long kept = deadline == Deadlines.NEVER || deadline - nowMillis > ttlMillis ? Deadlines.RENEWED : deadline;
+        return OptionalLong.of(makesChanges ? Deadlines.asChange(kept) : kept);
+    }
+
+    public long leftOut() {
+        return leftOut;
+    }
+}
