@@ -46,6 +46,12 @@ public final class BackupCommand extends DataCommand {
             description = "Afterwards, delete all but the newest N backups in that place. Default: keep all.")
     private @Nullable Integer keep;
 
+    @Option(
+            names = "--with-secrets",
+            description =
+                    "Store secret parameters too, in clear. By default they are left out, and restore asks for them.")
+    private boolean withSecrets;
+
     @Option(names = "--job", paramLabel = "NAME", description = "Back up this job alone. Default: all jobs.")
     private @Nullable String onlyJob;
 
@@ -62,7 +68,8 @@ public final class BackupCommand extends DataCommand {
         List<NamedJob> named = client.map().jobs().jobs().stream()
                 .filter(job -> onlyJob == null && !job.isStarting())
                 .toList();
-        var saver = new ClusterSaver(cluster.clientOptions(), BackupLocation.crew(address, shared, this::remark));
+        var saver = new ClusterSaver(
+                cluster.clientOptions(), BackupLocation.crew(address, shared, this::remark), withSecrets);
         ClusterSaver.Result backup = saver.save(
                 onlyJob == null ? client : client.job(onlyJob),
                 Optional.ofNullable(onlyJob).flatMap(client.map().jobs()::named),

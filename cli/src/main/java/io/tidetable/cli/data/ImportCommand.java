@@ -1,13 +1,12 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.wire.catalog.Deadlines;
-import io.tidetable.tools.export.ImportedDeadlines;
-import io.tidetable.tools.export.DerivedImports;
-import io.tidetable.client.Schema;
 import io.tidetable.cli.command.OneTableCommand;
 import io.tidetable.client.ProducerOptions;
+import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.ExportJson;
+import io.tidetable.tools.export.DerivedImports;
+import io.tidetable.tools.export.ImportedDeadlines;
 import io.tidetable.tools.export.ImportedRecords;
 import io.tidetable.tools.export.PackedRecords;
 import io.tidetable.tools.ingest.MissingFields;
@@ -17,6 +16,7 @@ import io.tidetable.tools.input.Remarks;
 import io.tidetable.tools.input.Spool;
 import io.tidetable.tools.text.JsonObjects;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.catalog.Deadlines;
 import java.io.IOException;
 import java.util.Set;
 import picocli.CommandLine.Command;
@@ -66,15 +66,15 @@ public final class ImportCommand extends OneTableCommand {
         var derived = new DerivedImports(client, catalog);
         if (!changes && !noChanges) derived.requireNoneFrom(table);
         try (Spool spool = newSpool(client.source(Catalog.IMPORT_PREFIX + table), catalog)) {
-            JsonLinesReader.LineFormat format = PackedRecords.areIn(table)
-                    ? new ImportedRecords(table, catalog, lines::add, remarks)
-                    : lines::add;
+            JsonLinesReader.LineFormat format =
+                    PackedRecords.areIn(table) ? new ImportedRecords(table, catalog, lines::add, remarks) : lines::add;
             options.read(file, input -> new JsonLinesReader(format, spool, remarks).read(input));
             if (spool.records() > 0)
                 missing.check(spool.source(), spool.namedFields(), Set.of(), remarks, "rename it in the file");
             if (lines.skippedDeadlines() && !restartLifetimes)
-                throw new IOException("the rows have expires_ms, but table '" + table + "' has no TTL. Nothing was sent."
-                        + " To keep them for good, also those that have expired since, add --restart-lifetimes");
+                throw new IOException(
+                        "the rows have expires_ms, but table '" + table + "' has no TTL. Nothing was sent."
+                                + " To keep them for good, also those that have expired since, add --restart-lifetimes");
             var deadlines = new ImportedDeadlines(catalog, table, System.currentTimeMillis(), !noChanges);
             spool.dateBy(deadlines);
             if (noChanges) spool.makeNoChanges();

@@ -1,7 +1,5 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.wire.batch.StreamNotes;
-import io.tidetable.tools.ingest.UnfinishedInputs;
 import io.tidetable.cli.command.OneJobCommand;
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.Futures;
@@ -23,6 +21,7 @@ import io.tidetable.tools.ingest.Rereadable;
 import io.tidetable.tools.ingest.Resumption;
 import io.tidetable.tools.ingest.SkippedLines;
 import io.tidetable.tools.ingest.Start;
+import io.tidetable.tools.ingest.UnfinishedInputs;
 import io.tidetable.tools.input.Extent;
 import io.tidetable.tools.input.Input;
 import io.tidetable.tools.input.Remarks;
@@ -31,6 +30,7 @@ import io.tidetable.tools.text.JsonObjects;
 import io.tidetable.tools.text.Printable;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Refusal;
+import io.tidetable.wire.batch.StreamNotes;
 import io.tidetable.wire.catalog.DroppedFields;
 import io.tidetable.wire.jobs.NamedJob;
 import io.tidetable.wire.kind.SourceKind;
@@ -101,8 +101,7 @@ public final class IngestCommand extends OneJobCommand {
 
     @Override
     public void run(Tidetable client) throws IOException {
-        String stream =
-                isUnnamedInput() ? ProducerOptions.newStreamName(UnfinishedInputs.STREAM_KIND) : streamName;
+        String stream = isUnnamedInput() ? ProducerOptions.newStreamName(UnfinishedInputs.STREAM_KIND) : streamName;
         if (sameAs != null && (stream != null || applyWhole))
             throw new IllegalArgumentException("--same-as is for a file, without --stream and without --apply-whole");
         String source =
@@ -111,7 +110,9 @@ public final class IngestCommand extends OneJobCommand {
             throw new IllegalArgumentException("job '%s' does not read the source '%s'"
                     .formatted(client.jobId().name(), source));
         NamedStream named = stream == null ? null : NamedStream.read(client, source, stream);
-        if (named != null && named.note().isEmpty() && format.remarks(this::remark).skipsBadLines())
+        if (named != null
+                && named.note().isEmpty()
+                && format.remarks(this::remark).skipsBadLines())
             throw new IllegalArgumentException("--skip-bad-lines needs a shorter --stream name, of up to "
                     + StreamNotes.SUBJECT_BYTES + " bytes, to record what it skips. Or take the bad lines out");
         try (Rereadable copy = Rereadable.of(file, named == null || named.hasPast())) {
@@ -157,8 +158,7 @@ public final class IngestCommand extends OneJobCommand {
         if (!assumeSame) SkippedLines.refuseUnrecorded(input, source, known);
         SkippedLines skipped = SkippedLines.of(input, source, known);
         // Whoever goes on without a comparison has been told that edits above that place are not applied.
-        boolean settles =
-                skipped.readable() != 0 && (assumeSame || known.uncompared() > 0);
+        boolean settles = skipped.readable() != 0 && (assumeSame || known.uncompared() > 0);
         Start start = settles ? skipped.settled() : known;
         Remarks remarks = format.remarks(this::remark).after(start.takenLines());
         try (Spool spool = new Spool(source)) {
@@ -202,7 +202,8 @@ public final class IngestCommand extends OneJobCommand {
     private void sendState(Tidetable client, NewEvents events, @Nullable NamedStream named) throws Overtaken {
         var sender = new EventSender(client, events, acceptLate, acceptLeap);
         if (named == null) sender.sendStateAlone();
-        else if (!isUnnamedInput() && named.note().isPresent()) sender.sendStateTo(named.note().get());
+        else if (!isUnnamedInput() && named.note().isPresent())
+            sender.sendStateTo(named.note().get());
     }
 
     private IOException cutShort(Exception cause, @Nullable String stream) {

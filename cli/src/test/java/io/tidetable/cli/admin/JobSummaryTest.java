@@ -31,5 +31,6 @@ class JobSummaryTest {
         assertThat(shown("apiKey", "hunter2") + shown("store", "https://ann:hunter2@example.org"))
                 .doesNotContain("hunter2");
         assertThat(shown("kafka.auth_events.topic", "logins")).contains("kafka.auth_events.topic=logins");
+        assertThat(shown("kafka.posts.field.author", "key")).contains("author=key");
     }
 }

@@ -143,7 +143,8 @@ final class Submission {
         return new Reply.Refused(
                 request.id(),
                 Refusal.FORBIDDEN,
-                "stream '" + request.stream() + "' belongs to another account, and only that account or an admin may add to it."
+                "stream '" + request.stream()
+                        + "' belongs to another account, and only that account or an admin may add to it."
                         + " Under another name, events that it has would count twice");
     }
 

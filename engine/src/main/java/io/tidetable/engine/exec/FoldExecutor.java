@@ -1,6 +1,5 @@
 package io.tidetable.engine.exec;
 
-import io.tidetable.wire.catalog.Deadlines;
 import io.tidetable.api.Changes;
 import io.tidetable.core.spi.engine.EncodedUpdates;
 import io.tidetable.core.spi.engine.EpochRun;
@@ -42,6 +41,7 @@ import io.tidetable.engine.tuple.Slots;
 import io.tidetable.engine.tuple.Sums;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdateReader;
+import io.tidetable.wire.catalog.Deadlines;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -458,7 +458,8 @@ final class FoldExecutor {
         else row.restore(record);
         if (feed != null) {
             if (beingRestored) feed.noteExpiry();
-            else if (imported || Deadlines.isChange(record.number(record.shape().slot(1)))) feed.written(row, Changes.Cause.UPDATE);
+            else if (imported || Deadlines.isChange(record.number(record.shape().slot(1))))
+                feed.written(row, Changes.Cause.UPDATE);
             else feed.loaded(row);
         }
         row.commit();

@@ -17,11 +17,14 @@ import io.tidetable.tools.backup.RestoreTarget;
 import io.tidetable.tools.cluster.LocalCluster;
 import io.tidetable.tools.input.Groups;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,14 +45,28 @@ class BackupCommandTest extends LedgerCluster {
         sendLargestLetterAndARow(cluster);
         run("update", "totals", "loaded", "--set", "sum=2").json();
         Path backup = folder.resolve("backup");
-        run("backup", backup).json();
-        assertThat(run("restore", backup).error()).contains("only into an empty cluster");
+        run("job", "deploy", "--param", "token=hunter2").json();
+        assertThat(run("backup", backup).err()).contains("leaves out the secret parameters [token]");
+        run("backup", folder.resolve("with-secrets"), "--with-secrets").json();
+        run("job", "deploy", "--drop-param", "token").json();
+        assertThat(filesWith("hunter2", backup)).isEmpty();
+        assertThat(filesWith("hunter2", folder.resolve("with-secrets"))).hasSize(1);
+        String secret = "--param=token=hunter2";
+        assertThat(run("restore", backup, secret).error()).contains("only into an empty cluster");
 
         try (var second = LocalCluster.start(
                 folder.resolve("second"),
                 LocalCluster.Options.DEFAULTS.withNodes(6).with("partitions", 23))) {
-            Run.on(second, "restore", backup).json();
-            Run.on(second, "restore", backup).json();
+            assertThat(Run.on(second, "restore", backup).error()).contains("--param token=VALUE");
+            assertThat(Run.on(second, "restore", backup, secret, "--param=refunds=1")
+                            .error())
+                    .contains("[refunds]");
+            Run.on(second, "restore", backup, "--config", file("id = n1\nparam = token=hunter2\n"))
+                    .json();
+            Run.on(second, "restore", backup, "--param=main:token=hunter2").json();
+            try (Tidetable client = second.connect()) {
+                assertThat(client.admin().job().job().parameters()).contains(new JobSpec.Parameter("token", "hunter2"));
+            }
             sendLargestLetterAndARow(second);
             assertThat(Run.on(second, "dead-letters", "list")
                             .json()
@@ -72,8 +89,17 @@ class BackupCommandTest extends LedgerCluster {
             assertThat(rows(second)).hasSizeGreaterThan(500).isEqualTo(rows(cluster));
 
             Run.on(second, "update", "totals", "kept-1", "--delete").json();
-            assertThat(Run.on(second, "restore", backup).error()).contains("'totals' has changed since");
+            assertThat(Run.on(second, "restore", backup, secret).error()).contains("'totals' has changed since");
         }
+    }
+
+    private static List<Path> filesWith(String text, Path place) throws IOException {
+        List<Path> found = new ArrayList<>();
+        try (var files = Files.walk(place)) {
+            for (Path file : files.filter(Files::isRegularFile).toList())
+                if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) found.add(file);
+        }
+        return found;
     }
 
     private static void sendLargestLetterAndARow(LocalCluster to) throws IOException {

@@ -1,17 +1,11 @@
 package io.tidetable.system.data;
 
-import io.tidetable.system.support.Backups;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
-import java.util.zip.GZIPInputStream;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.system.backup.Fixtures;
+import io.tidetable.system.support.Backups;
 import io.tidetable.system.support.LedgerJob;
 import io.tidetable.system.support.Run;
 import io.tidetable.tools.cluster.LocalCluster;
@@ -19,11 +13,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Neither an import nor a deploy leaves the job's tables wrong without being told to. */
 @Timeout(180)
@@ -81,11 +81,14 @@ class DerivedRowsTest {
                 .singleElement()
                 .hasToString("{\"key\":\"ann\",\"row\":{\"times\":1}}");
 
-        Run.on(cluster, "import", "notices", file("{\"key\": \"cat\", \"row\": {\"times\": 1}}")).json();
+        Run.on(cluster, "import", "notices", file("{\"key\": \"cat\", \"row\": {\"times\": 1}}"))
+                .json();
         Path cat = file("{\"key\": \"cat\", \"row\": {\"visits\": 1}}");
-        assertThat(Run.on(cluster, "import", "members", cat).error()).contains("'notices'", "--no-changes", "--changes");
+        assertThat(Run.on(cluster, "import", "members", cat).error())
+                .contains("'notices'", "--no-changes", "--changes");
         Run.on(cluster, "import", "members", cat, "--no-changes").json();
-        Run.on(cluster, "import", "members", file("{\"key\": \"dan\", \"row\": {}}"), "--changes").json();
+        Run.on(cluster, "import", "members", file("{\"key\": \"dan\", \"row\": {}}"), "--changes")
+                .json();
         assertThat(Fixtures.export(cluster, folder, "notices"))
                 .extracting(line -> line.at("/row/times").asInt())
                 .containsExactly(1, 1, 1);
@@ -138,7 +141,10 @@ class DerivedRowsTest {
 
     private static List<JsonNode> extracted(Path backup, String table) throws IOException {
         try (var lines = new GZIPInputStream(Files.newInputStream(Backups.extracted(backup, table)))) {
-            return JsonMapper.shared().readerFor(JsonNode.class).<JsonNode>readValues(lines).readAll();
+            return JsonMapper.shared()
+                    .readerFor(JsonNode.class)
+                    .<JsonNode>readValues(lines)
+                    .readAll();
         }
     }
 

@@ -225,7 +225,8 @@ class EditedFilesTest extends LedgerCluster {
     void soDoesAStreamThatHasNoEventYet(String how) throws IOException {
         String user = "never" + how;
         Path log = file((HEADER + user + ",100,caf\u00e9\n").getBytes(ISO_8859_1));
-        for (int run = 0; run < 2; run++) assertThat(applied(log, how, "--skip-bad-lines")).isZero();
+        for (int run = 0; run < 2; run++)
+            assertThat(applied(log, how, "--skip-bad-lines")).isZero();
         assertThat(applied(file(HEADER + user + ",100,caf\u00e9\n"))).isOne();
         assertThat(run("ingest", log, how, "--encoding", "latin1").error()).contains("skipped 1 bad lines");
         assertThat(applied(log, how, "--encoding", "latin1", "--assume-same")).isZero();
@@ -246,7 +247,8 @@ class EditedFilesTest extends LedgerCluster {
         Files.write(log, text.getBytes(ISO_8859_1));
         assertThat(run("ingest", log, how, "--encoding", "latin1").error()).contains("--apply-whole");
         for (int events : List.of(1, 0))
-            assertThat(applied(log, how, "--encoding", "latin1", "--apply-whole")).isEqualTo(events);
+            assertThat(applied(log, how, "--encoding", "latin1", "--apply-whole"))
+                    .isEqualTo(events);
         assertThat(sum(user)).isEqualTo(100);
     }
 
@@ -264,9 +266,11 @@ class EditedFilesTest extends LedgerCluster {
     @Test
     void linesAreNotSkippedWhereThatCannotBeRecorded() throws IOException {
         Path log = file(csv("long", 1, 1));
-        assertThat(run("ingest", log, "--stream", "n".repeat(243), "--skip-bad-lines").err())
+        assertThat(run("ingest", log, "--stream", "n".repeat(243), "--skip-bad-lines")
+                        .err())
                 .contains("up to 242 bytes");
-        assertThat(applied(log, "--stream", "n".repeat(242), "--skip-bad-lines")).isOne();
+        assertThat(applied(log, "--stream", "n".repeat(242), "--skip-bad-lines"))
+                .isOne();
     }
 
     @Test
@@ -274,10 +278,12 @@ class EditedFilesTest extends LedgerCluster {
         Path log = file("user,amount_cents\nopen,1\n");
         try (var writer = Files.newOutputStream(log, APPEND)) {
             writer.write("open,12".getBytes(UTF_8));
-            assertThat(run("ingest", log).json().get("held_back_from_line").asInt()).isEqualTo(3);
+            assertThat(run("ingest", log).json().get("held_back_from_line").asInt())
+                    .isEqualTo(3);
             assertThat(sum("open")).isOne();
             writer.write("34".getBytes(UTF_8));
-            assertThat(List.of(applied(log), applied(log, "--finished"), applied(log))).containsExactly(0, 1, 0);
+            assertThat(List.of(applied(log), applied(log, "--finished"), applied(log)))
+                    .containsExactly(0, 1, 0);
             writer.write("\nopen,2".getBytes(UTF_8));
         }
         assertThat(applied(log)).isOne();

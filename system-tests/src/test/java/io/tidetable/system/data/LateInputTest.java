@@ -1,9 +1,5 @@
 package io.tidetable.system.data;
 
-import java.util.stream.Stream;
-import java.nio.charset.StandardCharsets;
-import java.io.ByteArrayInputStream;
-import java.io.InputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,17 +16,21 @@ import io.tidetable.system.support.PlaysJob;
 import io.tidetable.system.support.Run;
 import io.tidetable.tools.cluster.LocalCluster;
 import io.tidetable.wire.Refusal;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -129,14 +129,15 @@ class LateInputTest {
 
     /** The leap refuses only the last of several batches. */
     private static void aSecondTryOnStandardInputGoesOnOnlyAsTold() {
-        String input = lines(LongStream.range(5 * DAY + 1, 5 * DAY + 300).toArray())
-                        .replace("}", " ".repeat(5000) + "}")
-                + lines(9 * DAY);
+        String input =
+                lines(LongStream.range(5 * DAY + 1, 5 * DAY + 300).toArray()).replace("}", " ".repeat(5000) + "}")
+                        + lines(9 * DAY);
         assertThat(pipe(input).error()).contains("end in a leap");
         String refusal = pipe(input, "--accept-leap", "--accept-late").error();
         assertThat(refusal).contains("has not finished", "Nothing was applied");
         String stream = refusal.replaceAll("(?s).*--stream (\\S+).*", "$1");
-        var rest = pipe(input, "--accept-leap", "--finished", "--stream", stream).json();
+        var rest =
+                pipe(input, "--accept-leap", "--finished", "--stream", stream).json();
         assertThat(rest.get("already_committed").asInt()).isPositive();
         assertThat(rest.get("events").asInt()).isEqualTo(300);
         assertThat(pipe(input).err()).as("a new input").doesNotContain("has not finished");
@@ -146,7 +147,10 @@ class LateInputTest {
         InputStream usual = System.in;
         System.setIn(new ByteArrayInputStream(input.getBytes(StandardCharsets.UTF_8)));
         try {
-            return Run.on(cluster, Stream.concat(Stream.of("ingest", "-", "--source=files"), Stream.of(flags)).toArray());
+            return Run.on(
+                    cluster,
+                    Stream.concat(Stream.of("ingest", "-", "--source=files"), Stream.of(flags))
+                            .toArray());
         } finally {
             System.setIn(usual);
         }

@@ -18,6 +18,7 @@ public final class LedgerJob implements Job {
     @Override
     public void define(JobBuilder job) {
         boolean refunds = job.intParameter("refunds", 0) == 1;
+        job.parameter("token", "");
         var payments = job.source("payments");
         var user = payments.key("user");
         var amount = payments.integer("amount_cents");

@@ -3,12 +3,14 @@ package io.tidetable.tools.backup;
 import io.tidetable.backup.ExpiredRows;
 import io.tidetable.backup.Renewal;
 import io.tidetable.backup.store.BackupStore;
+import io.tidetable.tools.settings.SecretParameters;
 import io.tidetable.tools.text.JsonObjects;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Restoring;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -19,6 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
  * What a backup folder holds. It is written last, so a folder without it is no backup.
  *
  * @param id names the streams of a restore, so that one can be run again
+ * @param secrets the names of the parameters that were left out, and that a restore must be given
  * @param sources the live ones, whose fields say how the records of dead letters are packed
  */
 public record BackupManifest(
@@ -28,6 +31,7 @@ public record BackupManifest(
         Clock clock,
         int jarCrc32c,
         List<JobSpec.Parameter> parameters,
+        List<String> secrets,
         List<Table> tables,
         List<Catalog.Source> sources,
         List<Offset> streams) {
@@ -35,9 +39,9 @@ public record BackupManifest(
      * Format 1 has neither rows' deadlines, idempotency keys nor a catalog. Format 2 lacks {@link BackupChecksums}, batch time, expiries
      * that were yet to be reported, and the bytes of strings that are not UTF-8. Format 3 does not mark the lines
      * of rows that had expired. Format 4 lacks the streams' states. Up to format 5, rows are JSON Lines and there are no {@link BackupParts}.
-     * Those of format 6 do not name their job.
+     * Those of format 6 do not name their job. Up to format 7, the parameters include the secret ones.
      */
-    public static final int FORMAT = 7;
+    public static final int FORMAT = 8;
 
     public static final String JAR = "job.jar";
 
@@ -71,6 +75,7 @@ public record BackupManifest(
             }
             if (format >= 3 || BackupChecksums.areIn(json)) BackupChecksums.verify(json.asObject(), dir);
             json.asObject().putIfAbsent("clock", MAPPER.valueToTree(Clock.UNKNOWN));
+            json.asObject().putIfAbsent("secrets", MAPPER.createArrayNode());
             return MAPPER.readerFor(BackupManifest.class)
                     .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
                     .readValue(json);
@@ -82,6 +87,23 @@ public record BackupManifest(
     public void write(BackupStore dir) throws IOException {
         var json = BackupChecksums.addTo(MAPPER.valueToTree(this), dir);
         dir.write(FILE, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(json));
+    }
+
+    BackupManifest withoutSecrets() {
+        List<JobSpec.Parameter> hidden =
+                parameters.stream().filter(SecretParameters::isSecret).toList();
+        return with(
+                parameters.stream().filter(each -> !hidden.contains(each)).toList(),
+                hidden.stream().map(JobSpec.Parameter::name).toList());
+    }
+
+    /** @param given a value for each of the {@link #secrets} */
+    public BackupManifest withSecrets(List<JobSpec.Parameter> given) {
+        return with(Stream.concat(parameters.stream(), given.stream()).toList(), List.of());
+    }
+
+    private BackupManifest with(List<JobSpec.Parameter> kept, List<String> leftOut) {
+        return new BackupManifest(format, id, epoch, clock, jarCrc32c, kept, leftOut, tables, sources, streams);
     }
 
     public JobSpec job(BackupStore dir) throws IOException {

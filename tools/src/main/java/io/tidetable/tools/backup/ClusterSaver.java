@@ -4,6 +4,7 @@ import io.tidetable.backup.TaskRunner;
 import io.tidetable.backup.store.BackupStore;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Tidetable;
+import io.tidetable.tools.text.Printable;
 import io.tidetable.wire.backup.BackupPart;
 import io.tidetable.wire.jobs.FeedPosition;
 import io.tidetable.wire.jobs.JobDirectory;
@@ -21,8 +22,12 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Adds a backup of some jobs to a place. */
-public record ClusterSaver(ClientOptions options, Crew crew) {
+/**
+ * Adds a backup of some jobs to a place.
+ *
+ * @param withSecrets whether the backup holds the jobs' secret parameters
+ */
+public record ClusterSaver(ClientOptions options, Crew crew, boolean withSecrets) {
     /**
      * @param named by the job's name
      * @param writtenBytes the size of the layers that this backup wrote
@@ -67,7 +72,7 @@ public record ClusterSaver(ClientOptions options, Crew crew) {
                     .save(last.values().stream()
                             .filter(old -> !full && old.cluster() == job.map().cluster())
                             .findFirst());
-            manifests.put(job.jobId().name(), saved.manifest());
+            manifests.put(job.jobId().name(), withSecrets ? saved.manifest() : withoutSecrets(job, saved.manifest()));
             saved.parts().all().forEach(parts::add);
         }
         feeds.values().removeIf(Optional::isEmpty);
@@ -111,6 +116,16 @@ public record ClusterSaver(ClientOptions options, Crew crew) {
                     .accept("old backups and the files that no backup needs have not been deleted: "
                             + TaskRunner.failure(e).message());
         }
+    }
+
+    private BackupManifest withoutSecrets(Tidetable job, BackupManifest whole) {
+        BackupManifest manifest = whole.withoutSecrets();
+        if (!manifest.secrets().isEmpty())
+            crew.remark()
+                    .accept(Printable.printable(
+                            "the backup leaves out the secret parameters " + manifest.secrets() + " of job '"
+                                    + job.jobId().name() + "'. Keep their values, since restore will ask for them"));
+        return manifest;
     }
 
     /** Otherwise a restore would get whichever jobs were saved last, and pruning would delete the backups of the others. */

@@ -111,6 +111,7 @@ public final class JobSaver {
                 clock,
                 BackupChecksums.of(spec.jar()),
                 spec.parameters(),
+                List.of(),
                 catalog.tables().stream()
                         .map(table -> new BackupManifest.Table(
                                 table.name(),

@@ -40,7 +40,9 @@ public record DerivedImports(Tidetable client, Catalog catalog) {
      * are limited to some tables is shown no duties.
      */
     private boolean mayDerive(String table, String base) {
-        if (table.equals(base) || Catalog.isBuiltIn(table) || catalog.feeds().filling(table).isPresent()) return false;
+        if (table.equals(base)
+                || Catalog.isBuiltIn(table)
+                || catalog.feeds().filling(table).isPresent()) return false;
         List<Duty> duties = catalog.duties();
         if (duties.isEmpty()) return catalog.isWatched(catalog.tableIndex(base));
         return duties.contains(new Duty(Duty.Kind.CHANGES, base))

@@ -131,7 +131,8 @@ public final class FileStreams {
         HeldFiles.Held held = new HeldFiles(client, events).find(firstEvents).orElse(null);
         if (applyWhole && held == null)
             throw new IOException("this file begins with the whole of the last file at its path, so it counts as that"
-                    + " file, grown, and --apply-whole would skip its first " + events.start().after().events()
+                    + " file, grown, and --apply-whole would skip its first "
+                    + events.start().after().events()
                     + " events. Nothing was applied. If it has grown, leave the flag out. If it is another file, and"
                     + " all its events are new, give --stream a new name.");
         if (applyWhole || held == null) return;

@@ -24,7 +24,8 @@ public record NamedStream(Reply.StreamOffset position, Optional<Reply.StreamOffs
 
     /** Whether the input is compared with something before it is checked, and so is read twice. */
     public boolean hasPast() {
-        return position.nextOffset() > 0 || note.filter(each -> each.nextOffset() > 0).isPresent();
+        return position.nextOffset() > 0
+                || note.filter(each -> each.nextOffset() > 0).isPresent();
     }
 
     public Start start(Tidetable client, Schema source, EventInput input, Resumption.Trust trust) throws IOException {

@@ -1,8 +1,8 @@
 package io.tidetable.tools.ingest;
 
-import io.tidetable.tools.ingest.stream.LinePlace;
-import io.tidetable.tools.ingest.stream.FileState;
 import io.tidetable.client.Schema;
+import io.tidetable.tools.ingest.stream.FileState;
+import io.tidetable.tools.ingest.stream.LinePlace;
 import io.tidetable.tools.input.Extent;
 import io.tidetable.tools.input.LineListener;
 import io.tidetable.tools.input.Spool;
@@ -66,7 +66,8 @@ public record SkippedLines(Start start, long readable) {
             }
         };
         try (Spool spool = new Spool(source)) {
-            input.upTo(new Extent(start.unrecordedBytes(), Extent.LastLine.WHOLE)).tryOut(spool, 0, reading);
+            input.upTo(new Extent(start.unrecordedBytes(), Extent.LastLine.WHOLE))
+                    .tryOut(spool, 0, reading);
         }
         if (reading.lastEvent > start.takenLines() && !reading.cutShort)
             throw new IOException(

@@ -1,6 +1,5 @@
 package io.tidetable.tools.input;
 
-import java.util.OptionalLong;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.ProducerOptions;
@@ -23,6 +22,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -64,8 +64,8 @@ public final class Spool implements AutoCloseable {
     private long records;
     private boolean makesChanges = true;
     private DeadlineRule rule = (_, _, _, _) -> true;
-    private Dating dating =
-            (deadline, bytes, from, to) -> OptionalLong.of(keeps(deadline, bytes, from, to) ? deadline : Deadlines.RENEWED);
+    private Dating dating = (deadline, bytes, from, to) ->
+            OptionalLong.of(keeps(deadline, bytes, from, to) ? deadline : Deadlines.RENEWED);
 
     public Spool(Schema source) throws IOException {
         this.source = source;

@@ -74,11 +74,13 @@ record Writers(Path file, BasicFileAttributes opened) {
 
     private boolean writesFile(Path descriptor, Path info) {
         try {
-            Object key = Files.readAttributes(descriptor, BasicFileAttributes.class).fileKey();
+            Object key =
+                    Files.readAttributes(descriptor, BasicFileAttributes.class).fileKey();
             return Objects.equals(key, opened.fileKey())
                     && Files.readAllLines(info).stream()
                             .filter(line -> line.startsWith(FLAGS))
-                            .mapToLong(line -> Long.parseLong(line.substring(FLAGS.length()).strip(), 8))
+                            .mapToLong(line -> Long.parseLong(
+                                    line.substring(FLAGS.length()).strip(), 8))
                             .anyMatch(flags -> (flags & ACCESS_MODE) != READ_ONLY);
         } catch (IOException closedMeanwhile) {
             return false;

@@ -108,6 +108,16 @@ public record Settings(Map<String, List<String>> values) {
         return Optional.ofNullable(values.get(name)).map(List::getLast);
     }
 
+    /** The job's parameters by name. A line without a value gives none. */
+    public Map<String, String> parameters() {
+        Map<String, String> parameters = new TreeMap<>();
+        for (String line : values.getOrDefault(PARAM, List.of())) {
+            String[] parts = line.split("=", 2);
+            if (parts.length == 2) parameters.put(parts[0], parts[1]);
+        }
+        return parameters;
+    }
+
     /** Sets a value, or adds one more {@code param}. */
     public Settings with(String name, Object value) {
         return over(new Settings(Map.of(name, List.of(value.toString()))), this);

@@ -306,7 +306,11 @@ class EventFileTest {
         List<String> events = new ArrayList<>();
         try (Spool spool = new Spool(source)) {
             String path = Files.write(folder.resolve("input"), content).toString();
-            new EventInput(file, "input", path, Extent.whole(growing ? Extent.LastLine.HALF_WRITTEN : Extent.LastLine.WHOLE))
+            new EventInput(
+                            file,
+                            "input",
+                            path,
+                            Extent.whole(growing ? Extent.LastLine.HALF_WRITTEN : Extent.LastLine.WHOLE))
                     .read(spool, file.remarks(said::add), LineListener.NONE);
             spool.forEach(
                     spool.records(),

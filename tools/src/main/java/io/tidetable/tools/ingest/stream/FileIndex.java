@@ -84,7 +84,8 @@ public record FileIndex(Tidetable client, Schema source, String name, long chang
     public FileIndex remove(String stream) {
         FileIndex index = this;
         while (index.streams.contains(stream)) {
-            List<String> others = index.streams.stream().filter(each -> !each.equals(stream)).toList();
+            List<String> others =
+                    index.streams.stream().filter(each -> !each.equals(stream)).toList();
             index = index.tryToSet(new StreamState(CODEC.encode(new State(others))));
         }
         return index;

@@ -95,6 +95,7 @@ class BackupDamageTest {
                 new BackupManifest.Clock(8, 9),
                 0,
                 List.of(new JobSpec.Parameter("limit", "10")),
+                List.of(),
                 List.of(new BackupManifest.Table("users", 1)),
                 List.of(),
                 List.of(new BackupManifest.Offset("events", "feed", offset)));
