@@ -17,6 +17,7 @@ tests:
       - {series: 'tidetable_node_memory_pressure_ratio{job="tidetable",instance="a"}', values: 0.8x20}
       - {series: 'tidetable_node_damage_total{job="tidetable",instance="a",kind="lineage"}', values: 0x20}
       - {series: 'tidetable_dead_letters_total{job="tidetable",instance="a"}', values: 7x20}
+      - {series: 'tidetable_watermark_held_seconds{job="tidetable",instance="a",source="plays"}', values: 45x20}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 15m, exp_samples: []}
 
@@ -36,6 +37,7 @@ tests:
       - {series: 'tidetable_node_damage_total{job="tidetable",instance="a",kind="lineage"}', values: 0x5 1x14}
       - {series: 'tidetable_dead_letters_total{job="tidetable",instance="a"}', values: 0+1x20}
       - {series: 'tidetable_stage_failing{job="tidetable",instance="a",stage="count"}', values: 1x20}
+      - {series: 'tidetable_watermark_held_seconds{job="tidetable",instance="a",source="plays"}', values: 0+60x20}
       - {series: 'tidetable_gateway_errors_total{job="tidetable",instance="a",error="busy"}', values: 0+120x20}
       - {series: 'tidetable_gateway_request_duration_seconds_bucket{job="tidetable",operation="read",le="0.01"}', values: 0+90x20}
       - {series: 'tidetable_gateway_request_duration_seconds_bucket{job="tidetable",operation="read",le="0.1"}', values: 0+100x20}
@@ -57,6 +59,7 @@ tests:
           - {labels: '{alertname="TidetableDamagedFiles"}', value: 1}
           - {labels: '{alertname="TidetableDeadLetters"}', value: 1}
           - {labels: '{alertname="TidetableFailingStage"}', value: 1}
+          - {labels: '{alertname="TidetableWatermarkHeld"}', value: 1}
           - {labels: '{alertname="TidetableSlowReads"}', value: 1}
           - {labels: '{alertname="TidetableFailingRequests"}', value: 1}
 

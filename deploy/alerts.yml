@@ -112,6 +112,14 @@ groups:
           summary: "Every record of stage {{ $labels.stage }} of job {{ $labels.job_name }} fails."
           description: The dead letters give the cause. Mend the job or its input, and then send the letters again.
 
+      - alert: TidetableWatermarkHeld
+        expr: max by (job, job_name, source) (tidetable_watermark_held_seconds) >= 60
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The watermark of source {{ $labels.source }} of job {{ $labels.job_name }} holds other senders' records back."
+          description: "Tables in event time stand still or lag. `tidetable status` names the quiet source, or the partition with a wrong clock."
+
       - alert: TidetableSlowReads
         expr: >-
           histogram_quantile(0.99, sum by (job, le) (rate(tidetable_gateway_request_duration_seconds_bucket{operation="read"}[5m]))) > 0.01

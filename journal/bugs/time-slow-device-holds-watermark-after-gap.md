@@ -15,3 +15,5 @@ Found by a model testing the fixes of 0.8.0. A part of it is open.
 **Cost:** the watermark needs about 40 seconds to get past the slow sender. Wrong dates that are most of a partition's records for 30 seconds are believed, although the partition keeps returning from them.
 
 **Test:** `PartitionJumpsTest.aSlowClockWithinAGapDoesNotHoldTheWatermark`, which failed before the fix. `expectedToFailNorDoesOneThatGivesHalfOfThePartitionsRecords` shows what is left.
+
+**Later.** The watermark still waits, which is the safe choice. But once a partition has kept jumping and returning for a minute, `status` is unhealthy and names the partition. See `EventTimeDelaysTest.soDoesASlowSenderThatHoldsAKafkaPartitionBack`.

@@ -35,6 +35,12 @@ public interface KeyedFlow {
      */
     KeyedFlow inEventTime(EventTime clock, IntegerField time);
 
+    /**
+     * Lets a look-up in event time read a table that is a copy, or that a stage writes in the order of arrival. The record then sees the row as it is when the
+     * watermark reaches the record, with any writes from after the record's time. Without this, a deploy refuses such a look-up.
+     */
+    KeyedFlow allowingLaterWrites();
+
     /** Folds each record into its key's row. */
     Flow fold(String stage, Table table, Fold fold);
 

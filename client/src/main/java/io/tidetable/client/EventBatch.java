@@ -42,6 +42,7 @@ public final class EventBatch {
     private final int[] required;
     private final int mostEventBytes;
     private int count;
+    private long stampMillis = KafkaEntry.NO_STAMP;
     private int mostSourceFields;
     private int catalogVersion;
 
@@ -254,6 +255,11 @@ public final class EventBatch {
         return true;
     }
 
+    /** For Tidetable's own reader of Kafka: the timestamp of the entries that follow, or {@link KafkaEntry#NO_STAMP}. */
+    public void setStamp(long timestampMillis) {
+        stampMillis = timestampMillis;
+    }
+
     /** Adds an event that is already packed. One that the job cannot decode becomes a dead letter. */
     public void addPacked(byte[] bytes, int from, int length) {
         beginRecord(length);
@@ -319,7 +325,9 @@ public final class EventBatch {
     private void beginRecord(int length) {
         if (length > mostEventBytes)
             throw RefusedException.invalid("an event takes at most " + mostEventBytes + " bytes, not " + length);
-        events.varint(length);
+        boolean stamped = stampMillis != KafkaEntry.NO_STAMP && length + KafkaEntry.STAMP_BYTES <= mostEventBytes;
+        events.varint(stamped ? length + KafkaEntry.STAMP_BYTES : length);
+        if (stamped) events.raw(KafkaEntry.stamp(stampMillis), 0, KafkaEntry.STAMP_BYTES);
         count++;
     }
 

@@ -10,6 +10,7 @@ import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
 import io.tidetable.core.spi.engine.EpochRun;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Packed;
 import io.tidetable.wire.batch.BatchKind;
 import io.tidetable.wire.batch.KafkaEntry;
 import java.time.Duration;
@@ -446,13 +447,57 @@ class PartitionJumpsTest {
         assertThat(watermarkAfter(0)).isEqualTo(NOON + 2999 * MINUTE - LATENESS);
     }
 
-    /** The right record is just like a straggler after a real gap. */
+    /** Part of the definition of lateness. Without timestamps, the right record is just like a straggler after a real gap. */
     @Test
-    void expectedToFailAPartitionReturnsFromWrongDatesThatAreMostOfItsLastRead() {
+    void datesThatAreMostOfAPartitionsLastReadAreItsTime() {
         read("only", NOON, NOON + MINUTE).commit();
         read("only", NOON + 6 * HOUR, NOON + 6 * HOUR, NOON + 2 * MINUTE).commit();
-        long watermark = watermarkAfter(30);
-        assertThatThrownBy(() -> assertThat(watermark).isLessThan(NOON + HOUR)).isInstanceOf(AssertionError.class);
+        assertThat(watermarkAfter(30)).isEqualTo(NOON + 6 * HOUR - LATENESS);
+    }
+
+    @Test
+    void unlessTheyLieAfterTheirRecordsTimestamps() {
+        readStamped(NOON + MINUTE, NOON, NOON + MINUTE).commit();
+        readStamped(NOON + 3 * MINUTE, NOON + 6 * HOUR, NOON + 6 * HOUR, NOON + 2 * MINUTE)
+                .commit();
+        assertThat(watermarkAfter(30)).isEqualTo(NOON + 2 * MINUTE - LATENESS);
+    }
+
+    @Test
+    void aPartitionThatStaysInAWrongZoneGoesByItsTimestamps() {
+        readStamped(NOON, NOON).commit();
+        for (int minute = 1; minute <= 10; minute++) {
+            readStamped(NOON + minute * MINUTE, NOON + minute * MINUTE + 6 * HOUR);
+            assertThat(watermarkAfter(20)).isEqualTo(NOON + minute * MINUTE - LATENESS);
+        }
+        readStamped(NOON + 11 * MINUTE, NOON + 11 * MINUTE).commit();
+        assertThat(rig.scan("dead_letters", rig.committed)).isEmpty();
+    }
+
+    @Test
+    void anArraysEventsShareItsTimestamp() {
+        readStamped(NOON, NOON).commit();
+        byte[] array = KafkaEntry.BUNDLE.of(
+                Packing.batch(List.of(Packing.pack("a", NOON + MINUTE), Packing.pack("a", NOON + 6 * HOUR))));
+        rig.sendBatch(
+                "events",
+                "only",
+                BatchKind.KAFKA_RECORDS,
+                Packed.sized(Packed.concat(KafkaEntry.stamp(NOON + 2 * MINUTE), array)));
+        assertThat(watermarkAfter(30)).isEqualTo(NOON + MINUTE - LATENESS);
+    }
+
+    @Test
+    void aTimestampNeverMovesTheWatermarkPastTheEvents() {
+        readStamped(PRESENT, NOON, NOON + MINUTE);
+        assertThat(watermarkAfter(30)).isEqualTo(NOON + MINUTE - LATENESS);
+    }
+
+    private Rig readStamped(long timestamp, long... times) {
+        List<byte[]> records = LongStream.of(times)
+                .mapToObj(at -> Packed.concat(KafkaEntry.stamp(timestamp), KafkaEntry.EVENT.of(Packing.pack("a", at))))
+                .toList();
+        return rig.sendBatch("events", "only", BatchKind.KAFKA_RECORDS, Packing.batch(records));
     }
 
     private EpochRun.StreamHash hashOf(String partition) {

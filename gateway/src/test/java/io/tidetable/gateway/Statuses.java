@@ -56,7 +56,8 @@ public final class Statuses {
                                 new TopicProgress(
                                         "events", "clicks", 750, 0, TopicProgress.Backfill.of(2, 250, 750, 50)),
                                 new TopicProgress("events", hotKey, 3, 40, TopicProgress.Backfill.NONE)),
-                        new JobView.Reads(1200, 250, 2500)),
+                        new JobView.Reads(1200, 250, 2500),
+                        List.of(new JobView.Watermark("events", 1_750_000_000_000L, 0))),
                 Release.CURRENT,
                 List.of(),
                 0,

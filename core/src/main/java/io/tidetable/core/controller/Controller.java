@@ -242,6 +242,7 @@ final class Controller {
                 Status status = statusReporter.status(
                         coordinator.waitingFor(),
                         planner.awaited(),
+                        coordinator.watermarks(),
                         Stream.of(
                                         coordinator.problems(),
                                         missing.problem().stream().toList(),

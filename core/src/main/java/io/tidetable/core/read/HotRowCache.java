@@ -40,11 +40,18 @@ public final class HotRowCache {
                             ? new Reply.Row(
                                     read.id(),
                                     row.epoch(),
-                                    stale,
+                                    stale || isUnfinished(row),
                                     row.catalogVersion(),
                                     row.found(),
                                     seen.project(read, row.row()))
                             : unlent(read.id()));
+        }
+
+        /** Only the owner knows that of an epoch which has yet to commit here. */
+        private boolean isUnfinished(Reply.Row row) {
+            return seen.find(row.epoch())
+                    .map(epoch -> epoch.isUnfinished(read.table()))
+                    .orElse(row.stale());
         }
 
         /** The owner may be a deploy ahead, with fields that this node cannot tell apart yet. */

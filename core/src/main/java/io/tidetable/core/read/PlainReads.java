@@ -56,6 +56,8 @@ public final class PlainReads {
             int table = asked.table(read);
             // Table 0 has the dead letters, which are not placed by their hash.
             if (table <= 0 || table >= tables || asked.cluster(read) != seen.cluster()) continue;
+            // The batch has one stale mark for all its tables.
+            if (seen.newest().isUnfinished(table)) continue;
             if (seen.replaced(table) || (asked.own(read) && !holdsReadLease)) continue;
             if (asked.exact(read) ? asked.epoch(read) != newest : asked.epoch(read) > newest) continue;
             batch.hashKey(read);

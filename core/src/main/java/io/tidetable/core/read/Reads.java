@@ -259,7 +259,7 @@ public final class Reads {
             caller.reply(new Reply.Row(
                     request.id(),
                     epoch.epoch(),
-                    stale(seen, epoch),
+                    stale(seen, epoch) || epoch.isUnfinished(request.table()),
                     seen.catalog().version(),
                     row != null,
                     row == null ? NO_ROW : seen.project(request, row)));

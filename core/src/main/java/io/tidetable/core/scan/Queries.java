@@ -147,7 +147,7 @@ public final class Queries {
                                         by.order().field()),
                         pin.epoch.epoch());
         };
-        new Run(query.id(), pin, search, caller).begin(query.limit() != Request.Query.UNLIMITED);
+        new Run(query.id(), query.rows().table(), pin, search, caller).begin(query.limit() != Request.Query.UNLIMITED);
     }
 
     private static boolean isRanked(Catalog catalog, int number, int field) {
@@ -189,12 +189,12 @@ public final class Queries {
         private final boolean stale;
         private boolean counted;
 
-        Run(long id, PinnedEpoch pin, Search search, Caller caller) {
+        Run(long id, int table, PinnedEpoch pin, Search search, Caller caller) {
             this.id = id;
             this.pin = pin;
             this.search = search;
             this.caller = caller;
-            stale = reads.staleByItself(pin.epoch.epoch());
+            stale = reads.staleByItself(pin.epoch.epoch()) || pin.epoch.isUnfinished(table);
         }
 
         void begin(boolean atOnce) {

@@ -10,6 +10,7 @@ import io.tidetable.engine.plan.TimeReport;
 import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.batch.BatchKind;
+import io.tidetable.wire.batch.KafkaEntry;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +31,8 @@ import java.util.stream.LongStream;
  * <p>Only the epoch's batch time says what the future is, and a read task does not know it. So it reports a time that is past if
  * any is, and offers newer ones, which the clock takes if they turn out to be past too. The last epoch's batch time and this
  * machine's calendar only help to choose those. If they are wrong, the clock may wait for the next events, but never runs ahead.
+ *
+ * <p>For a Kafka record, the future begins at the record's own timestamp, however late the record is read.
  */
 public final class StreamProgress {
     public static final byte[] CLOCK_KEY = SourceWatermark.KEY.getBytes(StandardCharsets.UTF_8);
@@ -55,6 +58,12 @@ public final class StreamProgress {
     /** How many of the times belong to batches that have ended. */
     private int ended;
 
+    /** The timestamp of the Kafka record that is being read. */
+    private long present = KafkaEntry.NO_STAMP;
+
+    /** For each of the times that lies after its record's timestamp: its place, and that timestamp. */
+    private final Longs future = new Longs();
+
     public StreamProgress(Plan plan, LongSupplier lastTimeMillis) {
         this.plan = plan;
         this.lastTimeMillis = lastTimeMillis;
@@ -72,8 +81,14 @@ public final class StreamProgress {
         return Optional.empty();
     }
 
+    /** Call before the events of each Kafka record. */
+    public void setPresent(long timestampMillis) {
+        present = timestampMillis;
+    }
+
     void saw(int clock, long time) {
         this.clock = clock;
+        if (time > present) future.addPair(times.size(), Math.max(0, present));
         times.add(Math.max(0, time));
     }
 
@@ -83,6 +98,7 @@ public final class StreamProgress {
 
     void keepFirst(int count) {
         times.truncate(count);
+        while (!future.isEmpty() && future.get(future.size() - 2) >= count) future.truncate(future.size() - 2);
     }
 
     /** The times that have been seen since the last batch ended. */
@@ -94,7 +110,9 @@ public final class StreamProgress {
 
     /** At the end of a read task. */
     public void report(Program.Input input, Shuffle shuffle) {
+        present = KafkaEntry.NO_STAMP;
         if (clock == NO_CLOCK) return;
+        if (!future.isEmpty()) dropFuture();
         Timing.Clock own = clocks.get(clock);
         Plan.Stage stage = plan.stages().get(own.stageOf(SourceWatermark.Report.PROGRESS));
         // Kafka's backlog is always known, and resent dead letters are no stream that goes on.
@@ -114,6 +132,23 @@ public final class StreamProgress {
         ended = 0;
         times.trim();
         times.truncate(0);
+    }
+
+    /** Leaves out the times that lie after their records' timestamps. If all do, the timestamps stand in for them. */
+    private void dropFuture() {
+        boolean all = future.size() == 2 * times.size();
+        int kept = 0;
+        for (int place = 0, next = 0; place < times.size(); place++) {
+            if (next == future.size() || future.get(next) != place) {
+                times.set(kept++, times.get(place));
+            } else {
+                if (all) times.set(kept++, future.get(next + 1));
+                next += 2;
+            }
+        }
+        times.truncate(kept);
+        future.trim();
+        future.truncate(0);
     }
 
     private void reportWhole(LongConsumer first, LongConsumer progress, long latenessMillis, long jumpMillis) {

@@ -113,6 +113,13 @@ final class ContestedJumps {
         return winners;
     }
 
+    /** The time of each partition's jump, by the hash of the partition's name. */
+    Map<Long, Long> times() {
+        Map<Long, Long> times = new LinkedHashMap<>();
+        votes.forEach((stream, vote) -> times.put(stream, vote.jump.time()));
+        return times;
+    }
+
     void keepOnly(Set<Long> streams) {
         votes.keySet().retainAll(streams);
     }

@@ -125,7 +125,15 @@ class DeclaredFlow implements Flow {
 
         @Override
         public KeyedFlow inEventTime(EventTime clock, IntegerField time) {
-            return new Keyed(key, merge, new DeclaredSequence.Order(clock, time));
+            return new Keyed(key, merge, new DeclaredSequence.Order(clock, time, false));
+        }
+
+        @Override
+        public KeyedFlow allowingLaterWrites() {
+            if (order == null)
+                throw new IllegalArgumentException("keyBy '" + key.name() + "' after " + origin
+                        + " must call inEventTime before allowingLaterWrites");
+            return new Keyed(key, merge, new DeclaredSequence.Order(order.clock(), order.time(), true));
         }
 
         @Override
@@ -182,7 +190,7 @@ class DeclaredFlow implements Flow {
                                 false,
                                 inTurn -> inTurn.lookUp(stage, table, emits, lookUp))
                         .output;
-            return schema.job.mustLeadOn(addStage(checked(stage), table, emits, lookUp::apply));
+            return schema.job.mustLeadOn(addStage(checked(stage), table, emits, new LookUpFold(lookUp)));
         }
     }
 }

@@ -34,6 +34,7 @@ public final class DeclaredOrder {
     public static Catalog deploy(Definition job, @Nullable Catalog previous) {
         var before = new DeclaredOrder(previous);
         before.arrangeFields(job);
+        LaterWrites.check(job, previous);
         // Those of fields that the job has dropped stay, for a rollback.
         Stream<String> fields = Stream.concat(
                 before.places.keySet().stream().filter(entry -> entry.startsWith(FIELD)), fieldEntries(job));
@@ -76,6 +77,12 @@ public final class DeclaredOrder {
                 .sorted(Comparator.comparingInt(stage -> place(entries.get(stage))))
                 .map(job.stages::get)
                 .toList();
+    }
+
+    /** Whether the job had a stage of that name on that table. It may have, if its order is unknown. */
+    boolean mayHave(DeclaredStage stage) {
+        String start = "stage '" + stage.name() + "' on " + stage.table() + " ";
+        return places.isEmpty() || places.keySet().stream().anyMatch(entry -> entry.startsWith(start));
     }
 
     private int place(String entry) {

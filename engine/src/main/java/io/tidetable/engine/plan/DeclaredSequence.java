@@ -27,6 +27,8 @@ final class DeclaredSequence {
     /** False for a look-up. */
     final boolean folds;
 
+    final boolean allowsLaterWrites;
+
     final DeclaredSchema input;
     final DeclaredTable table;
     final EventTimeBuffer held;
@@ -40,7 +42,7 @@ final class DeclaredSequence {
     private final List<Catalog.Field> placing;
 
     /** What {@link KeyedFlow#inEventTime} was given. */
-    record Order(EventTime clock, IntegerField time) {}
+    record Order(EventTime clock, IntegerField time, boolean allowsLaterWrites) {}
 
     /** @param own declares the job's own stage, a fold or a look-up, on the records whose turn has come */
     DeclaredSequence(
@@ -54,6 +56,7 @@ final class DeclaredSequence {
         Definition job = from.schema.job;
         this.name = name;
         this.folds = folds;
+        allowsLaterWrites = order.allowsLaterWrites;
         input = from.schema;
         clock = job.timing.clocks.indexOf(order.clock);
         table = job.own(into, DeclaredTable.class);

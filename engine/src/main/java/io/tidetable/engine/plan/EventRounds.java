@@ -66,7 +66,7 @@ record EventRounds(int version, Map<String, Integer> byStage) {
     }
 
     /** A look-up of version 1 has no table of waiting records. It shows by its source, which is older than the first shared rounds. */
-    private static boolean isKnown(DeclaredSequence stage, Catalog previous) {
+    static boolean isKnown(DeclaredSequence stage, Catalog previous) {
         int source = previous.sourceIndex(Catalog.RETRY_PREFIX + stage.name);
         return previous.tableIndex(stage.held.table.name) >= 0
                 || (source >= 0

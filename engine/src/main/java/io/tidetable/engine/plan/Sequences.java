@@ -64,13 +64,26 @@ final class Sequences {
                     .boxed()
                     .toList();
             var sequence = new Timing.Sequence(
-                    planned.size(), place.round, place.table, waiting, timersOf(place), feeders, upstreamClocks);
+                    planned.size(),
+                    place.round,
+                    place.table,
+                    waiting,
+                    timersOf(place),
+                    feeders,
+                    upstreamClocks,
+                    List.of());
             planned.add(sequence);
             reached.add(reachedFrom(sequence));
             // What a feeder owes this sequence, it also owes those that this one feeds.
             for (int feeder : feeders) reached.get(feeder).or(reached.getLast());
         });
-        return planned;
+        return planned.stream()
+                .map(sequence -> sequence.reaching(reached.get(sequence.number()).stream()
+                        .filter(id -> !(stages.get(id).fold() instanceof LookUpFold))
+                        .mapToObj(id -> stages.get(id).table())
+                        .distinct()
+                        .toList()))
+                .toList();
     }
 
     private List<Timing.Timer> timersOf(Place place) {

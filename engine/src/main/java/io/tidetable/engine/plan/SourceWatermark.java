@@ -198,6 +198,11 @@ public final class SourceWatermark implements EventTime {
         return read(row).leading.leftBehind(row.get(time), latenessMillis);
     }
 
+    /** As {@link ContestedJumps#times}. */
+    public Map<Long, Long> contestedIn(RowView row) {
+        return read(row).contested.times();
+    }
+
     KeyedFlow.Fold foldOf(Report kind) {
         return (report, row, context) -> {
             makeRoom(row);

@@ -96,6 +96,7 @@ public record Timing(
      * @param number its place among the job's, which is the same on every node
      * @param feeders the numbers of the earlier sequences whose records and timers can lead to a record for this one
      * @param upstreamClocks the clocks of the feeders, and of the sources whose events can lead to a record for this one
+     * @param reachedTables the tables that its records and timers can write, also by way of later sequences
      */
     public record Sequence(
             int number,
@@ -104,7 +105,12 @@ public record Timing(
             List<Waiting> stages,
             List<Timer> timers,
             List<Integer> feeders,
-            List<Integer> upstreamClocks) {
+            List<Integer> upstreamClocks,
+            List<Integer> reachedTables) {
+        Sequence reaching(List<Integer> tables) {
+            return new Sequence(number, round, table, stages, timers, feeders, upstreamClocks, tables);
+        }
+
         /** The numbers of all clocks that it waits for. */
         public IntStream clocks() {
             return IntStream.concat(

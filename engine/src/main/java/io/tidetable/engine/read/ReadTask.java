@@ -100,6 +100,7 @@ public final class ReadTask {
             int from = in.skip(in.length());
             try {
                 if (input.kind() == BatchKind.KAFKA_RECORDS) {
+                    from = KafkaEntry.afterStamp(batch, from, in.position());
                     if (KafkaEntry.at(batch, from, in.position()) != KafkaEntry.EVENT) continue;
                     from += KafkaEntry.HEADER_BYTES;
                 }
@@ -243,6 +244,10 @@ public final class ReadTask {
                 from = in.skip(length);
                 end = from + length;
                 if (event == null || steps == null) throw new MalformedException("the job does not read this source");
+                if (kind == BatchKind.KAFKA_RECORDS) {
+                    shuffle.progress.setPresent(KafkaEntry.stampAt(batch, from, end));
+                    from = KafkaEntry.afterStamp(batch, from, end);
+                }
                 int eventFrom = from;
                 if (kind != BatchKind.EVENTS) {
                     if (routeOther(input, offset, batch, from, end, limit)) continue;
@@ -266,6 +271,8 @@ public final class ReadTask {
         if (input.kind() == BatchKind.KAFKA_RECORDS) {
             KafkaEntry entry = KafkaEntry.at(batch, from, end);
             if (entry == KafkaEntry.EVENT) return false;
+            if (entry == KafkaEntry.STAMPED)
+                throw new MalformedException("a Kafka record's entry has a broken timestamp");
             int content = from + KafkaEntry.HEADER_BYTES;
             if (entry == KafkaEntry.REJECTED) post(input, offset, Rejected.unpack(batch, content, end));
             else
@@ -349,8 +356,9 @@ public final class ReadTask {
         String source = input.kind() == BatchKind.RESENT_LETTERS ? "" : sourceName(input.source());
         int content = from;
         if (input.kind() == BatchKind.KAFKA_RECORDS && from < end) {
-            if (batch[from] == KafkaEntry.BUNDLE.header()) stage = Resent.READING_BUNDLE;
-            else if (batch[from] != KafkaEntry.EVENT.header()) source = "";
+            content = KafkaEntry.afterStamp(batch, from, end);
+            if (batch[content] == KafkaEntry.BUNDLE.header()) stage = Resent.READING_BUNDLE;
+            else if (batch[content] != KafkaEntry.EVENT.header()) source = "";
             content += KafkaEntry.HEADER_BYTES;
         }
         String cause = "offset " + offset + " of stream '" + input.stream() + "': " + why;

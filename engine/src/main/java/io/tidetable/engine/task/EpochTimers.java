@@ -50,6 +50,8 @@ public final class EpochTimers {
     /** The sources whose watermark waits for a silent stream, because another stream's dates may be wrong. */
     public final Set<String> doubtJump = new ConcurrentSkipListSet<>();
 
+    public volatile List<EpochRun.ContestedJump> contested = List.of();
+
     public volatile boolean keyCrowded;
 
     private volatile boolean keepsDeadLetters;
@@ -64,6 +66,7 @@ public final class EpochTimers {
     private final Set<String> stranded = new ConcurrentSkipListSet<>();
     private final int[] heldTables;
     private final Set<Integer> heldTablesWithRows = new ConcurrentSkipListSet<>();
+    private final Set<Integer> unfinishedSequences = new ConcurrentSkipListSet<>();
     private final AtomicLong spareSteps;
     private final LongAccumulator overdueMillis = new LongAccumulator(Math::max, 0);
 
@@ -99,6 +102,18 @@ public final class EpochTimers {
         overdueMillis.accumulate(millis);
     }
 
+    /** A task has left some of the sequence's due work to the next epoch. */
+    public void leftUnfinished(Timing.Sequence sequence) {
+        unfinishedSequences.add(sequence.number());
+    }
+
+    private List<Integer> unfinishedTables() {
+        return unfinishedSequences.stream()
+                .flatMap(number -> plan.timing().sequences().get(number).reachedTables().stream())
+                .distinct()
+                .toList();
+    }
+
     /** After the last round. */
     public EpochRun.Timers report(long timeMillis) {
         List<String> notes = new ArrayList<>(0);
@@ -132,6 +147,8 @@ public final class EpochTimers {
                 new EpochRun.Waiting(waitingBytes.sum(), keyCrowded, ahead, slowest),
                 clocks,
                 keepsDeadLetters,
-                List.copyOf(heldTablesWithRows));
+                List.copyOf(heldTablesWithRows),
+                new EpochRun.Delays(
+                        unfinishedTables(), watermarks.blocked(plan.timing().clocks()), contested));
     }
 }

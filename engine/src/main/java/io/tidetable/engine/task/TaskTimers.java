@@ -72,15 +72,18 @@ public final class TaskTimers {
         return true;
     }
 
-    /** Adds the rows that are due by then, earliest first, as far as the budget goes. Each must fire or be {@link #putBack}. */
-    public void takeDue(Timing.Timer timer, long time, List<Firing> due) {
+    /** Adds the rows that are due by then, earliest first, as far as the budget goes. Each must fire or be {@link #putBack}.
+     * Returns false if the budget ran out. */
+    public boolean takeDue(Timing.Timer timer, long time, List<Firing> due) {
         TimerQueue queue = queue(timer);
-        if (!queue.hasDue(time)) return;
+        if (!queue.hasDue(time)) return true;
         renew(queue.latelyAdded());
         queue.warmDue(time);
         TimerQueue.Due keep = (key, length, set) -> due.add(new Firing(timer, Memory.read(key, length), set));
         while (queue.hasDue(time) && step()) queue.takeFirst(timeMillis, unfired.apply(timer.table()), keep);
-        if (queue.hasDue(time)) epoch.leftOver(time - Math.max(0, queue.earliest()));
+        if (!queue.hasDue(time)) return true;
+        epoch.leftOver(time - Math.max(0, queue.earliest()));
+        return false;
     }
 
     /**

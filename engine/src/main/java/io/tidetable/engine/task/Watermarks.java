@@ -1,5 +1,7 @@
 package io.tidetable.engine.task;
 
+import io.tidetable.core.spi.engine.EpochRun;
+import io.tidetable.engine.plan.SourceWatermark;
 import io.tidetable.engine.plan.Timing;
 import io.tidetable.engine.shuffle.Inbox;
 import io.tidetable.engine.shuffle.Outbox;
@@ -8,8 +10,10 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -100,6 +104,29 @@ public final class Watermarks {
                         .filter(sequence -> clocksOf(sequence).anyMatch(each -> each == clock))
                         .flatMapToInt(Watermarks::clocksOf)
                         .anyMatch(other -> now[other] > 0);
+    }
+
+    /** After the last round: the work on this node that only another source's slower watermark holds back. */
+    List<EpochRun.Blocked> blocked(List<Timing.Clock> clocks) {
+        List<EpochRun.Blocked> blocked = new ArrayList<>(0);
+        IntToLongFunction reached =
+                clock -> now[clock] + clocks.get(clock).row().latenessMillis();
+        for (Timing.Sequence sequence : sequences) {
+            int slowest = sequence.clocks()
+                    .boxed()
+                    .min(Comparator.comparingLong(clock -> now[clock]))
+                    .orElseThrow();
+            sequence.clocks()
+                    .filter(clock -> now[clock] > now[slowest] && now[clock] >= owedNow.get(sequence.number()))
+                    .filter(clock -> now[slowest] <= 0
+                            || reached.applyAsLong(clock) - reached.applyAsLong(slowest) > SourceWatermark.AHEAD_MILLIS)
+                    .findFirst()
+                    .ifPresent(ahead -> blocked.add(new EpochRun.Blocked(
+                            sequence.table(),
+                            clocks.get(slowest).inlet(),
+                            clocks.get(ahead).inlet())));
+        }
+        return blocked;
     }
 
     private static IntStream clocksOf(Timing.Sequence sequence) {

@@ -85,7 +85,8 @@ final class Sequencer {
         long now = timers.epoch.watermarks.reached(sequence);
         List<Timing.Timer> all = sequence.allTimers();
         List<Firing> due = new ArrayList<>();
-        for (Timing.Timer timer : all) timers.takeDue(timer, now, due);
+        boolean tookAll = true;
+        for (Timing.Timer timer : all) tookAll &= timers.takeDue(timer, now, due);
         // Each record that the task has held is one more to fold, and may set a timer.
         timers.renew(2 * task.records);
         boolean inBudget = true;
@@ -97,6 +98,7 @@ final class Sequencer {
                 if (left != 0 && left <= now) timers.epoch.leftOver(now - Math.max(0, left));
             }
         }
+        if (!tookAll || !inBudget) timers.epoch.leftUnfinished(sequence);
         timers.epoch.watermarks.owes(sequence, timers.earliestBefore(all), timers.earliest(all));
         for (Timing.Waiting waiting : sequence.stages())
             timers.epoch.waitingBytes.add(

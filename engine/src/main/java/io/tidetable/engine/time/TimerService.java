@@ -85,12 +85,17 @@ public final class TimerService {
         batchTimers.fire(task, timers);
         List<EpochRun.StreamHash> ahead = new ArrayList<>();
         List<SlowestStreams.Clock> states = new ArrayList<>();
+        List<EpochRun.ContestedJump> contested = new ArrayList<>();
         for (int number = 0; number < streams.size(); number++) {
             Timing.Clock clock = timing.clocks().get(number);
             int source = clock.inlet();
             long time = clock.row().timeIn(rowOf(clock, task));
             if (clock.row().awaitsStart(rowOf(clock, task))) timers.epoch.watermarks.announceStart(number);
             if (clock.row().leftBehind(rowOf(clock, task)).isPresent()) timers.epoch.doubtJump.add(clock.source());
+            clock.row()
+                    .contestedIn(rowOf(clock, task))
+                    .forEach((stream, millis) ->
+                            contested.add(new EpochRun.ContestedJump(new EpochRun.StreamHash(source, stream), millis)));
             states.add(new SlowestStreams.Clock(
                     source,
                     streams.get(number),
@@ -103,6 +108,7 @@ public final class TimerService {
             });
         }
         timers.epoch.ahead = ahead;
+        timers.epoch.contested = contested;
         timers.epoch.slowest = SlowestStreams.of(timing.sequences(), states);
     }
 

@@ -19,6 +19,7 @@ import java.util.function.ToDoubleFunction;
 final class JobMetrics {
     private final Series<JobView.Stage> stages = new Series<>();
     private final Series<TopicProgress> topics = new Series<>();
+    private final Series<JobView.Watermark> watermarks = new Series<>();
     private final Series<JobView.Reads> reads = new Series<>();
 
     private final Series<Status.TableSize> tables = new Series<>();
@@ -42,6 +43,7 @@ final class JobMetrics {
         view.topics()
                 .forEach(topic ->
                         topics.items.put(job.add("source", topic.source()).add("topic", topic.topic()), topic));
+        view.watermarks().forEach(watermark -> watermarks.items.put(job.add("source", watermark.source()), watermark));
         reads.items.put(job, view.reads());
     }
 
@@ -77,6 +79,14 @@ final class JobMetrics {
                         "backfill_left_seconds",
                         "The estimated time until the topic is live",
                         topic -> ifKnown(topic.backfill().leftMillis()) / 1e3),
+                watermarks.gauge(
+                        "watermark_timestamp_seconds",
+                        "The source's watermark, or 0 until it has one",
+                        each -> each.millis() / 1e3),
+                watermarks.gauge(
+                        "watermark_held_seconds",
+                        "For how long the source's watermark has held other senders' records back",
+                        each -> each.heldMillis() / 1e3),
                 reads.gauge(
                         "read_p50_seconds",
                         "The time within which nodes answered half of the latest reads",

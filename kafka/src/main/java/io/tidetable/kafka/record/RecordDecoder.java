@@ -10,9 +10,11 @@ import io.tidetable.kafka.common.SourceSettings;
 import io.tidetable.kafka.registry.RegistryValues;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.batch.KafkaEntry;
 import io.tidetable.wire.codec.MalformedException;
 import io.tidetable.wire.frame.Rejected;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -29,6 +31,10 @@ public final class RecordDecoder {
 
     private static final int CAUSE_CHARS = 2048;
 
+    /** Kafka had no timestamps before 2016. An earlier one means none, or is a count of seconds. */
+    private static final long FIRST_TIMESTAMP =
+            Instant.parse("2016-01-01T00:00:00Z").toEpochMilli();
+
     private final RecordFormat format;
     private final Watch usualWatch;
     private final int rawField;
@@ -39,6 +45,7 @@ public final class RecordDecoder {
     private final JsonValue json;
     private final @Nullable RegistryValues registered;
     private boolean stopsAtOversized;
+    private boolean keepsTimestamps;
 
     /** For records that are only looked at, or that go to whichever job runs. */
     public RecordDecoder(RecordFormat format, FieldCensus fields) {
@@ -83,6 +90,11 @@ public final class RecordDecoder {
         stopsAtOversized = true;
     }
 
+    /** For a source in event time, whose watermark takes a record's timestamp as that record's present. */
+    public void keepTimestamps() {
+        keepsTimestamps = true;
+    }
+
     /** What has been added since the last {@link #clear}. */
     public EventBatch batch() {
         return batch;
@@ -120,6 +132,8 @@ public final class RecordDecoder {
 
     /** The same, with the watch of the record's partition. */
     public boolean add(ConsumerRecord<ByteBuffer, ByteBuffer> record, Watch watch) {
+        boolean dated = keepsTimestamps && record.timestamp() >= FIRST_TIMESTAMP;
+        batch.setStamp(dated ? record.timestamp() : KafkaEntry.NO_STAMP);
         try {
             decode(record, shape -> watch.see(record, shape));
             return true;
@@ -186,6 +200,7 @@ public final class RecordDecoder {
     }
 
     private void addLetter(String cause, byte[] input) {
+        batch.setStamp(KafkaEntry.NO_STAMP);
         byte[] packed = new Rejected(cause, input).toEntry();
         batch.addPacked(packed, 0, packed.length);
     }

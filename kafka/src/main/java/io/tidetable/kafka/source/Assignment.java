@@ -59,6 +59,7 @@ final class Assignment implements AutoCloseable {
             for (int at = i; at < streams.size(); at += threads) own.add(streams.get(at));
             var events = new RecordDecoder(settings.format(), fields, task.kafkaFormat());
             if (!settings.leniency().skipsOversized()) events.stopAtOversized();
+            if (task.inEventTime()) events.keepTimestamps();
             var reader = new Reader(settings, brokers, topic, own, events, task.pendingBytes() / 2, endReading);
             readers.put(
                     reader,

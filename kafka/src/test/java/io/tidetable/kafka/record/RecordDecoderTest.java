@@ -211,7 +211,32 @@ class RecordDecoderTest {
         decoder = new RecordDecoder(format, census);
     }
 
+    @Test
+    void forEventTimeAnEntryCarriesItsRecordsTimestamp() {
+        use(Map.of(), field("at", FieldType.INTEGER));
+        decoder.keepTimestamps();
+        long timestamp = 1_750_000_000_000L;
+        for (String value : List.of("{\"at\": 5}", "[{\"at\": 5}]")) {
+            decoder.add(record(value));
+            byte[] plain = only();
+            assertThat(KafkaEntry.stampAt(plain, 0, plain.length))
+                    .as("one of 1970")
+                    .isEqualTo(KafkaEntry.NO_STAMP);
+            decoder.add(record(value, timestamp));
+            assertThat(only())
+                    .startsWith(KafkaEntry.stamp(timestamp))
+                    .endsWith(plain)
+                    .hasSize(KafkaEntry.STAMP_BYTES + plain.length);
+        }
+        decoder.add(record("no JSON", timestamp));
+        assertThat(rejected(only()).cause()).contains("offset 99");
+    }
+
     private static ConsumerRecord<ByteBuffer, ByteBuffer> record(String value) {
+        return record(value, 1700);
+    }
+
+    private static ConsumerRecord<ByteBuffer, ByteBuffer> record(String value, long timestamp) {
         var headers = new RecordHeaders();
         headers.add("trace", "11".getBytes(UTF_8))
                 .add("trace", "12".getBytes(UTF_8))
@@ -220,7 +245,7 @@ class RecordDecoderTest {
                 "clicks",
                 3,
                 99,
-                1700,
+                timestamp,
                 TimestampType.CREATE_TIME,
                 0,
                 0,

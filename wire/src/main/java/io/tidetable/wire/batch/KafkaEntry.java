@@ -19,9 +19,17 @@ public enum KafkaEntry {
      */
     BUNDLE,
     /** The content is a {@code Rejected}. */
-    REJECTED;
+    REJECTED,
+    /** The content is the record's timestamp, as 8 bytes with the highest first, and then an entry of another kind. */
+    STAMPED;
 
     public static final int HEADER_BYTES = 1;
+
+    /** What {@link #STAMPED} adds to an entry. */
+    public static final int STAMP_BYTES = HEADER_BYTES + Long.BYTES;
+
+    /** Stands for the timestamp of an entry that has none. */
+    public static final long NO_STAMP = Long.MAX_VALUE;
 
     private static final KafkaEntry[] ALL = values();
 
@@ -30,6 +38,25 @@ public enum KafkaEntry {
         if (from == to || bytes[from] < 0 || bytes[from] >= ALL.length)
             throw new MalformedException("a Kafka record's entry starts with no known byte");
         return ALL[bytes[from]];
+    }
+
+    /** Where the entry between those positions begins once its stamp, if it has one, is left out. */
+    public static int afterStamp(byte[] bytes, int from, int to) {
+        return to - from > STAMP_BYTES && bytes[from] == STAMPED.header() ? from + STAMP_BYTES : from;
+    }
+
+    public static long stampAt(byte[] bytes, int from, int to) {
+        return afterStamp(bytes, from, to) == from
+                ? NO_STAMP
+                : ByteBuffer.wrap(bytes).getLong(from + HEADER_BYTES);
+    }
+
+    /** The bytes that go before an entry to give it that timestamp. */
+    public static byte[] stamp(long timestampMillis) {
+        return ByteBuffer.allocate(STAMP_BYTES)
+                .put(STAMPED.header())
+                .putLong(timestampMillis)
+                .array();
     }
 
     public byte header() {

@@ -58,7 +58,12 @@ public final class StatusReporter {
     }
 
     /** @param level whether no partition is to move */
-    public Status status(List<String> barrier, Set<String> awaited, List<Problem> otherProblems, boolean level) {
+    public Status status(
+            List<String> barrier,
+            Set<String> awaited,
+            List<JobView.Watermark> watermarks,
+            List<Problem> otherProblems,
+            boolean level) {
         ClusterState state = context.state();
         Map<Peer, ToController.Heartbeat> heartbeats = tracker.heartbeats();
         if (counts == null || counts.version() != state.version()) counts = PartitionCounts.of(state);
@@ -85,11 +90,12 @@ public final class StatusReporter {
             all.add(Problem.Code.JOB.note("the job is paused, and takes no events until you run: job resume"));
         all.addAll(otherProblems);
         JobView view = job.view(
-                heartbeats.values().stream().map(ToController.Heartbeat::job),
-                state.nodes().fetchers().size(),
-                state.job().number(),
-                state.intervalNanos(),
-                context.now());
+                        heartbeats.values().stream().map(ToController.Heartbeat::job),
+                        state.nodes().fetchers().size(),
+                        state.job().number(),
+                        state.intervalNanos(),
+                        context.now())
+                .with(watermarks);
         all.addAll(JobMonitor.problems(view));
         heartbeats.forEach(
                 (peer, heartbeat) -> heartbeat.problems().forEach(problem -> all.add(problem.reportedBy(peer.name()))));

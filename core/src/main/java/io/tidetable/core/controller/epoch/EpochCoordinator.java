@@ -9,6 +9,7 @@ import io.tidetable.core.controller.input.InputAdmission;
 import io.tidetable.core.controller.membership.Leases;
 import io.tidetable.core.controller.placement.PartitionCosts;
 import io.tidetable.core.controller.time.EpochTime;
+import io.tidetable.core.controller.time.HeldWatermarks;
 import io.tidetable.core.controller.time.Restore;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToExecutor;
@@ -22,6 +23,7 @@ import io.tidetable.core.metadata.decision.Proposal;
 import io.tidetable.core.metadata.upgrade.UndatedWatches;
 import io.tidetable.core.spi.cluster.Peer;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.view.JobView;
 import io.tidetable.wire.view.Problem;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -67,6 +69,7 @@ public final class EpochCoordinator {
     private final RequestIdAging requestIds;
     private final OutputDeadlines outputDeadlines;
     private final WaitingRecords waitingRecords;
+    private final HeldWatermarks heldWatermarks;
     private final EpochProblems problems;
     private final Reports reports;
     private final Orders orders;
@@ -110,7 +113,8 @@ public final class EpochCoordinator {
         requestIds = new RequestIdAging(context.now());
         outputDeadlines = new OutputDeadlines(state);
         waitingRecords = new WaitingRecords(state);
-        problems = new EpochProblems(input, time, restore);
+        heldWatermarks = new HeldWatermarks(state);
+        problems = new EpochProblems(input, time, restore, heldWatermarks);
         tick = context.ports().host().randomLong();
         beat = new Beat(context.tuning().commitsPerInterval(), quickBeat, context.now());
     }
@@ -217,6 +221,10 @@ public final class EpochCoordinator {
         return waitingRecords;
     }
 
+    public List<JobView.Watermark> watermarks() {
+        return heldWatermarks.view();
+    }
+
     public LastUpdates lastUpdates() {
         return lastUpdates;
     }
@@ -264,8 +272,15 @@ public final class EpochCoordinator {
         preparedNanos = context.now();
         BitSet touched = new BitSet();
         prepared.values().forEach(report -> report.touched().forEach(partition -> touched.set(partition.partition())));
+        List<Integer> unfinished = prepared.values().stream()
+                .flatMap(report -> report.timers().delays().unfinishedTables().stream())
+                .distinct()
+                .sorted()
+                .toList();
         var commit = new Decision.Commit(
-                epoch, touched.toByteArray(), input.manifest().consumed());
+                new CommittedEpoch(epoch.epoch(), epoch.timeMillis(), unfinished),
+                touched.toByteArray(),
+                input.manifest().consumed());
         List<Decision> decisions = new ArrayList<>(state.arrears().endOfBatch());
         requestIds
                 .discount(state.committed(), epoch.epoch(), state.intervalNanos())
@@ -303,6 +318,8 @@ public final class EpochCoordinator {
         costs.committed(prepared.values());
         outputDeadlines.committed(prepared.values());
         waitingRecords.committed(prepared.values());
+        heldWatermarks.committed(
+                prepared.values().stream().map(ToController.Prepared::timers).toList(), epoch.timeMillis());
         problems.committed(prepared.values());
         input.committed(prepared.values());
         // The input that has waited does not wait for the beat too.

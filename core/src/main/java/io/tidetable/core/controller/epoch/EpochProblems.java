@@ -2,6 +2,7 @@ package io.tidetable.core.controller.epoch;
 
 import io.tidetable.core.controller.input.InputAdmission;
 import io.tidetable.core.controller.time.EpochTime;
+import io.tidetable.core.controller.time.HeldWatermarks;
 import io.tidetable.core.controller.time.Restore;
 import io.tidetable.core.controller.time.TimerNotes;
 import io.tidetable.core.message.ToController;
@@ -15,9 +16,11 @@ final class EpochProblems {
     private final InputAdmission input;
     private final EpochTime time;
     private final Restore restore;
+    private final HeldWatermarks watermarks;
     private List<Problem> timerNotes = List.of();
 
-    EpochProblems(InputAdmission input, EpochTime time, Restore restore) {
+    EpochProblems(InputAdmission input, EpochTime time, Restore restore, HeldWatermarks watermarks) {
+        this.watermarks = watermarks;
         this.input = input;
         this.time = time;
         this.restore = restore;
@@ -30,6 +33,7 @@ final class EpochProblems {
 
     /** A tick has needed no epoch. */
     void idled() {
+        watermarks.idled();
         timerNotes = List.of();
     }
 
@@ -38,6 +42,7 @@ final class EpochProblems {
         if (!input.full().isEmpty())
             problems.add(Problem.Code.MEMORY_FULL.fault(
                     "input is pushed back on, because memory is at its limit on " + input.full()));
+        problems.addAll(watermarks.problems());
         restore.problem().ifPresent(problems::add);
         input.problem().map(Problem.Code.INPUT_HELD::fault).ifPresent(problems::add);
         input.lateEvents().map(Problem.Code.LATE_EVENTS::fault).ifPresent(problems::add);

@@ -54,7 +54,22 @@ public interface EpochRun {
             Waiting waiting,
             List<WatermarkPosition> clocks,
             boolean keepsDeadLetters,
-            List<Integer> heldTables) {}
+            List<Integer> heldTables,
+            Delays delays) {}
+
+    /**
+     * Why tables in event time are behind, as far as one node knows.
+     *
+     * @param unfinishedTables as {@code CommittedEpoch} has them
+     * @param contested if this node has the clocks
+     */
+    record Delays(List<Integer> unfinishedTables, List<Blocked> blocked, List<ContestedJump> contested) {}
+
+    /** A table has records or timers that the watermark of the source {@code ahead} has passed, and that wait for {@code slowest}. */
+    record Blocked(int table, int slowest, int ahead) {}
+
+    /** A Kafka partition has jumped to that time, and has then returned to older times, which the watermark follows. */
+    record ContestedJump(StreamHash stream, long millis) {}
 
     /**
      * The records that wait for the watermark on one node.

@@ -1,0 +1,14 @@
+package io.tidetable.engine.plan;
+
+import io.tidetable.api.Context;
+import io.tidetable.api.KeyedFlow;
+import io.tidetable.api.Row;
+import io.tidetable.api.Tuple;
+
+/** The fold of a stage that only looks a row up. */
+record LookUpFold(KeyedFlow.LookUp lookUp) implements KeyedFlow.Fold {
+    @Override
+    public void apply(Tuple record, Row row, Context context) {
+        lookUp.apply(record, row, context);
+    }
+}
