@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.node.ObjectNode;
@@ -70,11 +71,14 @@ public final class RestoreCommand extends DataCommand {
             description = "Restore although this job has had records from after the backup, and may get them again.")
     private List<String> repeatsAccepted = new ArrayList<>();
 
+    @Mixin
+    private RestoredSecrets secrets = new RestoredSecrets();
+
     @Override
     public void run(Tidetable client) throws IOException {
         address = address.resolved();
         List<JobBackup> all = address.read();
-        List<JobBackup> backups = chosenOf(all);
+        List<JobBackup> backups = secrets.addedTo(chosenOf(all));
         List<JobBackup> left =
                 backups.stream().filter(backup -> !hasFinished(client, backup)).toList();
         // Jobs that an interrupted run has let go may have changed since, and that must not keep the others from
