@@ -25,6 +25,7 @@ public final class Clients {
     private final int keysPerTable;
     private long requests;
     private double lossRate;
+    private long moveNanos;
     private boolean writing = true;
     private int unfinished;
 
@@ -48,10 +49,20 @@ public final class Clients {
         new Pool(this).start();
     }
 
-    /** Producers that all give progress reports, and one session. */
-    public void startReporting(int producers) {
-        for (int i = producers; i > 0; i--) new Producer(this, "s" + i, false, true).start();
+    /** So many producers with progress reports and without, and one session. */
+    public void startProducers(int reporting, int plain) {
+        for (int i = reporting; i > 0; i--) new Producer(this, "s" + i, false, true).start();
+        for (int i = plain; i > 0; i--) new Producer(this, "p" + i, false, false).start();
         new Session(this, false).start();
+    }
+
+    /** How long a reporting producer takes to reach another node, once it knows that it has lost its own. */
+    public void setMoveNanos(long moveNanos) {
+        this.moveNanos = moveNanos;
+    }
+
+    long moveNanos() {
+        return moveNanos;
     }
 
     /** How often a request or its reply is lost or comes very late. */

@@ -38,6 +38,7 @@ final class Producer {
     private int committed;
     private int sent;
     private int rewinds;
+    private long lostNodeAt = Write.NEVER;
 
     /** It accepts dead letters for the events before this offset, since one of them has been refused as late. */
     private int acceptsLateTo;
@@ -68,10 +69,14 @@ final class Producer {
         if (contact != null
                 && !contact.failed()
                 && map.nodes().stream().anyMatch(node -> node.address().equals(server.name))) {
+            lostNodeAt = Write.NEVER;
             if (!server.awake() || !server.ready()) connections.fetchMap(() -> {});
             return;
         }
         connections.refresh();
+        if (lostNodeAt == Write.NEVER) lostNodeAt = clients.world.now();
+        if (contact != null && clients.world.now() - lostNodeAt < clients.moveNanos()) return;
+        lostNodeAt = Write.NEVER;
         if (contact != null) formerContacts.add(contact);
         server = clients.world.serverAt(dice.pick(map.nodes()).address());
         contact = new ProgressContact(

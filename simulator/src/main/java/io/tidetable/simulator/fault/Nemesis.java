@@ -36,6 +36,7 @@ public final class Nemesis implements Watcher {
             "deaf",
             "no news from the controller",
             "congested lane",
+            "slow links of the controller",
             "rejecting firewall",
             "false refusal of connections");
 
@@ -58,6 +59,7 @@ public final class Nemesis implements Watcher {
         DiskFaults disks = new DiskFaults(world, losses);
         List<Fault> kinds = new ArrayList<>(new MachineFaults(world, losses).all());
         kinds.addAll(new NetworkFaults(world).all());
+        kinds.addAll(new SickFaults(world, losses).all());
         kinds.addAll(disks.evident());
         drain = new Fault(
                 "drain",

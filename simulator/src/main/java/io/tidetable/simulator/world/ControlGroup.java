@@ -137,7 +137,9 @@ public final class ControlGroup {
     private void scheduleCommit() {
         if (commitDue || proposals.isEmpty()) return;
         commitDue = true;
-        world.timeline.after(world.dice.around(world.setup.delays().controlNanos()), () -> {
+        long nanos = world.dice.around(world.setup.delays().controlNanos());
+        if (leader != null) nanos += voters.sicknessNanos(leader.server);
+        world.timeline.after(nanos, () -> {
             commitDue = false;
             if (leader == null || !voters.hasQuorum(leader) || world.now() < stalledUntil) return;
             while (!proposals.isEmpty()) {

@@ -110,6 +110,11 @@ public final class Incarnation {
         protocol.holdUp(nanos);
     }
 
+    /** The same, and the node notices that it was late. */
+    public void waitForCore(long nanos) {
+        protocol.waitForCore(nanos);
+    }
+
     void deliver(Peer from, Envelope envelope) {
         Executor queue = envelope.isUrgent() ? protocol::executeUrgently : protocol::execute;
         queue.execute(() -> {
@@ -161,9 +166,10 @@ public final class Incarnation {
 
     private static Storage open(Server server, Mount mount, ProtocolThread protocol, SideThreads side) {
         World world = server.world;
-        Executor disk = side::onDisk;
+        Executor writer = side::writeDisk;
+        Executor reader = side::readDisk;
         Threads threads = new Threads(
-                protocol::execute, protocol::executeUrgently, disk, disk, disk, disk, disk, Runnable::run, failure -> {
+                protocol::execute, protocol::executeUrgently, writer, writer, writer, reader, writer, Runnable::run, failure -> {
                     if (!Mount.injected(failure)) throw new IllegalStateException("storage failed by itself", failure);
                     protocol.restart("its disk failed");
                 });

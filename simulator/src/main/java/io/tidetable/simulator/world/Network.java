@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 public final class Network {
     private record Path(Server from, Server to, TrafficClass trafficClass) {}
 
+    /** Linux waits at least this long before it sends a packet again, and twice as long each further time. */
+    private static final long RESEND_TIMEOUT_NANOS = 200 * Timeline.MILLI;
+
+    /** The share of losses that a later packet reveals, so that they are mended in a round trip. See journal/sick-machines-simulated.md. */
+    private static final double QUICKLY_MENDED_SHARE = 0.5;
+
     private final World world;
     private final int[][] cuts;
     private final Set<Channel> blocked = new LinkedHashSet<>();
@@ -53,8 +59,34 @@ public final class Network {
         delayNanos.put(new Path(from, to, trafficClass), nanos);
     }
 
+    /** What slow links and lost packets add to one message. */
     long delayNanos(Server from, Server to, TrafficClass trafficClass) {
-        return delayNanos.isEmpty() ? 0 : delayNanos.getOrDefault(new Path(from, to, trafficClass), 0L);
+        long ofLink = delayNanos.isEmpty() ? 0 : delayNanos.getOrDefault(new Path(from, to, trafficClass), 0L);
+        return ofLink + sicknessNanos(from, to);
+    }
+
+    /** The part of that which comes from the two machines, and so meets each of their connections. */
+    long sicknessNanos(Server from, Server to) {
+        return from.equals(to) ? 0 : outboundNanos(from) + inboundNanos(to);
+    }
+
+    /** What the machine's sickness adds to one message that it sends, whoever gets it. */
+    public long outboundNanos(Server from) {
+        return from.handicaps.sendDelayNanos + resendNanos(from.handicaps.packetLoss);
+    }
+
+    /** The same for a message that is sent to it. */
+    public long inboundNanos(Server to) {
+        return resendNanos(to.handicaps.packetLoss);
+    }
+
+    private long resendNanos(double loss) {
+        if (loss == 0 || !world.dice.chance(loss)) return 0;
+        long timeout = RESEND_TIMEOUT_NANOS;
+        long nanos =
+                world.dice.chance(QUICKLY_MENDED_SHARE) ? 2 * world.setup.delays().networkNanos() : timeout;
+        for (; world.dice.chance(loss); timeout *= 2) nanos += timeout;
+        return nanos;
     }
 
     /** Whether something is cut, and nothing has been mended since then. */

@@ -47,6 +47,7 @@ final class PeerLinks implements Links {
         int copies = world.dice.chance(0.9) ? 1 : 2 * world.dice.between(0, 1);
         for (int copy = 0; copy < copies; copy++) {
             long detour = world.dice.chance(0.03) ? world.dice.spread(Timeline.MILLI, 4 * Timeline.SECOND) : 0;
+            detour += world.network.sicknessNanos(server, target);
             world.timeline.after(world.network.latency(TrafficClass.PROMPT) + detour, () -> {
                 Incarnation receiver = target.incarnation();
                 if (receiver != null && world.network.open(server, target)) receiver.deliver(self, sent);

@@ -24,6 +24,7 @@ final class ProtocolThread implements Host {
     private boolean drainDue;
     private boolean ended;
     private long heldUntil;
+    private long waitedNanos;
     private long reservedBytes;
 
     ProtocolThread(Server server) {
@@ -158,6 +159,11 @@ final class ProtocolThread implements Host {
     }
 
     @Override
+    public long delayedNanos() {
+        return pausedNanos() + waitedNanos;
+    }
+
+    @Override
     public void restart(String reason) {
         stopThen(() -> server.restart(reason));
     }
@@ -180,7 +186,19 @@ final class ProtocolThread implements Host {
 
     /** Reads go on meanwhile, as they do on a real node's network threads. */
     void holdUp(long nanos) {
-        heldUntil = world.now() + nanos;
+        heldUntil = Math.max(heldUntil, world.now() + nanos);
+    }
+
+    void waitForCore(long nanos) {
+        waitedNanos += nanos;
+        holdUp(nanos);
+    }
+
+    /** If it is, the next drain comes when that ends. */
+    private boolean isHeldUp() {
+        if (world.now() >= heldUntil) return false;
+        drainAfter(heldUntil - world.now());
+        return true;
     }
 
     void wake() {
@@ -215,11 +233,7 @@ final class ProtocolThread implements Host {
     }
 
     private void drain() {
-        if (ended || !server.awake()) return;
-        if (world.now() < heldUntil) {
-            drainAfter(heldUntil - world.now());
-            return;
-        }
+        if (ended || !server.awake() || isHeldUp()) return;
         try {
             boolean urgentFirst = server.handicaps.taskOrder == TaskOrder.URGENT_FIRST;
             int urgentDue = urgent.size();
@@ -229,6 +243,7 @@ final class ProtocolThread implements Host {
             for (; due > 0 && continuations.isEmpty() && !ended; due--) {
                 mailbox.remove().run();
                 if (keepsOrder()) runContinuations();
+                if (isHeldUp()) return;
             }
             if (!urgentFirst) runUrgent(urgentDue);
         } catch (java.io.UncheckedIOException e) {

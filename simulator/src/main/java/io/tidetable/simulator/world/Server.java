@@ -64,6 +64,17 @@ public final class Server {
         /** Added to each task of the disk, as a cap on its operations would. */
         public long diskDelayNanos;
 
+        /** So many of the disk's syncs take {@link #slowSyncNanos} longer. */
+        public double slowSyncShare;
+
+        public long slowSyncNanos;
+
+        /** The share of packets that are lost on their way to or from it. */
+        public double packetLoss;
+
+        /** Added to all that it sends to other machines, the control log's messages included. */
+        public long sendDelayNanos;
+
         public int workSlowdown = 1;
         public TaskOrder taskOrder = TaskOrder.AS_POSTED;
 

@@ -62,7 +62,17 @@ final class SideThreads implements Workers {
         });
     }
 
-    void onDisk(Runnable task) {
+    void readDisk(Runnable task) {
+        onDisk(0, task);
+    }
+
+    /** Such a task is taken to hold one sync. */
+    void writeDisk(Runnable task) {
+        double share = server.handicaps.slowSyncShare;
+        onDisk(share > 0 && world.dice.chance(share) ? server.handicaps.slowSyncNanos : 0, task);
+    }
+
+    private void onDisk(long extraNanos, Runnable task) {
         // Storage may hand over one object twice, and each time counts.
         Runnable once = new Runnable() {
             @Override
@@ -74,7 +84,7 @@ final class SideThreads implements Workers {
         diskTasks.add(once);
         later(
                 world.dice.around(world.setup.delays().diskNanos() * server.handicaps.diskSlowdown)
-                        + server.handicaps.diskDelayNanos,
+                        + server.handicaps.diskDelayNanos + extraNanos,
                 once);
     }
 

@@ -70,6 +70,18 @@ final class Voters {
         return voting && member.alive() && member.server.awake() && majority(votes);
     }
 
+    /** What sick machines add to the time until a majority has answered the leader. */
+    long sicknessNanos(Server leader) {
+        return members.stream()
+                .filter(voter -> voter.filled() && reaches(leader, voter.server))
+                .mapToLong(voter -> world.network.sicknessNanos(leader, voter.server)
+                        + world.network.sicknessNanos(voter.server, leader))
+                .sorted()
+                .skip(members.size() / 2)
+                .findFirst()
+                .orElse(0);
+    }
+
     List<ControlMember> electable() {
         return members.stream()
                 .flatMap(voter -> Stream.ofNullable(voter.holder))
