@@ -1,0 +1,62 @@
+package io.tidetable.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidetable.simulator.weather.Climate;
+import io.tidetable.simulator.weather.Kind;
+import io.tidetable.simulator.weather.Report;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * The probes must see each sickness, and nothing in a calm cluster. The first seconds hurt however well a cluster reacts, so
+ * these tests do not depend on its reaction. Each run is also judged as a seed is. All times are simulated.
+ */
+class WeatherTest {
+    private static Report measure(Kind kind, String setting) {
+        return Weather.measure(5, 4, kind, Climate.of(List.of("partitions=2", setting)));
+    }
+
+    @Test
+    void aCalmClusterKeepsItsLevelsAndFencesNobody() {
+        Report report = measure(Kind.CALM, "seed=1");
+
+        assertThat(report.service().stalePercent()).isZero();
+        assertThat(report.service().badRedisPercent()).isZero();
+        assertThat(report.service().recoveryNanos()).hasValue(0);
+        assertThat(report.cluster().fenced()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LOSSY_NODE", "STUTTERING_DISK", "SLOW_CONTROLLER", "SLOW_LINK", "DEAD_LINK", "CRASH_LOOP"})
+    void updatesFeelASickMachine(Kind kind) {
+        Report report = measure(kind, "seed=1");
+
+        assertThat(report.sick()).isNotEmpty();
+        assertThat(report.service().slowestUpdateMillis()).isGreaterThanOrEqualTo(100);
+    }
+
+    @Test
+    void updatesFeelAStarvedNodeAndStalledHosts() {
+        long calm = measure(Kind.CALM, "seed=1").service().updateP99Millis();
+
+        assertThat(measure(Kind.STARVED_NODE, "seed=1").service().updateP99Millis()).isGreaterThan(calm + 10);
+        assertThat(measure(Kind.CALM, "stalls=12").service().updateP99Millis()).isGreaterThan(calm + 10);
+    }
+
+    @Test
+    void costlyRecordsAndSlowSendersMakeAKillWorse() {
+        assertThat(measure(Kind.KILLS, "record=0").service().stalePercent()).isZero();
+        assertThat(measure(Kind.KILLS, "record=1000").service().stalePercent()).isPositive();
+        assertThat(measure(Kind.KILLS, "move=1500").service().stalePercent()).isPositive();
+    }
+
+    @Test
+    void aMistypedNameIsRefused() {
+        assertThatThrownBy(() -> Kind.named("lossy")).hasMessageContaining("lossy-node");
+        assertThatThrownBy(() -> Climate.of(List.of("stall=4"))).hasMessageContaining("stall");
+    }
+}
