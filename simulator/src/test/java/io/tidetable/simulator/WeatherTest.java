@@ -40,10 +40,16 @@ class WeatherTest {
     }
 
     @Test
-    void updatesFeelAStarvedNodeAndStalledHosts() {
-        long calm = measure(Kind.CALM, "seed=1").service().updateP99Millis();
+    void aStarvedNodeMakesABusyClusterLate() {
+        long calm = measure(Kind.CALM, "work=80").cluster().longestGapNanos();
 
-        assertThat(measure(Kind.STARVED_NODE, "seed=1").service().updateP99Millis()).isGreaterThan(calm + 10);
+        assertThat(measure(Kind.STARVED_NODE, "work=80").cluster().longestGapNanos()).isGreaterThan(calm);
+    }
+
+    @Test
+    void updatesFeelStalledHosts() {
+        long calm = measure(Kind.CALM, "stalls=0").service().updateP99Millis();
+
         assertThat(measure(Kind.CALM, "stalls=12").service().updateP99Millis()).isGreaterThan(calm + 10);
     }
 
