@@ -27,9 +27,9 @@ public final class Simulator {
         boolean replay = args.length > 0 && args[0].equals("replay");
         System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
         System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", replay ? "info" : "off");
-        if (args.length >= 2 && args[0].equals("weather")) return weather(List.of(args).subList(1, args.length));
-        if (args.length < 2 || !Arrays.stream(args).skip(1).allMatch(number -> number.matches(NUMBER)))
-            return usage();
+        if (args.length >= 2 && args[0].equals("weather"))
+            return weather(List.of(args).subList(1, args.length));
+        if (args.length < 2 || !Arrays.stream(args).skip(1).allMatch(number -> number.matches(NUMBER))) return usage();
         int[] numbers = Arrays.stream(args).skip(1).mapToInt(Integer::parseInt).toArray();
         if (replay) return replay(numbers[0]);
         if (args[0].equals("scale")) {
@@ -62,15 +62,20 @@ public final class Simulator {
         try {
             if (numbers.isEmpty() || numbers.getFirst() < 5 || seconds == 0)
                 throw new IllegalArgumentException("give at least 5 nodes, and at least 1 second");
-            kinds = rest.stream().filter(word -> !word.contains("=")).map(Kind::named).toList();
-            climate = Climate.of(rest.stream().filter(word -> word.contains("=")).toList());
+            kinds = rest.stream()
+                    .filter(word -> !word.contains("="))
+                    .map(Kind::named)
+                    .toList();
+            climate =
+                    Climate.of(rest.stream().filter(word -> word.contains("=")).toList());
         } catch (IllegalArgumentException e) {
             System.err.println(e.getMessage());
             return usage();
         }
         System.out.println(Report.heading());
         for (Kind kind : kinds.isEmpty() ? List.of(Kind.values()) : kinds)
-            System.out.println(Weather.measure(numbers.getFirst(), seconds, kind, climate).row());
+            System.out.println(
+                    Weather.measure(numbers.getFirst(), seconds, kind, climate).row());
         return 0;
     }
 

@@ -69,9 +69,8 @@ final class Weather {
 
         strikes.cure();
         trial.clients.stop();
-        trial.await(() -> trial.clients.unfinished() + probes.unansweredUpdates() == 0
-                ? trial.scan()
-                : "writes have no answer");
+        trial.await(() ->
+                trial.clients.unfinished() + probes.unansweredUpdates() == 0 ? trial.scan() : "writes have no answer");
         trial.judge();
         return new Report(kind, probes.service(strikes.times(), end), cluster, sick, named);
     }

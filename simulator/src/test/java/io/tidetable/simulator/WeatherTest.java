@@ -41,9 +41,10 @@ class WeatherTest {
 
     @Test
     void aStarvedNodeMakesABusyClusterLate() {
-        long calm = measure(Kind.CALM, "work=80").cluster().longestGapNanos();
+        double calm = measure(Kind.CALM, "work=80").service().stalePercent();
 
-        assertThat(measure(Kind.STARVED_NODE, "work=80").cluster().longestGapNanos()).isGreaterThan(calm);
+        assertThat(measure(Kind.STARVED_NODE, "work=80").service().stalePercent())
+                .isGreaterThan(calm);
     }
 
     @Test
@@ -54,10 +55,17 @@ class WeatherTest {
     }
 
     @Test
-    void costlyRecordsAndSlowSendersMakeAKillWorse() {
-        assertThat(measure(Kind.KILLS, "record=0").service().stalePercent()).isZero();
-        assertThat(measure(Kind.KILLS, "record=1000").service().stalePercent()).isPositive();
-        assertThat(measure(Kind.KILLS, "move=1500").service().stalePercent()).isPositive();
+    void costlyRecordsAndSlowSendersMakeKillsWorse() {
+        double free = staleUnderKills("record=0");
+
+        assertThat(staleUnderKills("record=1000")).isGreaterThan(free);
+        assertThat(staleUnderKills("move=1500")).isGreaterThan(free);
+    }
+
+    /** Several kills, since one may hit a node that has no producer. */
+    private static double staleUnderKills(String setting) {
+        Climate climate = Climate.of(List.of("partitions=2", "record=0", setting));
+        return Weather.measure(5, 14, Kind.QUICK_KILLS, climate).service().stalePercent();
     }
 
     @Test

@@ -53,6 +53,10 @@ final class PoolProbe {
             });
         world.timeline.after(
                 SLOW_NANOS,
-                () -> bad.add(began, rows.isEmpty() || rows.getFirst().stale() || rows.getFirst().epoch() > revealed));
+                () -> bad.add(
+                        began,
+                        rows.isEmpty()
+                                || rows.getFirst().stale()
+                                || rows.getFirst().epoch() > revealed));
     }
 }

@@ -48,7 +48,8 @@ public final class Probes {
     /** Call once all updates are answered. The calls before the first fault show how the calm cluster does. */
     public Service service(List<Long> faultTimes, long end) {
         long start = faultTimes.getFirst();
-        long slowNanos = Math.max(UPDATE_NANOS, 2 * updates.nanos.between(0, start).percentile(99));
+        long slowNanos =
+                Math.max(UPDATE_NANOS, 2 * updates.nanos.between(0, start).percentile(99));
         long[] misses = LongStream.concat(
                         LongStream.concat(stale.missesOfLevel(bad -> bad > 0), pool.bad.missesOfLevel(bad -> bad > 0)),
                         updates.nanos.missesOfLevel(nanos -> nanos > slowNanos))

@@ -15,7 +15,8 @@ public final class Reactions implements Watcher {
      * @param fenced a node's name for each time that it was fenced, in order
      * @param mostOwned the most partitions that one node had, over an even share
      */
-    public record Summary(long longestGapNanos, List<String> fenced, int newControllers, long bases, double mostOwned) {}
+    public record Summary(
+            long longestGapNanos, List<String> fenced, int newControllers, long bases, double mostOwned) {}
 
     private final World world;
     private final ClusterState state;

@@ -41,12 +41,16 @@ final class Samples {
     }
 
     double badPercent() {
-        return 100.0 * (double) samples.stream().filter(sample -> sample.value > 0).count() / samples.size();
+        return 100.0
+                * (double) samples.stream().filter(sample -> sample.value > 0).count()
+                / samples.size();
     }
 
     long percentile(int percent) {
         long[] sorted = samples.stream().mapToLong(Sample::value).sorted().toArray();
-        return sorted.length == 0 ? 0 : sorted[Math.min(sorted.length - 1, (int) ((long) sorted.length * percent / 100))];
+        return sorted.length == 0
+                ? 0
+                : sorted[Math.min(sorted.length - 1, (int) ((long) sorted.length * percent / 100))];
     }
 
     /** When the bad calls began, in those seconds that had too many of them. */

@@ -169,7 +169,15 @@ public final class Incarnation {
         Executor writer = side::writeDisk;
         Executor reader = side::readDisk;
         Threads threads = new Threads(
-                protocol::execute, protocol::executeUrgently, writer, writer, writer, reader, writer, Runnable::run, failure -> {
+                protocol::execute,
+                protocol::executeUrgently,
+                writer,
+                writer,
+                writer,
+                reader,
+                writer,
+                Runnable::run,
+                failure -> {
                     if (!Mount.injected(failure)) throw new IllegalStateException("storage failed by itself", failure);
                     protocol.restart("its disk failed");
                 });

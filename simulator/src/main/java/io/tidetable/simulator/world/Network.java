@@ -83,8 +83,9 @@ public final class Network {
     private long resendNanos(double loss) {
         if (loss == 0 || !world.dice.chance(loss)) return 0;
         long timeout = RESEND_TIMEOUT_NANOS;
-        long nanos =
-                world.dice.chance(QUICKLY_MENDED_SHARE) ? 2 * world.setup.delays().networkNanos() : timeout;
+        long nanos = world.dice.chance(QUICKLY_MENDED_SHARE)
+                ? 2 * world.setup.delays().networkNanos()
+                : timeout;
         for (; world.dice.chance(loss); timeout *= 2) nanos += timeout;
         return nanos;
     }

@@ -84,7 +84,8 @@ final class SideThreads implements Workers {
         diskTasks.add(once);
         later(
                 world.dice.around(world.setup.delays().diskNanos() * server.handicaps.diskSlowdown)
-                        + server.handicaps.diskDelayNanos + extraNanos,
+                        + server.handicaps.diskDelayNanos
+                        + extraNanos,
                 once);
     }
 
