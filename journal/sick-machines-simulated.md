@@ -65,4 +65,4 @@ The real figures for `controller` and `pauses` are from `bench/weather`, on 15 n
 
 ## Seeds
 
-`Nemesis` has seven more faults, with amounts drawn from the seed: lost packets, slow links, slow links of the controller, one slow link, a stuttering disk, little processor time and a crash loop. It had a dead link already. Seeds 0 to 299 passed with them. Each new fault struck 23 to 90 times in those seeds.
+`Nemesis` has seven more faults, with amounts drawn from the seed: lost packets, slow links, slow links of the controller, one slow link, a stuttering disk, little processor time and a crash loop. It had a dead link already. Seeds 0 to 899 passed with them. Each new fault struck 23 to 90 times in the first 300.
