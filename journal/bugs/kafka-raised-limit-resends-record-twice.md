@@ -18,3 +18,5 @@ Found by a model testing the Kafka sink.
 **Still open.** The place of a letter of 0.7.0 is known only while it is its stream's newest, and a backup lacks that stream. If a sink of 0.7.0 stopped for good between a letter and its cursor, a restored sink offers that record again. So does a sink that returns to the topic after another topic has made a letter. `SinkPumpTest.expectedToFailNorIfSuchALetterIsRestored` shows it.
 
 **Tests.** `SinkOutageTest.aLimitThatIsRaisedWhileRecordsAreRefusedDoublesNone` was seen to fail before the fix. `SinkPumpTest.aRecordWhoseLetterIsAheadOfTheCursor…`, the tests after it, and `SinkLettersTest` script each case.
+
+**Since then.** [Sinks make no letters](../a-sink-waits-at-a-refused-record.md), which also ends the case that was still open.

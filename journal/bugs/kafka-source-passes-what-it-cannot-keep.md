@@ -1,0 +1,13 @@
+# A Kafka source went on where that could lose records
+
+Found by a model reading the code. There were three ways.
+
+**A record over 1 MB that could not be decoded** became a letter with only its first 64 KiB. Once Kafka's retention had passed, the record was gone. The partition now stops before such a record, until the job is mended or `oversized=skip` is set. One compressed record can therefore stop a partition, which [an earlier fix](kafka-inflating-records-end-nodes.md) had let go on.
+
+**A log with none of the last eight records** was read on with a note. A restored log looks the same as a compacted one there, and its records below the old offset were skipped. The partition now stops, until a rewind or `unverified=read`.
+
+One such log is still read on: one that begins exactly where the reading stands. Every quiet topic comes to look so, and stopping would have called for an operator at each restart. If that log were another one, its earlier records would already have been deleted by Kafka, so a stop could save none. The note stays.
+
+**A broker before Kafka 3.1** is fetched from by the topic's name, so a consumer could read a remade topic until its next refresh of metadata. After each such fetch, the reader now asks the brokers for the name's id before it uses the records. A broker before 2.8 has no ids, and the manual says what to do.
+
+Tests: `KafkaSourceTest.aRecordThatInflates…`, `LostLogTest.aLogThatHasNone…`, `LogCheckTest` and `TopicWatchTest`.
