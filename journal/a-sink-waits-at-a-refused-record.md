@@ -31,6 +31,6 @@ So `Takeover` uses that id once, as a lock. Under it, a restore writes its clust
 
 An empty topic used to need no start. It does now if a related cluster's sink has it, because only an operator may stop another sink.
 
-**Left open.** An account without any right to the original's group and id may still write to a new topic of another name, so that a drill needs no rights in production. Two such restores that begin on one empty topic within a moment would both write. The manual forbids that.
+At first an account without those rights could still write to a new topic of another name, so that a drill would need no rights in production. But two such restores on one empty topic would both have written, so the rights are now always needed.
 
 Tests: `SinkPumpTest`, `SinkOutageTest`, `RestoredSinkTest`, and `bugs/replaced/kafka-restored-sink-lacks-right`.

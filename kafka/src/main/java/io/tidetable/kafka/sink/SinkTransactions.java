@@ -90,7 +90,7 @@ record SinkTransactions(
             offer(old.offsetAt(old.firstOwn, to), old.group);
             producer.commitTransaction();
         } catch (GroupAuthorizationException e) {
-            // A sink that writes none of the backup's records need not have the right to that group.
+            // A sink that has begun need not keep the right to that group.
             producer.abortTransaction();
         }
         return true;

@@ -128,7 +128,7 @@ final class SinkWriter implements AutoCloseable {
         var takeover = new Takeover(reaching, inheritance);
         boolean isNew = isEmpty(consumer) && !takeover.hasRival();
         var _ = chooser.choose(isNew); // Only a start that an operator has allowed may stop another sink.
-        takeover.run(isNew);
+        takeover.run();
         // A sink that has just been stopped may have written meanwhile.
         SinkProgress first = chooser.choose(isNew && isEmpty(consumer));
         // Saved by itself, since a first page that is aborted leaves a topic that is no longer new.

@@ -1,10 +1,9 @@
 package io.tidetable.kafka.sink;
 
+import org.apache.kafka.common.errors.GroupAuthorizationException;
 import io.tidetable.kafka.common.SinkSettings;
-import io.tidetable.wire.catalog.Predecessor;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -23,47 +22,28 @@ record Takeover(SinkSettings settings, Inheritance inheritance) {
     /** Whether the sink of a related cluster has this topic, though it may not have written a record yet. */
     boolean hasRival() {
         if (offsetOf(inheritance.cluster()).filter(SinkProgress::isHandedOver).isPresent()) return true;
-        return mayShareTopic()
-                && inheritance.predecessors().stream()
-                        .flatMap(each -> offsetOf(each.cluster()).stream())
-                        .anyMatch(offset -> SinkProgress.heir(offset).orElse(0) != inheritance.cluster());
-    }
-
-    /** Whether the backup's sink had this topic, or the account has the rights to find out who else has it. */
-    private boolean mayShareTopic() {
-        try {
-            for (Predecessor each : inheritance.predecessors()) {
-                if (each.topic().equals(settings.topic())) return true;
-                var _ = offsetOf(each.cluster());
-            }
-            return true;
-        } catch (AuthorizationException e) {
-            return false;
-        }
+        return inheritance.predecessors().stream()
+                .flatMap(each -> offsetOf(each.cluster()).stream())
+                .anyMatch(offset -> SinkProgress.heir(offset).orElse(0) != inheritance.cluster());
     }
 
     /**
      * Stops every other such sink, which then waits for a start.
      *
-     * @param topicIsNew an account without the rights may still write to a new topic that no backup names
      * @throws IllegalStateException if the account lacks a right
      */
-    void run(boolean topicIsNew) {
+    void run() {
         Set<Long> stopped = new HashSet<>(Set.of(inheritance.cluster()));
-        List<Predecessor> all = inheritance.predecessors();
-        try {
-            stopHeir(inheritance.cluster(), stopped);
-            for (int place = all.size() - 1; place >= 0; place--) {
-                stop(all.get(place).cluster(), stopped);
-                // A sink that has begun has stopped those before it.
-                long restoredFrom = inheritance.before(place);
-                if (offsetOf(all.get(place).cluster())
-                        .flatMap(SinkProgress::parse)
-                        .filter(progress -> progress.restoredFrom() == restoredFrom)
-                        .isPresent()) return;
-            }
-        } catch (LacksRights e) {
-            if (!topicIsNew || all.stream().anyMatch(each -> each.topic().equals(settings.topic()))) throw e;
+        stopHeir(inheritance.cluster(), stopped);
+        for (int place = inheritance.predecessors().size() - 1; place >= 0; place--) {
+            long cluster = inheritance.predecessors().get(place).cluster();
+            long restoredFrom = inheritance.before(place);
+            stop(cluster, stopped);
+            // A sink that has begun has stopped those before it.
+            if (offsetOf(cluster)
+                    .flatMap(SinkProgress::parse)
+                    .filter(progress -> progress.restoredFrom() == restoredFrom)
+                    .isPresent()) return;
         }
     }
 
@@ -86,7 +66,7 @@ record Takeover(SinkSettings settings, Inheritance inheritance) {
                             .orElse(SinkProgress.onlyHandedTo(inheritance.cluster())));
         } catch (KafkaException e) {
             if (e instanceof AuthorizationException || e.getCause() instanceof AuthorizationException)
-                throw new LacksRights(id);
+                throw lacksRights(cluster);
             throw e;
         } finally {
             fence.close(Duration.ZERO);
@@ -97,16 +77,16 @@ record Takeover(SinkSettings settings, Inheritance inheritance) {
     private Optional<OffsetAndMetadata> offsetOf(long cluster) {
         try (var consumer = SinkWriter.consumer(settings, settings.id(cluster))) {
             return SinkWriter.committed(consumer, settings.topic());
+        } catch (GroupAuthorizationException e) {
+            if (cluster == inheritance.cluster()) throw e;
+            throw lacksRights(cluster);
         }
     }
 
-    @SuppressWarnings("serial")
-    private static final class LacksRights extends IllegalStateException {
-        LacksRights(String id) {
-            super(
-                    "the sink of the cluster that was backed up, or of another restore, may still write to it, and cannot be stopped."
-                            + " To go on, give the account the rights to read the group " + id
-                            + " and to write the transactional id of that name, or name a new topic");
-        }
+    private IllegalStateException lacksRights(long cluster) {
+        return new IllegalStateException(
+                "the sink of the cluster that was backed up, or of another restore, might write to it too, and cannot be stopped."
+                        + " To go on, give the account the rights to read the group " + settings.id(cluster)
+                        + " and to write the transactional id of that name");
     }
 }
