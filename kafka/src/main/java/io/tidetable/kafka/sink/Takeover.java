@@ -1,6 +1,5 @@
 package io.tidetable.kafka.sink;
 
-import org.apache.kafka.common.errors.GroupAuthorizationException;
 import io.tidetable.kafka.common.SinkSettings;
 import java.time.Duration;
 import java.util.HashSet;
@@ -10,6 +9,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
 
 /**
  * Makes a starting sink the only one that writes its output to its topic. The cluster that was backed up may still run, and so may
